@@ -1,6 +1,7 @@
-//! A candidate vote requests twice. A *pre-vote* begins no term and binds nobody, and only shows that it could win; so a
-//! replica that was cut off never deposes a leader that the others still hear. Then it enters a new term and asks in
-//! earnest.
+//! The candidate role: sending `RequestVote` and counting votes.
+//!
+//! An election has two rounds. The *pre-vote* starts no term and binds no voter, so a partitioned replica cannot depose
+//! a leader that the others still hear. The winner of the pre-vote then starts a new term and asks for real votes.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +11,10 @@ use crate::{Body, DiskState, Header, NodeId, RequestVote, Time, WriteId};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
     pub(crate) pre: bool,
-    /// Its own vote counts once this write is on disk.
+    /// The candidate's own vote counts once this write is on disk.
     own_vote: WriteId,
     votes: BTreeMap<NodeId, DiskState>,
-    /// When to ask again those that have not voted.
+    /// When to resend `RequestVote` to the voters that have not responded.
     pub(crate) resend_at: Time,
 }
 
@@ -47,7 +48,7 @@ impl Candidate {
         self.votes.insert(voter.from, voter.disk_state);
     }
 
-    /// Whether a quorum has voted for it. If only lost disks keep it from leading, it notes that for its host.
+    /// Whether a quorum has voted for this candidate. Sets `data_lost` if only lost disks prevent the win.
     pub(crate) fn has_won(&self, core: &mut RaftCore) -> bool {
         if !core.disk.has_completed(self.own_vote) {
             return false;
@@ -58,20 +59,21 @@ impl Candidate {
             return false;
         }
 
-        // A vote by all is safe because whoever holds a durable entry could have refused. But if half of the disks have
-        // lost their data, nobody may hold that entry any more.
+        // A unanimous vote is safe because any holder of a durable entry could have refused. If half of the disks have
+        // lost data, no holder may be left.
         let statuses = membership.voters().filter_map(|member| vote_of(member.id)).map(|disk_state| disk_state.status);
         core.election.data_lost = 2 * statuses.filter(|it| it.has_lost_data()).count() >= membership.voters().count();
         !core.election.data_lost
     }
 }
 
-/// Answers a vote request of the current term, as a replica that is bound by no promise. Returns whether it should stand
-/// back for that candidate.
+/// Grants a `RequestVote` of the current term if Raft's rules allow. The caller has checked the follower lease. Returns
+/// whether this replica should delay its own campaign for the candidate.
 pub(crate) fn grant_vote(core: &mut RaftCore, candidate: Header, request: RequestVote) -> bool {
     let name = (candidate.from, candidate.disk_state.incarnation);
     let is_free = request.pre || core.hard.vote.is_none_or(|vote| vote == name);
-    // One that is retiring helps only with a handover. Any other term that needed its vote would soon end in a cut.
+    // A retiring replica votes only in a handover, which has no pre-vote. Any other term that needed this vote would
+    // soon end in a cut.
     let is_retiring = request.pre && core.retiring;
     if !is_free || is_retiring || request.last < core.log.last() {
         return false;

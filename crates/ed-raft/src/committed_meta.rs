@@ -1,64 +1,65 @@
-//! The protocol's own committed state, and the verdicts that follow from it.
+//! The protocol's committed state, and the results of sync and fate queries, which are computed from that state.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Ending, Entry, HistoryId, Index, Membership, Payload, Position, Term};
 
-/// What the committed log says, apart from the host's data. It is the protocol's part of every snapshot.
+/// The committed log's effect on the protocol: the history, the epochs and the membership. Every snapshot includes it.
 ///
-/// Any replica's committed metadata may be asked for a [`Fate`]: a verdict, once there is one, is the same everywhere for ever.
+/// Any replica can be asked for a [`Fate`]. A `Durable` or `Lost` result is the same on every replica and never
+/// changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommittedMeta {
     last: Position,
     /// `None` on a replica that has stored nothing.
     history: Option<HistoryId>,
     recovery_generation: Option<Term>,
-    /// Every epoch there has been, oldest first.
+    /// Every epoch so far, oldest first.
     epochs: Vec<Epoch>,
     membership: Membership,
 }
 
-/// A term whose settle entry has committed. It owns the log from that entry until the next epoch's.
+/// A term whose settle entry has committed. Its entries run from that entry to the next epoch's settle entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Epoch {
-    /// Its term.
+    /// The epoch's term.
     pub term: Term,
-    /// The index of its settle entry.
+    /// The index of the settle entry.
     pub first: Index,
-    /// How it ended, once it has.
+    /// How the epoch ended. `None` for the current epoch.
     pub ending: Option<Ending>,
 }
 
-/// Says what an answer rested on: the log up to `index`, as the leader of `epoch` saw it.
+/// Identifies the state that a reply depends on: the log up to `index`, as the leader of `epoch` had it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     /// The group's history.
     pub history: HistoryId,
-    /// The epoch that answered.
+    /// The epoch that replied.
     pub epoch: Term,
-    /// The last entry that the answer depends on.
+    /// The last entry that the reply depends on.
     pub index: Index,
 }
 
-/// The end of an epoch that may have acknowledged more than survived.
+/// The end of an epoch that may have lost acknowledged writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Cut {
     /// The epoch that was cut.
     pub epoch: Term,
-    /// Its last surviving entry.
+    /// The epoch's last surviving entry.
     pub last: Index,
-    /// The start of the next epoch. A sync from here passes over this cut, and over no other.
+    /// The start of the next epoch. A sync from this receipt skips this cut and no other.
     pub resume: Receipt,
 }
 
-/// What became of a receipt.
+/// Whether the state behind a receipt survived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fate {
-    /// It is committed.
+    /// The receipt's entry is committed.
     Durable,
-    /// It lay beyond a cut.
+    /// The receipt's entry was after a cut.
     Lost(Cut),
-    /// This committed metadata cannot say. If a barrier set after the receipt came has passed, the group never issued it.
+    /// Not known yet. If a barrier set after the receipt arrived has passed, the group never issued the receipt.
     Open,
 }
 
@@ -68,13 +69,14 @@ pub enum SyncError {
     /// The first cut in the range that the sync covers.
     #[error("epoch {} was cut after index {}", .0.epoch, .0.last)]
     Lost(Cut),
-    /// The starting receipt is not one of this group's.
+    /// The starting receipt is not from this group.
     #[error("this group never issued that receipt")]
     NeverIssued,
 }
 
 impl CommittedMeta {
-    /// A group's first snapshot. It stands at index 1, so that no log can be extended without it, and in no epoch.
+    /// A group's first snapshot. It is at index 1, so that an empty log cannot be extended without it, and is in no
+    /// epoch.
     pub(crate) fn initial(history: HistoryId, membership: Membership) -> Self {
         Self {
             last: Position { term: Term(0), index: Index(1) },
@@ -84,13 +86,14 @@ impl CommittedMeta {
         }
     }
 
-    /// A history that begins at `first`, after index 1, so with state that no entry of it made.
+    /// The state of a forced new history, whose first epoch starts at `first`.
     pub(crate) fn for_new_history(history: HistoryId, first: Position, membership: Membership) -> Self {
         let epochs = vec![Epoch { term: first.term, first: first.index, ending: None }];
         Self { last: first, history: Some(history), recovery_generation: Some(first.term), epochs, membership }
     }
 
-    /// The term in which this history began, if it was by [`Replica::force_new_history`](crate::Replica::force_new_history).
+    /// The term in which [`Replica::force_new_history`](crate::Replica::force_new_history) started this history, if it
+    /// did.
     pub fn recovery_generation(&self) -> Option<Term> {
         self.recovery_generation
     }
@@ -120,12 +123,12 @@ impl CommittedMeta {
         &self.membership
     }
 
-    /// A receipt for the committed state as it is now. It is durable already.
+    /// A receipt for the current committed state, which is already durable.
     pub fn receipt(&self) -> Option<Receipt> {
         Some(Receipt { history: self.history?, epoch: self.last.term, index: self.last.index })
     }
 
-    /// The exact verdict on one receipt.
+    /// Whether `receipt` is durable, lost or not yet known.
     pub fn fate(&self, receipt: Receipt) -> Fate {
         let Some(place) = self.place_of(receipt) else { return Fate::Open };
         match self.cut_of(place) {
@@ -135,10 +138,10 @@ impl CommittedMeta {
         }
     }
 
-    /// The verdict of a sync that covers all that was acknowledged, to anyone, from the epoch of `from` on; without a
-    /// receipt, ever. On success, the receipt to sync from next time.
+    /// The result of a sync that covers every client's acknowledged writes from the epoch of `from` onwards, or from
+    /// the start if `from` is `None`. On success, returns the receipt to sync from next time.
     ///
-    /// Ask only once a [`Barrier`](crate::Barrier) that was set after the sync arrived has passed.
+    /// Call this only after a [`Barrier`](crate::Barrier) that was set after the sync arrived has passed.
     pub fn sync(&self, from: Option<Receipt>) -> Result<Receipt, SyncError> {
         let start = match from {
             Some(from) => self.place_of(from).filter(|_| self.fate(from) != Fate::Open),
@@ -151,7 +154,7 @@ impl CommittedMeta {
         }
     }
 
-    /// Takes in the next committed entry.
+    /// Applies the next committed entry.
     pub(crate) fn commit(&mut self, entry: &Entry) {
         self.last = Position { term: entry.term, index: self.last.index + 1 };
         match &entry.payload {
@@ -166,7 +169,7 @@ impl CommittedMeta {
         }
     }
 
-    /// Where in the table the epoch is that could have issued `receipt`.
+    /// The position in `epochs` of the epoch that could have issued `receipt`.
     fn place_of(&self, receipt: Receipt) -> Option<usize> {
         let place = self.epochs.binary_search_by_key(&receipt.epoch, |epoch| epoch.term).ok()?;
         (self.history == Some(receipt.history) && receipt.index >= self.epochs[place].first).then_some(place)

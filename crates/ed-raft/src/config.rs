@@ -1,65 +1,66 @@
-//! What a host may tune.
+//! A replica's settings.
 
 use std::time::Duration;
 
-/// The timings and bounds of one replica. The defaults suit round trips of up to about 20 ms.
+/// The timeouts and limits of one replica. The defaults suit round trips of up to about 20 ms.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Config {
-    /// For how long a leader asks its followers not to vote. Members may differ in it, and it may change at any time.
+    /// How long a leader asks its followers not to vote. Members may have different values, and may change them at any
+    /// time.
     pub lease: Duration,
-    /// How often a leader asks for an answer, and a candidate for a vote.
+    /// The interval between heartbeats, and between a candidate's `RequestVote` retries.
     pub heartbeat: Duration,
-    /// The least time that a campaign is given. Replicas that are freed together start theirs within half of it, at random.
+    /// The minimum election timeout. Replicas whose leases end together campaign at random times within half of this.
     pub stagger: Duration,
-    /// Whether this replica campaigns before the others, because the host would rather see it lead.
+    /// Whether this replica campaigns before the others, because the host prefers it as leader.
     pub preferred: bool,
-    /// The bound on speculation.
+    /// The limits on uncommitted writes.
     pub window: Window,
     /// The most entry bytes in one message or write, unless a single entry is larger.
     pub batch_bytes: u64,
-    /// The most entry bytes sent to a follower that it has not yet flushed.
+    /// The most entry bytes sent to one follower and not yet flushed there.
     pub in_flight_bytes: u64,
-    /// The most committed bytes kept in memory for a follower that lags. Beyond that it gets a snapshot.
+    /// The most committed bytes kept in memory for a lagging follower. A follower further behind gets a snapshot.
     pub buffer_bytes: u64,
 }
 
-/// A leader takes no write that would carry its uncommitted tail past any of these bounds.
+/// Limits on a leader's uncommitted tail. The leader refuses a write that would exceed any of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Window {
     /// The age of the oldest entry: the longest span of acknowledgements that one failure can erase.
     pub age: Duration,
     /// The number of entries.
     pub entries: u64,
-    /// Their size. A write that is larger than this by itself is taken only when it will be alone in the tail.
+    /// The total size of the entries. A single larger write is accepted only when the tail is empty.
     pub bytes: u64,
 }
 
 impl Config {
-    /// The longest lease that a follower grants. It would have to wait out a longer one at its next start too.
+    /// The longest lease that a follower grants. The follower must also wait this long after a restart.
     pub const MAX_LEASE: Duration = Duration::from_secs(60);
 
-    /// For how long lease probes may stand in for heartbeats, or a leader that nobody seems able to replace may wait for a
-    /// quorum. One that has stopped working must lose the lead in the end.
+    /// How long lease probes may replace heartbeats, and how long a leader that cannot be replaced waits for a quorum.
+    /// The limit ensures that a hung leader eventually steps down.
     pub(crate) fn longest_lapse(&self) -> Duration {
         self.lease * 10
     }
 
-    /// The size of a [probe](crate::Body::HealthProbe).
+    /// The size of a [health probe](crate::Body::HealthProbe).
     pub fn probe_bytes(&self) -> u64 {
         self.batch_bytes
     }
 
-    /// The least that counts as progress in a stop. It is more than gets through a link that passes only heartbeats.
+    /// The fewest bytes that count as progress during a shutdown. Heartbeats alone add up to less.
     pub(crate) fn trickle_bytes(&self) -> u64 {
         self.probe_bytes() / 64 + 1
     }
 
-    /// How soon a probe must be acknowledged.
+    /// How soon a health probe must be acknowledged.
     pub(crate) fn probe_limit(&self) -> Duration {
         self.lease * 5 / 2
     }
 
-    /// How long a leader that could be replaced goes on without a quorum's answer, or any waits for its successor.
+    /// How long a replaceable leader waits for a quorum's response, and how long any leader waits for its successor.
     pub(crate) fn patience(&self) -> Duration {
         self.lease + self.lease / 2
     }

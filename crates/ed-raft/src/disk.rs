@@ -1,4 +1,4 @@
-//! What a replica knows of its own disk: which writes are under way, and how much of the log they will make safe.
+//! Tracks a replica's disk writes: which are in flight, and how much of the log is flushed.
 
 use std::collections::VecDeque;
 
@@ -15,9 +15,9 @@ pub(crate) struct Disk {
     truncated: bool,
     /// The log up to here has been handed to the host.
     written: Index,
-    /// The log up to here is on disk, exactly as it is in memory.
+    /// The log up to here is on disk, and matches the log in memory.
     flushed: Index,
-    /// The writes under way, each with the index that `flushed` may rise to when it completes.
+    /// The writes in flight, each with the index that `flushed` may rise to on its completion.
     under_way: VecDeque<(WriteId, Index)>,
     issued: WriteId,
     completed: WriteId,
@@ -41,7 +41,7 @@ impl Disk {
         self.flushed
     }
 
-    /// Whether memory holds anything that has not been handed to the host.
+    /// Whether any state in memory has not been handed to the host.
     pub(crate) fn is_behind(&self, hard: &HardState, log: &Log) -> bool {
         self.hard.as_ref() != Some(hard) || self.snapshot.is_some() || self.truncated || self.written < log.last().index
     }
@@ -51,7 +51,7 @@ impl Disk {
         WriteId(self.issued.0 + u64::from(self.hard.as_ref() != Some(hard)))
     }
 
-    /// Has the hard state written again, and returns that write.
+    /// Forces another write of the hard state, and returns that write's id.
     pub(crate) fn rewrite(&mut self) -> WriteId {
         self.hard = None;
         WriteId(self.issued.0 + 1)
@@ -76,7 +76,7 @@ impl Disk {
         Some((self.issued, Write { hard, snapshot: self.snapshot.take(), after, entries, commit }))
     }
 
-    /// Every write up to `id` is on disk.
+    /// Records that every write up to `id` is on disk.
     pub(crate) fn complete(&mut self, id: WriteId) {
         self.completed = self.completed.max(id.min(self.issued));
         while let Some((_, last)) = self.under_way.pop_front_if(|(under_way, _)| *under_way <= id) {
@@ -84,8 +84,8 @@ impl Disk {
         }
     }
 
-    /// The log was truncated to `last`. Writes under way hold entries that are no longer the log's, so their
-    /// completions, however late, must not vouch for the entries that take their places.
+    /// Records that the log was truncated to `last`. Writes in flight hold the removed entries, so their completions
+    /// must not mark the replacement entries as flushed.
     pub(crate) fn truncate(&mut self, last: Index) {
         self.truncated |= last < self.written;
         self.written = self.written.min(last);
@@ -93,7 +93,7 @@ impl Disk {
         self.under_way.iter_mut().for_each(|(_, vouched)| *vouched = last.min(*vouched));
     }
 
-    /// A snapshot replaced the log, which was the same as the leader's only up to `matched`.
+    /// Records that a snapshot replaced the log, which matched the leader's only up to `matched`.
     pub(crate) fn install(&mut self, committed_meta: CommittedMeta, matched: Index) {
         self.truncate(matched);
         self.written = committed_meta.last().index;

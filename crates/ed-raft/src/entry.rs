@@ -1,4 +1,4 @@
-//! What a log is made of.
+//! Log entries.
 
 use std::sync::Arc;
 
@@ -6,46 +6,46 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Membership, Term};
 
-/// The host's part of an entry. The protocol never looks inside.
+/// The host's payload. The protocol never reads it.
 pub type Data = Arc<[u8]>;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
-    /// The term of the leader that appended it.
+    /// The term of the leader that appended the entry.
     pub term: Term,
-    /// What it says.
+    /// The entry's contents.
     pub payload: Payload,
 }
 
-/// What an entry says.
+/// The contents of an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Payload {
-    /// A write of the host's.
+    /// A write proposed by the host.
     Data(#[serde(with = "as_bytes")] Data),
-    /// The first entry of every term. Once committed, it begins an epoch.
+    /// The first entry of every term, like Raft's no-op. Its commit starts an epoch.
     Settle {
-        /// How the epoch before it in the log ended.
+        /// How the previous epoch in the log ended.
         previous: Ending,
     },
-    /// The whole membership, after an admission or a change of members. It holds from the moment it is in a log.
+    /// The full membership after an admission or a membership change. It takes effect when appended, as in Raft.
     Membership(Box<Membership>),
 }
 
 /// How an epoch ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ending {
-    /// Everything that it acknowledged survived.
+    /// Every acknowledged write survived.
     Whole,
-    /// Whatever it acknowledged beyond its last entry in the log is lost. Nobody knows if there was anything.
+    /// Any write acknowledged after the epoch's last surviving entry is lost. Whether there was one is unknown.
     Cut,
 }
 
 impl Entry {
-    /// Roughly what holding an entry costs, apart from its data.
+    /// The approximate memory cost of an entry, excluding its data.
     pub const OVERHEAD: u64 = 56;
 
-    /// What the entry counts for against every bound in bytes: its data and its overhead.
+    /// The size that counts against every byte limit: the data plus [`Self::OVERHEAD`].
     pub fn size(&self) -> u64 {
         match &self.payload {
             Payload::Data(data) => Self::OVERHEAD + data.len() as u64,
@@ -53,8 +53,8 @@ impl Entry {
         }
     }
 
-    /// Asks for the count that a clone or a drop of the entry will change, which lies just before the data. It is
-    /// seldom in this core's cache, and the waits for a run of entries overlap only if they are asked for first.
+    /// Prefetches the `Arc`'s reference count, which sits just before the data and which a clone or a drop will change.
+    /// The count is seldom cached, and prefetching lets the cache misses of a batch overlap.
     pub(crate) fn prefetch(&self) {
         if let Payload::Data(data) = &self.payload {
             branches::prefetch_write_data::<u8, 0>(data.as_ptr().wrapping_sub(2 * size_of::<usize>()));
@@ -62,7 +62,7 @@ impl Entry {
     }
 }
 
-/// Serde would otherwise treat data as a sequence, a byte at a time.
+/// Serializes data as one byte string. Serde's default is a sequence, one byte at a time.
 mod as_bytes {
     use std::borrow::Cow;
 

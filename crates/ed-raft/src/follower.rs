@@ -1,4 +1,4 @@
-//! A follower makes its log the same as its leader's, and says how far it has got.
+//! The follower role: applying `AppendEntries` and snapshots, and responding to the leader.
 
 use crate::log::Log;
 use crate::raft_core::RaftCore;
@@ -7,27 +7,27 @@ use crate::{
     Position, RoundId, Time,
 };
 
-/// All of this is about the leader of the current term, and is forgotten with that term.
+/// State about the current term's leader. Reset when the term changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Follower {
     pub(crate) leader: Option<NodeId>,
-    /// Whom it has voted for, until that one leads or has had its time. Clients are sent there to wait.
+    /// The candidate that this replica voted for, until it leads or times out. Clients are redirected there to wait.
     pub(crate) leader_to_be: Option<NodeId>,
-    /// The leader's. Another history may have a leader in the same term, and a blank replica listens to both.
+    /// The leader's history. Two histories may have leaders in the same term, and an empty replica accepts both.
     history: Option<HistoryId>,
-    /// The log is known to be the leader's up to here. Beyond it may lie a tail from another term.
+    /// The log matches the leader's up to here. Later entries may be from another term.
     held: Index,
-    /// The latest stamp seen on an append, with the lease that was promised for it.
+    /// The latest round seen in an `AppendEntries`, with the lease that was granted for that round.
     round_id: RoundId,
-    /// Whether the leader is owed an answer. Many appends share one.
+    /// Whether a response is due. One response covers many appends.
     owes_response: bool,
     /// The leader's commit index, which may be ahead of `held`.
     leaders_commit: Index,
     /// See [`AppendEntries::floor`].
     pub(crate) floor: Index,
-    /// Whether the leader has said [farewell](Body::ShutdownAck).
+    /// Whether the leader has sent a [`Body::ShutdownAck`].
     pub(crate) has_shutdown_ack: bool,
-    /// What the leader last said in a [`Body::Draining`].
+    /// The value in the leader's last [`Body::Draining`].
     pub(crate) leaders_progress: Option<u64>,
 }
 
@@ -46,7 +46,7 @@ impl Follower {
         self.leaders_commit = self.leaders_commit.max(append.commit);
         self.floor = append.floor;
 
-        // What is committed here is in the log of every leader from now on, so it needs no comparing.
+        // Entries committed here are in every later leader's log, so they need no consistency check.
         if append.previous.index > core.log.commit() && !core.log.holds(append.previous) {
             let outcome = Outcome::Missing(core.log.last_possible_match(append.previous));
             let response = AppendResponse { round_id, phase: core.phase(now), outcome };
@@ -56,10 +56,10 @@ impl Follower {
         let is_heartbeat = append.entries.is_empty();
         self.held = self.held.max(extend(core, append.previous.index, append.entries));
         core.log.commit_to(append.commit.min(self.held));
-        // Otherwise the answer goes when the entries are flushed, which is all that the leader is waiting to hear.
+        // Otherwise respond when the entries are flushed: the leader needs nothing sooner.
         self.owes_response |= is_heartbeat || self.held <= core.disk.flushed();
         core.try_verify();
-        // Not earlier, or a returning zone would send all its probes at once, and before its connections are made.
+        // Probing earlier would make a restarted zone send all its probes at once, before its connections are up.
         if core.prober.probation.is_some() && self.is_caught_up() && !core.is_starting(now) {
             core.probe(now);
         }
@@ -82,7 +82,7 @@ impl Follower {
         needed
     }
 
-    /// A flush or a probe has ended, and the leader should hear of it.
+    /// Schedules a response, because a flush or a health probe has finished.
     pub(crate) fn owe_response(&mut self) {
         self.owes_response = true;
     }
@@ -94,13 +94,14 @@ impl Follower {
         Some(core.message(leader, Body::AppendResponse(response)))
     }
 
-    /// Whether it holds all that its leader had committed when last heard. Lease probes alone do not tell it how much that is.
+    /// Whether the log holds everything that the leader had committed at its last append. Lease probes carry no commit
+    /// index, so they do not count.
     pub(crate) fn is_caught_up(&self) -> bool {
         self.round_id != RoundId::default() && self.held >= self.leaders_commit
     }
 }
 
-/// Puts `entries` after `previous`, dropping a tail only where it contradicts them. Returns the index of their last.
+/// Appends `entries` after `previous`, truncating only at a conflict. Returns the index of the last of `entries`.
 fn extend(core: &mut RaftCore, previous: Index, entries: Vec<Entry>) -> Index {
     let mut index = previous;
     for entry in entries {

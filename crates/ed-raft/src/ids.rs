@@ -1,4 +1,4 @@
-//! The numbers of the protocol, each with a type of its own.
+//! Newtypes for the protocol's numbers.
 
 use std::fmt;
 use std::ops::{Add, Sub};
@@ -21,23 +21,24 @@ macro_rules! number {
 }
 
 number! {
-    /// Names a member of a group. It outlasts the member's disks and machines.
+    /// Identifies a member of a group. It stays the same when the member's disk or machine is replaced.
     NodeId(u32)
 }
 number! {
-    /// Counts elections. A term has at most one leader.
+    /// Raft's term. A term has at most one leader.
     Term(u64)
 }
 number! {
-    /// A place in the log. The first entry is at 1.
+    /// A position in the log. The first entry is at 1.
     Index(u64)
 }
 number! {
-    /// A random name for one unbroken memory of a member. It changes whenever the member's disk may be out of date.
+    /// A random id for one continuous life of a member's stored state. It changes whenever the disk may be out of date.
     Incarnation(u64)
 }
 number! {
-    /// A random name given to a group's log at its birth. A group that is wiped and created again has another.
+    /// A random id for a group's log, like Redis's replication id. A group that is recreated or recovered gets a new
+    /// one.
     HistoryId(u64)
 }
 number! {
@@ -66,7 +67,7 @@ impl Index {
         Self(self.0.saturating_sub(1))
     }
 
-    /// How many entries lie after `earlier`, up to and including this one.
+    /// The number of entries after `earlier`, up to and including this index.
     pub fn since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)
     }
@@ -78,7 +79,7 @@ impl Time {
     /// Later than any reading.
     pub const NEVER: Self = Self(u64::MAX);
 
-    /// The next multiple of `period`. Groups that share a clock reach it together, so their heartbeats share a packet.
+    /// The next multiple of `period`. Groups on one clock reach it together, so their heartbeats share a packet.
     pub fn next_multiple_of(self, period: Duration) -> Self {
         let period = nanos(period).max(1);
         Self((self.0 / period).saturating_add(1).saturating_mul(period))
@@ -105,11 +106,11 @@ fn nanos(span: Duration) -> u64 {
     u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)
 }
 
-/// Names one entry. Ordered as Raft orders logs by their last entries: by term, and then by index.
+/// Identifies one entry. Ordered as Raft compares logs: by term, and then by index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
     /// The term of the leader that appended the entry.
     pub term: Term,
-    /// The entry's place in the log.
+    /// The entry's index.
     pub index: Index,
 }

@@ -1,41 +1,42 @@
-//! Eventually Durable Raft: Raft whose leader acknowledges a write *before* replicating it, and which can always tell
-//! afterwards, exactly, whether that write survived.
+//! Eventually Durable Raft: Raft in which the leader acknowledges a write *before* replicating it, and can always tell
+//! afterwards whether that write survived.
 //!
 //! # The idea
 //!
-//! A write is **speculative** from the moment the leader acknowledges it until it commits, when it is **durable**.
-//! Three things keep speculation honest.
+//! A write is **speculative** from its acknowledgement until its commit, and **durable** after that. Three rules make
+//! speculation safe:
 //!
-//! - A new leader first commits a **settle** entry, and answers nobody until then. Whatever stands before that entry
-//!   is durable, and whatever else earlier leaders acknowledged is lost for good. A term that has settled is an
-//!   **epoch**; it ends **whole** or **cut**, and the [`CommittedMeta`] remembers which, for ever.
-//! - A leader answers only under a **lease**, so no two epochs serve at once, and only while its uncommitted tail is
-//!   inside the [`Window`], so a failure erases a bounded suffix.
-//! - Every answer can carry a [`Receipt`]. A client that needs certainty waits at a [`Barrier`], which rests on no
-//!   clock, and then asks the committed metadata about its receipt.
+//! - A new leader commits a **settle** entry before serving any client. Entries before the settle entry are durable.
+//!   Any other write that earlier leaders acknowledged is lost permanently. A term that has settled is an **epoch**. An
+//!   epoch ends **whole** or **cut**, and [`CommittedMeta`] records which.
+//! - A leader serves only under a **lease**, so two epochs never serve at once. It accepts writes only while its
+//!   uncommitted tail fits the [`Window`], so a failure loses a bounded suffix.
+//! - Every reply can carry a [`Receipt`]. To learn whether a receipt is durable, a client waits at a [`Barrier`]
+//!   (Raft's ReadIndex, which needs no clock), and the host then looks the receipt up in [`CommittedMeta`].
 //!
-//! Disks are not trusted either: see [`Boot`] and [`Membership`].
+//! The protocol also tolerates a disk that is old or empty: see [`Boot`] and [`Membership`].
+//! `docs/internals/protocol.md` has all the rules, and maps Raft's terms to this crate's.
 //!
 //! # Hosting a replica
 //!
-//! A [`Replica`] is one member of one group. It has no clock, socket, file or thread. Its host feeds it, and then
-//! collects what it wants done. Collecting may be put off and batched across hundreds of groups.
+//! A [`Replica`] is one member of one group. It has no clock, socket, file or thread. The *host* passes inputs in and
+//! polls for outputs. Polling may be delayed, and batched across hundreds of groups.
 //!
-//! | Feed it | Collect |
+//! | Input | Output |
 //! |---|---|
-//! | [`Replica::tick`], by its [`Replica::deadline`] | [`Replica::poll_write`]: to store, in order |
-//! | [`Replica::step`] with a peer's message | [`Replica::poll_messages`]: to send, or to lose |
-//! | [`Replica::flushed`] when a write is on disk | [`Replica::unapplied`]: for the state machine |
-//! | [`Replica::propose`], [`Replica::barrier`] | [`Replica::snapshot_wanted`]: a follower needs the state |
+//! | [`Replica::tick`], by [`Replica::deadline`] | [`Replica::poll_write`]: writes to store, in order |
+//! | [`Replica::step`] with a peer's message | [`Replica::poll_messages`]: messages to send, which may be lost |
+//! | [`Replica::flushed`] when a write is on disk | [`Replica::unapplied`]: entries for the state machine |
+//! | [`Replica::propose`], [`Replica::barrier`] | [`Replica::snapshot_wanted`]: a follower needs a snapshot |
 //!
-//! The host's duties:
+//! The host must:
 //!
 //! 1. Store writes atomically and in order, so that a crash keeps a prefix of them. Stop if a flush fails.
-//! 2. Use a clock that never goes back and runs through a suspend, and read it *after* reading a request.
+//! 2. Use a monotonic clock that runs through a suspend, and read the clock *after* reading a request.
 //! 3. Apply a proposal to speculative state only, and drop that state whenever [`Replica::leading`] changes.
-//! 4. Call [`Replica::serving`] before showing that state to anyone.
-//! 5. Tell the truth in [`Boot`], and let nobody send a [`Replica::death_notice`] while its process can still run.
-//! 6. Pad each [`Body::HealthProbe`], and call [`Replica::note_received`]. Only the choice of leader depends on these.
+//! 4. Call [`Replica::serving`] before showing that state to a client.
+//! 5. Fill in [`Boot`] accurately, and send a [`Replica::death_notice`] only after the process is dead.
+//! 6. Pad each [`Body::HealthProbe`], and call [`Replica::note_received`]. These affect only the choice of leader.
 //!
 //! ```
 //! use ed_raft::{Boot, Config, Fate, HistoryId, NodeId, BarrierState, Replica, Stored, Time};

@@ -1,4 +1,4 @@
-//! The log in memory, and how much of it is committed and applied.
+//! The log in memory, with its commit and applied indexes.
 //!
 //! ```text
 //!            base          applied   commit                last
@@ -6,19 +6,19 @@
 //!   forgotten  kept for others          speculative
 //! ```
 //!
-//! The [disk](crate::disk) lags on its own: a follower may know an entry to be committed before it has flushed it.
+//! The [disk](crate::disk) has its own indexes: a follower may learn that an entry is committed before flushing the
+//! entry.
 
 use std::collections::VecDeque;
 
 use crate::{CommittedMeta, Data, Entry, HistoryId, Index, Membership, Payload, Position, Stored, Term};
 
-/// One call forgets at most twice the entries that it applies, and this many more. So a backlog shrinks, but no call
-/// takes long.
+/// One call frees at most twice the entries that it applies, plus this many. A backlog shrinks, and no call takes long.
 const FORGET_AT_ONCE: u64 = 1024;
-/// A queue of entries may always keep room for this many.
+/// The capacity that [`trim`] always leaves.
 const KEPT_ENTRIES: usize = 128;
 
-/// Gives back the room that a backlog took, once that has gone.
+/// Frees the capacity that a past backlog left in `queue`.
 pub(crate) fn trim<T>(queue: &mut VecDeque<T>) {
     let ample = KEPT_ENTRIES.max(4 * queue.len());
     if queue.capacity() > 4 * ample {
@@ -28,7 +28,7 @@ pub(crate) fn trim<T>(queue: &mut VecDeque<T>) {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Log {
-    /// The entry just before the first in memory. Always applied.
+    /// The entry just before the first one in memory. Always applied.
     base: Position,
     items: VecDeque<Item>,
     /// The running total of sizes at `base`.
@@ -48,7 +48,7 @@ struct Item {
 }
 
 impl Log {
-    /// A log with nothing after `committed_meta`, whose data the host already has.
+    /// An empty log that follows the snapshot `committed_meta`. The host already has the snapshot's data.
     pub(crate) fn after(committed_meta: CommittedMeta) -> Self {
         let (base, membership) = (committed_meta.last(), committed_meta.membership().clone());
         Self { base, items: VecDeque::new(), base_bytes: 0, committed_meta, membership, applied: base.index }
@@ -106,8 +106,8 @@ impl Log {
         self.position(position.index) == Some(position)
     }
 
-    /// The last entry at which this log could agree with another that holds `theirs`, looking no further than that.
-    /// If that lies before the base, only its index is known.
+    /// The last entry, no later than `theirs`, at which this log could match a log that holds `theirs`. If that entry
+    /// is before the base, the result has only a valid index.
     pub(crate) fn last_possible_match(&self, theirs: Position) -> Position {
         let not_later = self.items.partition_point(|item| item.entry.term <= theirs.term);
         let index = (self.base.index + not_later as u64).min(theirs.index);
@@ -117,7 +117,7 @@ impl Log {
         }
     }
 
-    /// The size of the entries after `after` and up to `through`, as far as they are in memory.
+    /// The size of the entries in memory that are after `after` and up to `through`.
     pub(crate) fn bytes(&self, after: Index, through: Index) -> u64 {
         self.total_at(through).saturating_sub(self.total_at(after.min(through)))
     }
@@ -143,7 +143,7 @@ impl Log {
         self.items.push_back(Item { entry, bytes });
     }
 
-    /// Drops every entry after `last`, and with them any membership that they held.
+    /// Drops every entry after `last`, and reverts any membership change among them.
     pub(crate) fn truncate(&mut self, last: Index) {
         assert!(last >= self.commit(), "a committed entry is being replaced");
         self.items.truncate(self.count_to(last));
@@ -168,14 +168,14 @@ impl Log {
         })
     }
 
-    /// Notes that the entries up to `through` have been applied, and forgets those entries that lie no later than `floor`.
+    /// Records that the entries up to `through` are applied, and frees entries up to `floor`.
     pub(crate) fn note_applied(&mut self, through: Index, floor: Index) {
         let most = FORGET_AT_ONCE + 2 * through.since(self.applied);
         self.applied = through.clamp(self.applied, self.commit());
         self.forget(floor.min(self.base.index + most));
     }
 
-    /// Forgets the oldest entries, until those up to `through` take no more than `bytes`.
+    /// Frees the oldest entries, until the rest up to `through` take no more than `bytes`.
     pub(crate) fn forget_beyond(&mut self, through: Index, bytes: u64) {
         let excess_ends = self.total_at(through).saturating_sub(bytes);
         if excess_ends > self.base_bytes {
@@ -194,7 +194,7 @@ impl Log {
         trim(&mut self.items);
     }
 
-    /// How many entries in memory lie at or before `index`.
+    /// The number of entries in memory at or before `index`.
     fn count_to(&self, index: Index) -> usize {
         index.since(self.base.index) as usize
     }

@@ -1,15 +1,15 @@
-//! Who is in the group, whose word counts, and the one quorum rule.
+//! Membership (Raft's configuration) and the quorum rule.
 //!
-//! Raft assumes that a member never forgets what it flushed. A member whose disk may be out of date takes a new
-//! [`Incarnation`], and its word counts for little until a leader has *admitted* that incarnation through the log.
-//! The membership holds each member's latest admission, so an incarnation that was replaced stops counting even if its
-//! machine comes back believing that all is well.
+//! Raft assumes that a member never loses what it flushed. Here, a member whose disk may be out of date takes a new
+//! [`Incarnation`]. That incarnation does not count towards a majority until a leader has *admitted* it through the
+//! log. The membership holds each member's latest admission, so a replaced incarnation stops counting even if its
+//! machine returns.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Index, NodeId};
 
-/// The members of a group, in the order of their ids.
+/// The members of a group, sorted by id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     members: Vec<Member>,
@@ -18,68 +18,68 @@ pub struct Membership {
 /// One member of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
-    /// Its name.
+    /// The member's id.
     pub id: NodeId,
-    /// False for a learner, which is sent the committed log but has no part in any quorum.
+    /// False for a learner, which receives the committed log but counts in no quorum.
     pub voter: bool,
-    /// The only incarnation of it that can count as verified.
+    /// The member's only incarnation that can count as verified.
     pub admission: Option<Admission>,
 }
 
-/// Records that a leader met an incarnation.
+/// Records that a leader accepted an incarnation of a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Admission {
-    /// The incarnation that it met.
+    /// The admitted incarnation.
     pub incarnation: Incarnation,
-    /// The entry that admitted it.
+    /// The index of the admitting entry.
     pub index: Index,
 }
 
-/// What a replica says of itself in every message.
+/// A replica's incarnation and status. Every message carries the sender's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskState {
-    /// Which memory of the member is speaking.
+    /// The replica's current incarnation.
     pub incarnation: Incarnation,
-    /// How far that memory can be trusted.
+    /// How far that incarnation's disk can be trusted.
     pub status: Status,
 }
 
-/// How far a replica's disk can be trusted. All but the first are kinds of *unverified*.
+/// How far a replica's disk can be trusted. Every status but the first counts as *unverified*.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Status {
-    /// It has flushed its admission at this index, and knows that to be committed.
+    /// The replica has flushed its admission at this index, and knows that the admission is committed.
     Verified(Index),
-    /// Its disk may well be current, but nothing shows it, as after a reboot.
+    /// The disk may be current, but there is no evidence, as after a reboot.
     Unverified,
-    /// It started with nothing, and has not been verified since.
+    /// The replica started with an empty disk, and has not been verified since.
     Empty,
-    /// Its disk is known to have lost data, and it has not been verified since.
+    /// The disk is known to have lost data, and the replica has not been verified since.
     Damaged,
 }
 
 impl Status {
-    /// Whether the replica is known to have lost what its earlier incarnations held, and may not have it back.
+    /// Whether the replica is known to have lost data, and may not have recovered that data yet.
     pub fn has_lost_data(self) -> bool {
         matches!(self, Self::Empty | Self::Damaged)
     }
 }
 
 impl Member {
-    /// Whether a word from `disk_state` is the word of this member, verified.
+    /// Whether a message with `disk_state` comes from this member's admitted and verified incarnation.
     pub fn is_verified_by(&self, disk_state: DiskState) -> bool {
         self.admission.is_some_and(|admission| {
             admission.incarnation == disk_state.incarnation && disk_state.status == Status::Verified(admission.index)
         })
     }
 
-    /// The index at which `incarnation` was admitted, if it is this member's latest.
+    /// The index of the admission of `incarnation`, if that is this member's latest admission.
     pub(crate) fn admitted_at(&self, incarnation: Incarnation) -> Option<Index> {
         self.admission.filter(|admission| admission.incarnation == incarnation).map(|admission| admission.index)
     }
 }
 
 impl Membership {
-    /// The membership of a new group: every one a voter, and none yet admitted.
+    /// The membership of a new group: all voters, none admitted yet.
     pub fn of_voters(voters: impl IntoIterator<Item = NodeId>) -> Self {
         let voter = |id| Member { id, voter: true, admission: None };
         voters.into_iter().fold(Self::default(), |membership, id| membership.with(voter(id)))
@@ -90,12 +90,12 @@ impl Membership {
         &self.members
     }
 
-    /// The member called `id`.
+    /// The member with this `id`.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
     }
 
-    /// The members that make up quorums.
+    /// The members that count in quorums.
     pub fn voters(&self) -> impl Iterator<Item = &Member> + Clone {
         self.members.iter().filter(|member| member.voter)
     }
@@ -105,9 +105,10 @@ impl Membership {
         self.member(id).is_some_and(|member| member.voter)
     }
 
-    /// The quorum rule: the greatest value reached by **a majority of the voters counting verified ones only, or by
-    /// every voter**. `reported` tells what a voter has reached, if it has spoken. Elections, commits, leases and barriers
-    /// all ask here.
+    /// The quorum rule, used by elections, commits, leases and barriers. Returns the highest value reached by **a
+    /// majority of the voters, counting only verified voters, or else by every voter**.
+    ///
+    /// `reported` gives a voter's disk state and value, or `None` if the voter has not responded.
     pub(crate) fn quorum_value<T: Copy + Ord>(&self, reported: impl Fn(NodeId) -> Option<(DiskState, T)>) -> Option<T> {
         let majority = self.voters().count() / 2 + 1;
         let verified = self.voters().filter_map(|member| {
@@ -115,12 +116,12 @@ impl Membership {
         });
         let reached_by_majority = |value: &T| verified.clone().filter(|other| other >= value).count() >= majority;
         let by_majority = verified.clone().filter(reached_by_majority).max();
-        // A voter that has not spoken is a `None`, which is less than any value.
+        // A voter that has not responded gives `None`, which is less than any value.
         let by_all = self.voters().map(|member| reported(member.id).map(|(_, value)| value)).min().flatten();
         by_majority.max(by_all)
     }
 
-    /// This membership with `member` added, or in place of its namesake.
+    /// This membership with `member` added, replacing any member with the same id.
     pub(crate) fn with(&self, member: Member) -> Self {
         let mut membership = self.without(member.id);
         let place = membership.members.partition_point(|other| other.id < member.id);
@@ -128,7 +129,7 @@ impl Membership {
         membership
     }
 
-    /// This membership less the member called `id`.
+    /// This membership without the member `id`.
     pub(crate) fn without(&self, id: NodeId) -> Self {
         Self { members: self.members.iter().filter(|member| member.id != id).copied().collect() }
     }

@@ -1,4 +1,4 @@
-//! What replicas say to each other. Any message may be lost, repeated, delayed or overtaken.
+//! The messages between replicas. Any message may be lost, duplicated, delayed or reordered.
 
 use std::time::Duration;
 
@@ -6,79 +6,80 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CommittedMeta, DiskState, Entry, HistoryId, Incarnation, Index, NodeId, Position, Term, Time};
 
-/// One message from a replica to another of its group.
+/// A message from one replica to another in the same group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message {
-    /// Who should get it.
+    /// The receiver.
     pub to: NodeId,
-    /// Who sent it.
+    /// The sender.
     pub header: Header,
-    /// What it says.
+    /// The contents.
     pub body: Body,
 }
 
-/// What every message says about its sender.
+/// The sender's state, included in every message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Header {
     /// The sender.
     pub from: NodeId,
-    /// Its current term, in a pre-vote too.
+    /// The sender's current term. A pre-vote also carries the current term, not the next.
     pub term: Term,
-    /// Its incarnation and status.
+    /// The sender's incarnation and status.
     pub disk_state: DiskState,
-    /// The history of its log, unless it has stored nothing.
+    /// The history of the sender's log, or `None` if the sender has stored nothing.
     pub history: Option<HistoryId>,
 }
 
-/// What a message says.
+/// The contents of a message.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Body {
-    /// From a leader: entries, or just a heartbeat.
+    /// From a leader: entries, or a heartbeat.
     AppendEntries(AppendEntries),
-    /// From a follower: how its log compares with the leader's.
+    /// From a follower: how far its log matches the leader's.
     AppendResponse(AppendResponse),
-    /// From a candidate.
+    /// From a candidate: asks for a vote or a pre-vote.
     RequestVote(RequestVote),
     /// Grants a vote or a pre-vote. Refusals are not sent.
     VoteResponse {
-        /// Whether this answers a pre-vote.
+        /// Whether this grants a pre-vote.
         pre: bool,
-        /// The incarnation that asked. Its successor may have a shorter log, and must not inherit the vote.
+        /// The candidate's incarnation. A later incarnation may have a shorter log, and must not inherit the vote.
         candidate: Incarnation,
-        /// The latest release that the voter knows of. The candidate may have been down when it was given.
+        /// The voter's latest known release. The candidate may have been down when that release was sent.
         release: Option<Release>,
     },
-    /// From a leader that has stopped serving, or on behalf of one that has died.
+    /// From a leader that has stopped serving, or on behalf of a dead leader. With a successor, this is Raft's
+    /// `TimeoutNow`.
     Release {
-        /// Where its term ended.
+        /// Where the term ended.
         release: Release,
-        /// Who should campaign at once. Without one, anybody may.
+        /// The member that should campaign at once. If `None`, any member may.
         successor: Option<NodeId>,
     },
-    /// Tells the sender of an outdated message what the term is now.
+    /// Tells the sender of a message from an old term what the current term is.
     StaleTerm,
-    /// From a leader whose last heartbeat is overdue or unanswered, perhaps only because it waits behind entries. A
-    /// lease probe says nothing of the log, so it may pass them. It renews the promise and the lease as a heartbeat does.
+    /// From a leader whose last heartbeat is overdue or unanswered, perhaps because it is queued behind entries. Renews
+    /// the lease like a heartbeat, but has no log check, so it may overtake entries.
     LeaseProbe(RoundId),
-    /// From a leader to a follower that is retiring: a majority will be left without it.
+    /// From a leader to a retiring follower: a majority will remain, so the follower may stop.
     ShutdownAck,
-    /// From a leader to a follower that is retiring: stay, for the term is ending and its last entries need a majority.
+    /// From a leader to a retiring follower: stay, because the term is ending and its last entries need a majority.
     Draining {
         /// See [`Replica::progress`](crate::Replica::progress).
         progress: u64,
     },
-    /// From a leader whose entries have been waiting for long: what is reaching the follower, and could it do better?
+    /// From a leader whose entries have waited too long: asks the follower for a [`StallReport`].
     Stalled,
-    /// The answer to that.
+    /// The response to [`Body::Stalled`].
     StallReport(StallReport),
-    /// From a replica that wants to know whether it could lead, with the time at which it began to find out. The host
-    /// sends it the way that entries go, behind [`Config::probe_bytes`](crate::Config::probe_bytes) of padding. Probes
-    /// that take one connection within a lease may share their padding.
+    /// From a replica that is testing whether it could lead. Holds the test's start time. The host sends it on the
+    /// connection for entries, behind [`Config::probe_bytes`](crate::Config::probe_bytes) of padding. Probes on one
+    /// connection within one lease may share their padding.
     HealthProbe(Time),
-    /// The answer to that, once the sender has flushed a write.
+    /// The response to [`Body::HealthProbe`], sent after the responder has flushed a write.
     HealthProbeAck(Time),
-    /// From a leader that has released its term to the receiver: its vote in the *next* term, unasked. It follows the
-    /// release, and counts only for a candidate whose log ends there.
+    /// From a leader that has released its term to the receiver: an unrequested vote in the *next* term. It follows the
+    /// release, and counts only if the candidate's log ends at `last`.
     EarlyVote {
         /// The successor's incarnation.
         candidate: Incarnation,
@@ -87,18 +88,18 @@ pub enum Body {
     },
 }
 
-/// What a follower tells a leader that is [stalled](Body::Stalled).
+/// A follower's response to [`Body::Stalled`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StallReport {
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub received: u64,
-    /// If the follower has just passed a [probe](Body::HealthProbe), how long that took.
+    /// The duration of the follower's [health probe](Body::HealthProbe), if one passed recently.
     pub probe_took: Option<Duration>,
 }
 
 impl Body {
-    /// Whether it keeps or finds a leader, and owes nothing to what was sent before it. A host whose queues can grow
-    /// long should let these pass the rest, or a group that is merely overloaded will hold elections.
+    /// Whether this is a control message: one that keeps or elects a leader, and does not depend on earlier messages. A
+    /// host whose queues can grow long should send these first, or an overloaded group will hold needless elections.
     pub fn is_control(&self) -> bool {
         match self {
             Self::LeaseProbe(_)
@@ -107,7 +108,7 @@ impl Body {
             | Self::StaleTerm
             | Self::Draining { .. } => true,
             Self::Stalled | Self::StallReport(_) => true,
-            // Followers that have not heard it when their promises end would record a cut.
+            // Followers that miss the release until their follower leases end would record a cut.
             Self::Release { successor, .. } => successor.is_none(),
             Self::AppendResponse(response) => response.outcome == Outcome::Present,
             Self::AppendEntries(_)
@@ -119,110 +120,111 @@ impl Body {
     }
 }
 
-/// A leader's word that it will never again serve in its term, and that the term ended with this entry.
+/// A leader's statement that it will never serve its term again, and that the term ended with this entry.
 ///
-/// It is a fact for ever, and whoever learns it is free of every promise made to that term and to earlier ones.
+/// A release never expires. It ends every follower lease granted to that term or an earlier term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Release(pub Position);
 
 impl Release {
-    /// The release in a [death notice](crate::Replica::death_notice), which is written before anybody knows where `term` will end. It
-    /// names an entry that no log holds, so the epoch ends cut, and it gives way to any release that says more.
+    /// The release in a [death notice](crate::Replica::death_notice), which is prepared before the end of `term` is
+    /// known. No log holds index 0, so the epoch ends cut, and any real release of the term sorts higher.
     pub(crate) fn posthumous(term: Term) -> Self {
         Self(Position { term, index: Index(0) })
     }
 }
 
-/// When a leader sent a message. Followers echo the latest that they have seen.
+/// Identifies one round of a leader's messages. Followers echo the latest round that they have seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoundId {
-    /// Counts the leader's rounds of sending in this term. Barriers rest on this alone.
+    /// Counts the leader's rounds in this term. Barriers use only this field.
     pub round: u64,
-    /// The leader's clock. Leases rest on this.
+    /// The leader's clock when it sent the round. Leases use this field.
     pub sent: Time,
-    /// From the leader, the lease that it asks for. In an answer, the lease that the follower has promised.
+    /// From the leader, the requested lease. In a response, the lease that the follower granted.
     pub lease: Duration,
 }
 
 impl RoundId {
-    /// Until when a leader may rely on an answer with this stamp. The tenth that is given up allows for any two clocks
-    /// whose rates differ by less than that.
+    /// When the lease from a response to this round expires. A tenth is subtracted, so clock rates may differ by up to
+    /// a tenth.
     pub(crate) fn lease_end(self) -> Time {
         self.sent + (self.lease - self.lease / 10)
     }
 }
 
-/// Extends a follower's log.
+/// Raft's `AppendEntries`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AppendEntries {
-    /// When it was sent.
+    /// The round that this message belongs to.
     pub round_id: RoundId,
-    /// The entry that comes before `entries`. The follower must hold it.
+    /// The entry before `entries`, which the follower must hold: Raft's `prevLogIndex` and `prevLogTerm`.
     pub previous: Position,
-    /// The entries. An append without any is a heartbeat, and is answered without waiting for the disk.
+    /// The entries. An append without entries is a heartbeat, and the follower responds without waiting for its disk.
     pub entries: Vec<Entry>,
     /// The leader's commit index.
     pub commit: Index,
-    /// Entries after this are still needed by someone, so whoever leads next should have them in memory.
+    /// Some member still needs the entries after this index, so any future leader should keep them in memory.
     pub floor: Index,
 }
 
-/// A follower's reply to the appends that it has had so far.
+/// A follower's response to all the `AppendEntries` that it has received so far, or to a lease probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AppendResponse {
-    /// The stamp of the latest of them.
+    /// The latest round received.
     pub round_id: RoundId,
-    /// Whether a handover could rely on the follower.
+    /// The follower's phase, which says whether it could take over.
     pub phase: Phase,
-    /// How they fitted.
+    /// Whether the logs matched.
     pub outcome: Outcome,
 }
 
-/// Where a replica's process is in its life.
+/// Whether a replica is starting, running or stopping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Phase {
-    /// It has been running for less than a lease, and cannot vote yet.
+    /// The replica has run for less than a lease, and cannot vote yet.
     Starting,
-    /// It can vote, and could take over.
+    /// The replica can vote, and could take over.
     Running,
-    /// It can vote, but it stalled as a leader, and has passed no [probe](Body::HealthProbe) since.
+    /// The replica can vote, but must pass a [health probe](Body::HealthProbe) before it is chosen for a handover.
     Probation,
-    /// Its host is about to stop it.
+    /// The host is about to stop the replica.
     Retiring,
 }
 
-/// How an append fitted a follower's log.
+/// The result of a follower's log consistency check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// It fitted.
+    /// The check passed.
     Matched {
-        /// The logs are the same up to here.
+        /// The logs match up to here.
         held: Index,
-        /// And so much of that is on the follower's disk.
+        /// The matching log is on the follower's disk up to here.
         flushed: Index,
     },
-    /// The follower lacks the previous entry. The logs cannot be the same beyond this one of its own.
+    /// The follower lacks the previous entry. Holds the follower's last entry that could match.
     Missing(Position),
-    /// The answer to a [lease probe](Body::LeaseProbe): the follower is there, and says nothing of its log.
+    /// The response to a [lease probe](Body::LeaseProbe), which has no check.
     Present,
 }
 
-/// Asks for a vote.
+/// Raft's `RequestVote`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestVote {
-    /// Whether this only asks if the voter *would* vote in the next term.
+    /// Whether this is a pre-vote, which asks only if the voter *would* vote in the next term.
     pub pre: bool,
-    /// The end of the candidate's log.
+    /// The candidate's last entry: Raft's `lastLogIndex` and `lastLogTerm`.
     pub last: Position,
-    /// The latest release that the candidate knows of.
+    /// The candidate's latest known release.
     pub release: Option<Release>,
 }
 
-/// The protocol's part of a snapshot on its way to a follower. The host carries it, together with its own data.
+/// The protocol's part of Raft's `InstallSnapshot`. The host sends it to the follower together with the host's own
+/// data.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SnapshotMeta {
-    /// The leader that made it.
+    /// The leader that took the snapshot.
     pub header: Header,
-    /// The committed state that the data belongs to.
+    /// The committed state at which the data was taken.
     pub committed_meta: CommittedMeta,
 }

@@ -1,13 +1,15 @@
-//! Finding out whether a replica could lead, without an election.
+//! Health probes: testing whether a replica could lead, without an election.
 //!
-//! A follower sends only small answers, so it may look well though it could not replicate anything. A *probe* rehearses
-//! a commit: the replica flushes a write, sends a large message the way that entries go, and each peer flushes a write
-//! and acknowledges. The probe *passes* if a quorum has done so in time. One test thus covers disks, links and threads.
+//! A follower sends only small responses, so it can look healthy although it could not replicate anything. A probe
+//! imitates a commit. The replica flushes a write and sends a large message on the connection for entries. Each peer
+//! flushes a write and acknowledges. The probe *passes* if a quorum acknowledges in time. One probe thus tests disks,
+//! links and threads.
 //!
-//! A follower probes when its leader is [stalled](crate::leader), and while it is on *probation*: after it has lost the
-//! lead with entries that it could not commit. Until it passes, it is handed no term. One that has resigned must do
-//! clearly better than the stall that it resigned for, or it would get the lead back, and lose another tail. No promise
-//! rests on any of this.
+//! A follower probes when its leader is [stalled](crate::leader), and while it is on *probation*, which starts when a
+//! leader loses its term with uncommitted entries. No leader hands over to a replica on probation. A replica that
+//! resigned must pass stricter probes, or it could regain the lead with the same fault and lose another tail.
+//!
+//! Probes affect only the choice of leader, never safety.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,42 +17,42 @@ use std::time::Duration;
 use crate::raft_core::RaftCore;
 use crate::{Body, DiskState, Header, NodeId, Phase, Time};
 
-/// The pause between probes doubles with each that fails, so many times at most. Probes load a link that is narrow.
+/// The pause between probes doubles after each failure, at most this many times. Probes add load to a slow link.
 const MAX_BACKOFF: u32 = 2;
-/// A replica that has resigned must pass so many probes in a row. One can get through a faulty link by luck.
+/// A replica that resigned must pass this many probes in a row. A single probe can cross a faulty link by luck.
 const PASSES_AFTER_RESIGNING: u32 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Prober {
-    /// When the latest probe began, which also names it.
+    /// When the latest probe began. Also identifies that probe.
     began: Time,
     acknowledged: BTreeMap<NodeId, DiskState>,
-    /// When the last probe passed, and how long it had taken.
+    /// When a probe last passed, and how long that probe took.
     passed: Option<(Time, Duration)>,
     failures: u32,
     next_at: Time,
     pub(crate) probation: Option<Probation>,
     /// Set if the probation began with a resignation.
     recovery: Option<Recovery>,
-    /// It has passed no probe for a leader that is stalled, so it leaves any election to the others until then.
+    /// The replica starts no campaign before this time, because its leader stalled and its own probe has not passed.
     yields_until: Time,
 }
 
-/// How far a replica that has resigned has got in showing that its fault is over.
+/// The probes that a replica has passed since it resigned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Recovery {
-    /// How soon its probes must be acknowledged.
+    /// How soon each probe must be acknowledged.
     limit: Duration,
-    /// How many in a row have passed.
+    /// The number of consecutive passes.
     passes: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Probation {
-    /// Its quorum fell silent, which may be no fault of its own. If it wins again, its tail survives.
+    /// The leader lost its quorum, perhaps through no fault of its own. If it wins again, its tail survives.
     MayCampaign,
-    /// It is known to be at fault, and its longer log would win it every election. So it campaigns only when the others
-    /// have had long enough, since this time or their last leader, to elect one of themselves.
+    /// The replica is known to be faulty, and its longer log would win every election. So it campaigns only after the
+    /// others have had time to elect a leader, counted from this time or from the end of its follower lease.
     Yields(Time),
 }
 
@@ -59,13 +61,13 @@ impl RaftCore {
         self.prober = Prober { probation: Some(probation), ..Prober::default() };
     }
 
-    /// For a leader that has resigned. Its probes must pass within `limit`.
+    /// Starts the probation of a leader that resigned. Its probes must pass within `limit`.
     pub(crate) fn begin_recovery(&mut self, now: Time, limit: Duration) {
         self.begin_probation(Probation::Yields(now));
         self.prober.recovery = Some(Recovery { limit, passes: 0 });
     }
 
-    /// Whether it should leave campaigning to the others for now.
+    /// Whether this replica should leave campaigning to the others for now.
     pub(crate) fn yields_election(&self, now: Time) -> bool {
         match self.prober.probation {
             Some(Probation::Yields(since)) => now < since.max(self.follower_lease_end()) + self.config.longest_lapse(),
@@ -73,20 +75,21 @@ impl RaftCore {
         }
     }
 
-    /// Its leader is stalled, and may resign or die at any moment. Until a probe passes, this replica may have the same fault.
+    /// Delays campaigning unless a probe has passed. Called when the leader is stalled: this replica may have the same
+    /// fault.
     pub(crate) fn yield_if_unfit(&mut self, now: Time) {
         if self.passed_probe(now).is_none() {
             self.prober.yields_until = now + self.config.probe_limit() * 2;
         }
     }
 
-    /// How long its latest probe took, or the one before, if that passed and it could lead.
+    /// The duration of the last probe that passed, if that was recent and this replica could lead.
     pub(crate) fn passed_probe(&self, now: Time) -> Option<Duration> {
         let (passed_at, took) = self.prober.passed.filter(|_| self.phase(now) == Phase::Running)?;
         (now - passed_at < self.config.probe_limit() * 3).then_some(took)
     }
 
-    /// Begins a probe, unless it is too soon after the last.
+    /// Begins a probe, unless the last one was too recent.
     pub(crate) fn probe(&mut self, now: Time) {
         let Prober { next_at, failures, .. } = self.prober;
         if now < next_at || self.retiring || !self.log.membership().is_voter(self.id) {
@@ -97,7 +100,7 @@ impl RaftCore {
         }
         let failures = if now - next_at > self.config.longest_lapse() { 0 } else { failures };
         let pause = self.config.probe_limit() * (1 << failures.min(MAX_BACKOFF));
-        // Groups that share a clock then probe together, and so share the padding.
+        // Rounding makes groups on one clock probe together, so that they share the padding.
         self.prober.next_at = (now + pause).next_multiple_of(pause * 2);
         (self.prober.began, self.prober.failures) = (now, failures + 1);
         self.prober.acknowledged.clear();

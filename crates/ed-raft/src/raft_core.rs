@@ -1,4 +1,7 @@
-//! The state that a replica has in every role: its log, its disk, its promises and its outbox.
+//! The state that a replica has in every role: the log, the disk, the follower lease and the outbox.
+//!
+//! A *follower lease* is the time after hearing a leader during which a replica neither votes nor campaigns. The
+//! leader's lease depends on a quorum of follower leases.
 
 use std::collections::BTreeMap;
 use std::mem::discriminant;
@@ -12,10 +15,11 @@ use crate::{
     Message, NodeId, Payload, Phase, Position, Release, RoundId, Status, Stored, Term, Time, WriteId,
 };
 
-/// The most messages that may wait for the host or for the disk. More are dropped, as the network might drop them.
+/// The most messages that may wait for the host or the disk. Further messages are dropped, as a network might drop
+/// them.
 const MAX_OUTBOX: usize = 64;
-/// A campaign's time limit doubles with each one in a row that fails, so many times at most. That is 3 to 6 seconds
-/// by default, which leaves room for flushes of a second or two.
+/// The election timeout doubles after each failed campaign, at most this many times. By default that reaches 3 to 6
+/// seconds, which allows for flushes of a second or two.
 const MAX_BACKOFF: u32 = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,59 +27,64 @@ pub(crate) struct RaftCore {
     pub(crate) id: NodeId,
     pub(crate) config: Config,
     pub(crate) hard: HardState,
-    /// Whom it has [voted for](Body::EarlyVote) in the term after `hard.term`.
+    /// The [early vote](Body::EarlyVote) cast for the term after `hard.term`.
     early_vote: Option<(NodeId, Incarnation)>,
     pub(crate) log: Log,
     pub(crate) disk: Disk,
     /// When to start the next campaign, unless this replica leads.
     pub(crate) campaign_at: Time,
-    /// What has happened since a leader was last known.
+    /// Reset whenever a leader is known.
     pub(crate) election: ElectionState,
-    /// Whether its host is about to stop it.
+    /// Whether the host is about to stop this replica.
     pub(crate) retiring: bool,
     pub(crate) prober: Prober,
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub(crate) received: u64,
     /// See [`Replica::note_disk_wait`](crate::Replica::note_disk_wait).
     pub(crate) disk_wait: Duration,
-    /// A release that named the end of its log. That of a later term, which never settled, must not hide it.
+    /// A release that matched the end of this log. Kept apart, because the release of a later term that never settled
+    /// replaces `hard.release`.
     released_end: Option<Release>,
     /// The latest term whose leader is known to have stepped down with no successor.
     pub(crate) stepped_down: Option<Term>,
-    /// The term, the stamp and the arrival of the leader's message that [delays](Self::note_delay) are measured from.
+    /// The term, send time and arrival time of the leader's fastest message: the baseline for [`Self::note_delay`].
     quickest_message: (Term, Time, Time),
     /// See [`Replica::death_notices_used`](crate::Replica::death_notices_used).
     pub(crate) death_notices_used: u64,
-    /// It promised the leader of this term not to vote or campaign until this time.
+    /// The term that the follower lease was granted to, and when the lease ends.
     follower_lease: (Term, Time),
-    /// The leader that it last followed.
+    /// The last leader that this replica followed.
     pub(crate) followed: Option<NodeId>,
-    /// When three quarters of that promise have passed. A pre-vote binds nobody, so it can take place in the last quarter.
+    /// The start of the follower lease's last quarter. A pre-vote binds no voter, so it may run from then on.
     pre_vote_from: Time,
-    /// Each voter's latest message that a promise keeps this replica from acting on. Hearing the leader drops them.
+    /// Each voter's latest message that must wait for the follower lease to end. Hearing the leader clears these.
     deferred: BTreeMap<NodeId, Message>,
-    /// It may have made a promise before it started, to a term that it never stored. No release can void that one.
+    /// No vote is cast before this time. The previous process may have granted a lease to a term that it never stored,
+    /// so no release shortens this wait.
     starting_until: Time,
-    /// A longer lease is being stored. Until that write is on disk, it promises no more than this one.
+    /// While the write of a longer lease is in flight: the longest lease that may be granted, and that write.
     shorter_lease: Option<(Duration, WriteId)>,
-    /// The loss that its disk still records, until this write is there.
+    /// A data loss that the disk still records, and the write that clears the record.
     ending_loss: Option<(Status, WriteId)>,
-    /// Messages, each with the write that must be on disk before it goes.
+    /// Queued messages, each with the write that must be on disk before the message is sent.
     outbox: Vec<(WriteId, Message)>,
     seed: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct ElectionState {
-    /// The terms that this replica has campaigned for, and the time limits that it has let pass for its disk's sake.
+    /// The exponent of the election backoff: campaigns started, plus timeouts spent waiting for a disk.
     pub(crate) campaigns: u32,
-    /// Whether it has stood back for another's pre-vote. It does so once only: that other may be unable to hear.
+    /// Whether this replica has yielded to another's pre-vote. It yields only once, since the other may not be
+    /// receiving.
     pub(crate) has_yielded: bool,
-    /// It has voted, and begins no campaign until then: the candidate may be waiting for another voter's slower disk.
+    /// After voting, the replica starts no campaign before this time. The candidate may be waiting for a slower voter's
+    /// disk.
     pub(crate) waits_until: Time,
-    /// Whether it would have won, but for the disks that have lost their data.
+    /// Whether this replica would have won the election if fewer disks had lost data.
     pub(crate) data_lost: bool,
-    /// See [`Replica::guess`](crate::Replica::guess): the term that it led, the follower, and from when to name it.
+    /// For [`Replica::guess`](crate::Replica::guess): the term that this replica led, the follower to name, and from
+    /// when.
     pub(crate) guess: Option<(Term, NodeId, Time)>,
 }
 
@@ -113,7 +122,7 @@ impl RaftCore {
             config,
         };
         core.campaign_after(core.starting_until);
-        // It may have been restarted for a fault that it still has, and its tail would win it the election.
+        // A leader may have been restarted for a fault that persists, and its uncommitted tail would win the election.
         if core.hard.vote.is_some_and(|(vote, _)| vote == id)
             && core.log.last().term == core.term()
             && !core.log.is_all_committed()
@@ -127,8 +136,8 @@ impl RaftCore {
         self.hard.term
     }
 
-    /// What it says of itself. It goes on reporting a loss of data until its disk no longer records one: others count
-    /// the replicas that have lost data, and a crash before then would make it one of them again.
+    /// The disk state to put in messages. A data loss is reported until the disk stops recording the loss: other
+    /// replicas count losses, and a crash before that write would bring this loss back.
     pub(crate) fn disk_state(&self) -> DiskState {
         match self.ending_loss {
             Some((status, write)) if !self.disk.has_completed(write) => DiskState { status, ..self.hard.disk_state },
@@ -141,20 +150,20 @@ impl RaftCore {
         (self.hard.term, self.hard.vote) = (term, vote);
     }
 
-    /// Votes for `successor` in the next term, and stays in this one, where it may have to send entries again. Only a
-    /// leader that has released its term may: its log no longer changes, so all that it commits is in its successor's.
+    /// Votes for `successor` in the next term, but stays in this term in order to resend entries. Only a leader that
+    /// has released its term may do so: its log is final, so the successor holds everything that it can still commit.
     pub(crate) fn vote_early(&mut self, successor: NodeId, candidate: Incarnation) {
         self.early_vote = Some((successor, candidate));
         self.send(successor, Body::EarlyVote { candidate, last: self.log.last() });
     }
 
-    /// What its disk should hold. After an early vote that is the next term, in which a restart must find it.
+    /// The hard state to store. After an early vote this has the next term, so that a restart cannot vote twice.
     pub(crate) fn hard_to_store(&self) -> HardState {
         self.early_vote.map_or(self.hard, |vote| HardState { term: self.term().next(), vote: Some(vote), ..self.hard })
     }
 
-    /// See [`Replica::force_new_history`](crate::Replica::force_new_history). Its promises still bind it, because the old history's leader
-    /// may be counting on them.
+    /// See [`Replica::force_new_history`](crate::Replica::force_new_history). The follower lease stays in force,
+    /// because the old history's leader may rely on it.
     pub(crate) fn force_new_history(&mut self, now: Time, history: HistoryId, term: Term) {
         let first = Position { term: term.max(self.term()), index: self.log.last().index.max(Index(1)) + 1 };
         let committed_meta = CommittedMeta::for_new_history(history, first, Membership::of_voters([self.id]));
@@ -173,11 +182,11 @@ impl RaftCore {
         self.deferred.clear();
     }
 
-    // Promises and timers.
+    // The follower lease and timers.
 
-    /// Promises the leader of the current term not to vote or campaign for the lease that it has `asked` for, or for as
-    /// much of that as a restart would wait out. Returns the lease promised. An earlier `now` than the last takes nothing
-    /// back, since the leader is serving on what it has been told.
+    /// Grants the current term's leader the lease that it `asked` for, capped at what a restart would wait. Returns the
+    /// granted lease. A `now` earlier than the last never shortens the follower lease, which the leader already relies
+    /// on.
     pub(crate) fn grant_lease(&mut self, now: Time, asked: Duration) -> Duration {
         self.store_lease(now, asked.min(Config::MAX_LEASE));
         let lease = asked.min(self.stored_lease());
@@ -185,7 +194,7 @@ impl RaftCore {
         self.pre_vote_from = self.pre_vote_from.max(now + (lease - lease / 4));
         self.election = ElectionState::default();
         self.deferred.clear();
-        // A leader's last release, or its death notice, can overtake the last things that it said.
+        // A leader's release or death notice can overtake its last appends.
         if self.stepped_down != Some(self.term()) {
             self.campaign_after(self.pre_vote_from.max(self.starting_until));
         }
@@ -195,8 +204,8 @@ impl RaftCore {
         lease
     }
 
-    /// Returns by how much a message of the leader's took longer to arrive than the quickest did, at least. A queue that
-    /// grows slowly thus adds up. An eighth of the time since is put down to the rates of the clocks.
+    /// Returns a lower bound on how much longer this message took to arrive than the leader's fastest message. Using a
+    /// fixed baseline detects a queue that grows slowly. An eighth of the elapsed time is allowed for clock drift.
     pub(crate) fn note_delay(&mut self, now: Time, round_id: RoundId) -> Duration {
         let (term, sent, arrived) = self.quickest_message;
         let delay = ((now - arrived) * 7 / 8).saturating_sub(round_id.sent - sent);
@@ -207,7 +216,7 @@ impl RaftCore {
         delay
     }
 
-    /// Has `lease` stored: at once if it is longer than the last, and otherwise once it covers every earlier promise.
+    /// Updates the stored lease: at once if `lease` is longer, and otherwise once `lease` covers every earlier grant.
     pub(crate) fn store_lease(&mut self, now: Time, lease: Duration) {
         if lease > self.hard.lease {
             let stored = self.stored_lease();
@@ -218,7 +227,7 @@ impl RaftCore {
         }
     }
 
-    /// The least that its next start would wait, whenever it crashed.
+    /// The shortest wait that a restart would observe, whenever the crash came.
     fn stored_lease(&self) -> Duration {
         match self.shorter_lease {
             Some((lease, write)) if !self.disk.has_completed(write) => lease.min(self.hard.lease),
@@ -243,20 +252,21 @@ impl RaftCore {
         }
     }
 
-    /// Whether a promise forbids voting and campaigning.
+    /// Whether a follower lease, or the wait after a start, forbids voting and campaigning.
     pub(crate) fn is_vote_blocked(&self, now: Time) -> bool {
         now < self.free_at(false)
     }
 
-    /// From when it may take part in a vote, or in a `pre`-vote.
+    /// The earliest time at which this replica may take part in a vote, or in a pre-vote if `pre`.
     pub(crate) fn free_at(&self, pre: bool) -> Time {
         let (term, until) = self.follower_lease;
         let until = if pre { self.pre_vote_from } else { until };
         if self.is_released_from(term) { self.starting_until } else { self.starting_until.max(until) }
     }
 
-    /// From when it may act on `message`. A promise covers a candidate's term too, since taking that up would depose the
-    /// leader. And a pre-vote that is granted may win the campaign its own vote.
+    /// The earliest time at which `message` may be handled. A request with a later term waits for the whole follower
+    /// lease, because adopting that term would depose the leader. A granted pre-vote also waits, because it may start a
+    /// real campaign.
     pub(crate) fn may_act_at(&self, message: &Message) -> Time {
         match message.body {
             Body::RequestVote(request) => self.free_at(request.pre && message.header.term <= self.term()),
@@ -265,7 +275,7 @@ impl RaftCore {
         }
     }
 
-    /// Keeps `message` until [it may act](Self::may_act_at). That is no different from a network that delays the message.
+    /// Holds `message` until [`Self::may_act_at`]. To the protocol, this is the same as network delay.
     pub(crate) fn defer(&mut self, message: Message) {
         if self.log.membership().is_voter(message.header.from) {
             self.deferred.insert(message.header.from, message);
@@ -280,7 +290,7 @@ impl RaftCore {
         std::mem::take(&mut self.deferred).into_values()
     }
 
-    /// Whether its promise would still bind it, but for the death notice of the leader that it was made to.
+    /// Whether the follower lease would still be in force without the leader's death notice.
     pub(crate) fn is_freed_by_death_notice(&self, now: Time) -> bool {
         let (term, until) = self.follower_lease;
         now < until && self.hard.release == Some(Release::posthumous(term))
@@ -298,19 +308,19 @@ impl RaftCore {
         self.hard.release = self.hard.release.max(release);
     }
 
-    /// Whether its log ends just where its last term's leader said that the term did.
+    /// Whether the log ends exactly at a known release.
     pub(crate) fn holds_a_whole_term(&self) -> bool {
         [self.hard.release, self.released_end].contains(&Some(Release(self.log.last())))
     }
 
-    /// Sets the next campaign a little after `free`, so that replicas that are freed together seldom clash.
+    /// Schedules the next campaign a random time after `free`, to avoid split votes.
     pub(crate) fn campaign_after(&mut self, free: Time) {
         let quarter = self.config.stagger / 4;
         let delay = if self.config.preferred { self.up_to(quarter / 4) } else { quarter + self.up_to(quarter) };
         self.campaign_at = free + delay;
     }
 
-    /// Leaves time for a campaign, this replica's or another's, to finish.
+    /// Schedules the next campaign one election timeout from now, so that the current campaign can finish.
     pub(crate) fn await_campaign(&mut self, now: Time) {
         let limit = self.config.stagger * (1 << self.election.campaigns.min(MAX_BACKOFF));
         self.campaign_at = now + limit + self.up_to(limit);
@@ -320,7 +330,7 @@ impl RaftCore {
         self.election.campaigns <= MAX_BACKOFF
     }
 
-    /// Whether a vote or a vote request has yet to leave, because it is not on disk.
+    /// Whether a vote or a `RequestVote` is still waiting for the disk.
     pub(crate) fn waits_for_disk(&self) -> bool {
         self.outbox.iter().any(|(needs, it)| !self.disk.has_completed(*needs) && it.body.is_control())
     }
@@ -349,11 +359,13 @@ impl RaftCore {
         self.disk.truncate(last);
     }
 
-    // Standing.
+    // The disk state.
 
-    /// Becomes verified if its admission is both committed and flushed. Having caught up would not be enough: votes and
-    /// answers of the earlier incarnation may still be on their way, and only a committed admission defeats them.
-    /// Nothing else ends a known loss: entries may be unflushed, or come from a deposed leader.
+    /// Becomes verified if this incarnation's admission is both committed and flushed.
+    ///
+    /// Catching up is not enough: the earlier incarnation's votes and responses may still be in flight, and only a
+    /// committed admission invalidates them. Nothing else ends a known data loss either, since entries may be unflushed
+    /// or come from a deposed leader.
     pub(crate) fn try_verify(&mut self) {
         let member = self.log.committed_meta().membership().member(self.id);
         let admission = member.and_then(|member| member.admitted_at(self.hard.disk_state.incarnation));
@@ -383,7 +395,7 @@ impl RaftCore {
         Message { to, header: self.header(), body }
     }
 
-    /// Queues a message. One that casts or seeks a real vote waits until the term and the vote are on disk.
+    /// Queues a message. A real vote or `RequestVote` waits until the term and the vote are on disk.
     pub(crate) fn send(&mut self, to: NodeId, body: Body) {
         let needs = match &body {
             Body::VoteResponse { pre: false, .. } | Body::EarlyVote { .. } => {
@@ -397,13 +409,14 @@ impl RaftCore {
         }
     }
 
-    /// Queues a message behind a write that is made only to test the disk. It replaces any earlier one of its kind.
+    /// Queues a message behind a write whose only purpose is to test the disk. Replaces any queued message of the same
+    /// kind for the same receiver.
     pub(crate) fn send_after_a_flush(&mut self, to: NodeId, body: Body) {
         self.outbox.retain(|(_, it)| it.to != to || discriminant(&it.body) != discriminant(&body));
         self.outbox.push((self.disk.rewrite(), self.message(to, body)));
     }
 
-    /// Moves those queued messages to `out` that are `wanted` and no longer wait for the disk.
+    /// Moves to `out` the queued messages that are `wanted` and whose writes are on disk.
     pub(crate) fn drain_outbox(&mut self, wanted: impl Fn(&Body) -> bool, out: &mut Vec<Message>) {
         let ready = self.outbox.extract_if(.., |(needs, it)| self.disk.has_completed(*needs) && wanted(&it.body));
         out.extend(ready.map(|(_, message)| message));

@@ -1,7 +1,7 @@
-//! The three roles, and everything that takes a replica from one to another.
+//! The three roles, and the transitions between them. Every message and timer is dispatched here.
 //!
 //! ```text
-//!          promise nearly over   it is over, and pre-votes       quorum of votes
+//!         lease nearly over      lease over, quorum of pre-votes  quorum of votes
 //!  Follower ---------------> Candidate (pre) ---------> Candidate ---------------> Leader
 //!     ^  `------------------------------------------------^                          |
 //!     |                   named in a release                                         |
@@ -32,9 +32,11 @@ impl Role {
         if message.to != core.id || !shares_history(core, header) {
             return;
         }
-        // A replica with no history listens to anyone, but a release or a lease probe counts only within its own.
+        // An empty replica accepts messages of any history, but releases and lease probes count only within one
+        // history.
         let is_own_history = header.history == core.log.history();
-        // Probes belong to no term, and an early vote belongs to the one after its sender's.
+        // Handled before the term check: health probes have no term, and an early vote is for the term after its
+        // sender's.
         match (&message.body, &mut *self) {
             (Body::HealthProbe(_), Self::Leader(leader)) if leader.is_stalled() => return,
             (&Body::HealthProbe(began), _) if core.log.membership().is_voter(header.from) => {
@@ -78,14 +80,14 @@ impl Role {
     fn step_in_term(&mut self, core: &mut RaftCore, now: Time, message: Message, is_own_history: bool) {
         let Message { header, body, .. } = message;
         match (body, &mut *self) {
-            // A term has one leader, so these cannot be true.
+            // A term has only one leader, so these messages are invalid.
             (Body::AppendEntries(_) | Body::LeaseProbe(_), Self::Leader(_)) => {}
             (Body::AppendEntries(append), _) => {
                 core.note_delay(now, append.round_id);
                 self.follow(core, now, header).on_append(core, now, header.from, append)
             }
             (Body::LeaseProbe(round_id), _) if is_own_history => {
-                // An answer would win the leader nothing, and a backlog of such lease probes must not put off an election.
+                // The probe is too old to renew a lease, and a backlog of old probes must not delay an election.
                 if core.note_delay(now, round_id) > round_id.lease {
                     return core.yield_if_unfit(now);
                 }
@@ -136,7 +138,7 @@ impl Role {
         core.take_deferred().for_each(|message| self.step(core, now, message));
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(core) => {
-                // Until a follower's promise has run out and it has campaigned, it would send clients back here.
+                // A follower would redirect clients back here until its follower lease ends and it campaigns.
                 let forgotten_at = now + core.config.patience();
                 core.election.guess = leader.missing_for_quorum(core).map(|id| (core.term(), id, forgotten_at));
                 self.step_down(core, now)
@@ -152,7 +154,7 @@ impl Role {
             _ if now >= core.campaign_at && (core.waits_for_disk() || now < core.election.waits_until) => {
                 self.wait_for_disk(core, now)
             }
-            // A retiring replica begins no other campaign, so it gives its voters' disks all the time that it can.
+            // A retiring replica starts no further campaign, so it waits as long as possible for its voters' disks.
             Self::Candidate(own) if now >= core.campaign_at && !own.pre && core.retiring && core.can_back_off() => {
                 self.wait_for_disk(core, now)
             }
@@ -170,7 +172,7 @@ impl Role {
         }
     }
 
-    /// What a replica that does not lead tells clients.
+    /// The refusal that a follower or a candidate gives to clients.
     pub(crate) fn refusal(&self) -> Refusal {
         match self {
             Self::Follower(follower) => Refusal::NotLeader(follower.leader.or(follower.leader_to_be)),
@@ -196,7 +198,7 @@ impl Role {
         }
     }
 
-    /// Whether a message is of the current term, after moving on to its term if that is later.
+    /// Adopts the message's term if that is later. Returns whether the message is of the current term.
     fn shares_term(&mut self, core: &mut RaftCore, now: Time, header: Header) -> bool {
         if header.term > core.term() {
             self.become_follower(core, now);
@@ -205,8 +207,8 @@ impl Role {
         header.term == core.term()
     }
 
-    /// Becomes a follower of nobody. A leader thereby releases its term, if only to itself: should it win the next
-    /// one, its epoch will have ended whole.
+    /// Becomes a follower with no leader. A leader also records its own release, so that the epoch ends whole if the
+    /// same replica wins the next term.
     pub(crate) fn become_follower(&mut self, core: &mut RaftCore, now: Time) {
         if let Self::Leader(leader) = self {
             if let Some(probation) = leader.probation(core, now) {
@@ -235,7 +237,7 @@ impl Role {
         if !request.pre {
             core.election.waits_until = now + core.config.lease;
         }
-        // Stand back and let it finish. But of two whose pre-votes cross, the one with the better claim goes on.
+        // Yield to the candidate. If two pre-votes cross, the longer log continues, or else the lower id.
         let has_better_claim = (request.last, core.id) < (core.log.last(), from.from);
         match self {
             Self::Follower(follower) => {
@@ -255,7 +257,7 @@ impl Role {
         match successor {
             Some(id) if id == core.id && release == Release(core.log.last()) => self.campaign(core, now, false),
             Some(_) => {}
-            // Nobody knows who has the best log, so all try at once, and their pre-votes sort it out.
+            // The leader is dead and the longest log is unknown, so every follower starts a pre-vote at once.
             None if release == Release::posthumous(core.term()) && core.election.has_yielded => {}
             None if release == Release::posthumous(core.term()) => core.campaign_at = now,
             None => {
@@ -265,8 +267,8 @@ impl Role {
         }
     }
 
-    /// Lets a time limit pass with no campaign, since a new term would need yet another flush from each slow disk. A
-    /// candidate waits longer next time. A follower forgets whom it was sending clients to, who may be dead.
+    /// Skips a campaign, because a new term would need another flush from each slow disk. A candidate doubles its
+    /// timeout. A follower stops redirecting clients to the leader or candidate that it knew, which may be dead.
     fn wait_for_disk(&mut self, core: &mut RaftCore, now: Time) {
         match self {
             Self::Candidate(_) => core.election.campaigns += 1,
@@ -305,7 +307,7 @@ impl Role {
     }
 }
 
-/// Whether a message belongs to this replica's history. Any other history is ignored, terms and all.
+/// Whether a message may belong to this replica's history. Other histories are ignored, whatever their terms.
 fn shares_history(core: &RaftCore, header: Header) -> bool {
     header.history.zip(core.log.history()).is_none_or(|(theirs, ours)| theirs == ours)
 }

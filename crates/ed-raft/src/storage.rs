@@ -1,4 +1,4 @@
-//! What a replica asks its host to keep, and what it must be told when it starts again.
+//! The state that the host stores for a replica, and passes back at a restart.
 
 use std::time::Duration;
 
@@ -8,40 +8,40 @@ use crate::{
     CommittedMeta, DiskState, Entry, HistoryId, Incarnation, Index, Membership, NodeId, Release, Status, Term,
 };
 
-/// What the host knows about its disk at a start. A disk cannot vouch for itself, so the host needs evidence that is
-/// kept somewhere else, such as a file in memory that every flush updates.
+/// What the host knows about its disk at startup. A disk cannot show that it is current, so the host needs outside
+/// evidence, such as a tmpfs file that every flush updates.
 #[derive(Clone, Copy, Debug)]
 pub struct Boot {
-    /// Names an unbroken life of the disk. It may be the same as at the last start **only** if the disk provably holds
-    /// everything that was ever reported flushed. Otherwise it is a new random number, and the replica is unverified.
+    /// Identifies one continuous life of the disk. Reuse the previous value **only** if the disk provably holds every
+    /// write that was reported flushed. Otherwise pass a new random number, which makes the replica unverified.
     pub disk_incarnation: u64,
-    /// Names the latest occasion on which this disk was *known* to have lost data, however long ago.
+    /// Identifies the last time, however long ago, that this disk was *known* to have lost data.
     pub loss: Option<u64>,
-    /// The source of all the replica's randomness. It must be new at every start.
+    /// Seeds all of the replica's randomness. Must be new at every start.
     pub seed: u64,
 }
 
-/// The state beside the log that must survive a restart.
+/// The state besides the log that must survive a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HardState {
-    /// The latest term that the replica has seen.
+    /// The latest term seen: Raft's `currentTerm`.
     pub term: Term,
-    /// Whom it voted for in that term. Another incarnation of the same member is another candidate.
+    /// The vote in that term: Raft's `votedFor`. Another incarnation of the same member is a different candidate.
     pub vote: Option<(NodeId, Incarnation)>,
-    /// The latest release that it knows of. Keeping it lets a group that was stopped in good order go on without a cut.
+    /// The latest known release. Storing it lets a group restart after a clean shutdown without a cut.
     pub release: Option<Release>,
-    /// No promise not to vote that it has made lasts longer than this, so its next start waits as long.
+    /// An upper bound on every follower lease in force. After a restart, the replica waits this long before voting.
     pub lease: Duration,
-    /// Its incarnation and status.
+    /// The replica's incarnation and status.
     pub disk_state: DiskState,
-    /// The [`Boot::disk_incarnation`] under which it took its own.
+    /// The [`Boot::disk_incarnation`] under which the replica took its incarnation.
     pub disk_incarnation: u64,
-    /// The [`Boot::loss`] that its status already allows for.
+    /// The [`Boot::loss`] that the status already reflects.
     pub loss: Option<u64>,
 }
 
 impl HardState {
-    /// The state in which to start. While the disk's incarnation lasts, the standing stays as it was.
+    /// The hard state to start with. `disk_state` is kept only if the disk's incarnation is unchanged.
     pub(crate) fn at_start(stored: &Stored, boot: Boot, fresh: Incarnation, lease: Duration) -> Self {
         let (has_snapshot, stored) = (stored.committed_meta.history().is_some(), stored.hard);
         let status = match stored {
@@ -62,48 +62,48 @@ impl HardState {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub u64);
 
-/// One change to what is stored. It must reach the disk whole or not at all, and after every earlier one.
+/// One change to the stored state. Each write must reach the disk atomically, and after every earlier write.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Write {
     /// The hard state, if it changed.
     pub hard: Option<HardState>,
-    /// Replaces the whole log. The host's data from the same [`SnapshotMeta`](crate::SnapshotMeta) must be stored no later.
+    /// A snapshot that replaces the whole log. The host must store the snapshot's data no later than this write.
     pub snapshot: Option<CommittedMeta>,
-    /// The entries that stay. Any stored beyond this index are dropped.
+    /// Stored entries after this index are dropped.
     pub after: Index,
-    /// The entries that follow them.
+    /// The entries to append after `after`.
     pub entries: Vec<Entry>,
     /// An index that is known to be committed.
     pub commit: Index,
 }
 
-/// All that a replica has stored: the sum of its writes.
+/// A replica's stored state: the result of applying all its writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stored {
     /// The last hard state written.
     pub hard: Option<HardState>,
-    /// The committed state that the host's snapshot holds, if it has one.
+    /// The committed state at the host's snapshot.
     pub committed_meta: CommittedMeta,
-    /// The log after the committed metadata's last entry.
+    /// The log after `committed_meta`.
     pub entries: Vec<Entry>,
     /// An index that is known to be committed.
     pub commit: Index,
 }
 
-/// A write does not continue what is stored, so an earlier one is missing.
+/// A write does not continue the stored log, so an earlier write is missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a write that follows index {0} does not continue the stored log")]
 pub struct Gap(pub Index);
 
 impl Stored {
-    /// What each of a group's first members must have stored, along with the same first state of the host's, before any
-    /// of them starts. Store it once only: a member that has lost it, or joins later, starts from [`Stored::default`].
+    /// The state that each of a group's first members must store, with identical host data, before any member starts.
+    /// Store it only once. A member that loses it, or joins later, starts from [`Stored::default`].
     pub fn initial(history: HistoryId, voters: impl IntoIterator<Item = NodeId>) -> Self {
         let committed_meta = CommittedMeta::initial(history, Membership::of_voters(voters));
         Self { commit: committed_meta.last().index, committed_meta, ..Self::default() }
     }
 
-    /// Adds the next write.
+    /// Applies the next write.
     pub fn apply(&mut self, write: Write) -> Result<(), Gap> {
         if let Some(committed_meta) = write.snapshot {
             *self = Self { hard: self.hard, commit: committed_meta.last().index, committed_meta, entries: Vec::new() };
@@ -120,8 +120,8 @@ impl Stored {
         Ok(())
     }
 
-    /// Takes out the oldest committed entries, leaving `kept_bytes` of them for followers that lag, and returns the index
-    /// that they follow. The host must apply them: its state is always at [`Self::committed_meta`].
+    /// Removes the oldest committed entries, keeping `kept_bytes` for lagging followers. Returns the removed entries
+    /// and the index before them. The host must apply them, so that its state stays at [`Self::committed_meta`].
     pub fn take_committed(&mut self, kept_bytes: u64) -> (Index, Vec<Entry>) {
         let base = self.committed_meta.last().index;
         let (mut count, mut kept) = (self.commit.since(base) as usize, 0);

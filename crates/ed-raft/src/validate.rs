@@ -1,11 +1,11 @@
-//! What no replica can have sent. Such a message comes of a bug or of damage, and is dropped as if it had been lost.
+//! Validation of incoming messages. An invalid message comes from a bug or from corruption, and is dropped.
 //!
-//! This is no defence against a liar, who could say possible things that are false. It keeps out only what would break
-//! the invariants that the rest of the crate takes for granted, and so stop the process, now or at every later start.
+//! This is no defence against a malicious peer, which can send valid but false messages. It rejects only messages that
+//! would break this crate's invariants and so crash the process, at once or at every later start.
 
 use crate::{AppendEntries, Body, Header, Index, Message, Payload, Position, SnapshotMeta, Term};
 
-/// No term or index ever gets this far, so there is always room to count on from one.
+/// An upper bound on terms and indexes, so that adding to them cannot overflow.
 const UNREACHABLE: u64 = 1 << 62;
 
 impl Message {
@@ -19,7 +19,7 @@ impl Message {
 }
 
 impl AppendEntries {
-    /// Each term of a log begins with a settle entry, and terms never fall, nor pass the leader's.
+    /// Checks that each term starts with a settle entry, and that terms never decrease or exceed the leader's.
     fn is_valid(&self, leader: Header) -> bool {
         let mut term = self.previous.term;
         let is_in_order = self.entries.iter().all(|entry| {
@@ -43,7 +43,7 @@ impl SnapshotMeta {
     }
 }
 
-/// Whether `leader` could have an entry at `position`, or its first snapshot.
+/// Whether `position` could be an entry of `leader`, or its first snapshot.
 fn is_within(position: Position, leader: Header) -> bool {
     let is_entry = (Term(1)..=leader.term).contains(&position.term) && (1..UNREACHABLE).contains(&position.index.0);
     leader.history.is_some() && (is_entry || position == Position { term: Term(0), index: Index(1) })

@@ -1,6 +1,6 @@
-//! What an operator can ask for. An order only states a wish, and the [planner](crate::plan) finds the moves.
+//! Admin operations. An operation only changes the desired state, and the [planner](crate::plan) finds the moves.
 //!
-//! Giving an order twice is the same as giving it once, so whoever is unsure whether it arrived sends it again.
+//! Every operation is idempotent, so a caller that gets no reply can send the operation again.
 
 use std::collections::BTreeSet;
 
@@ -8,19 +8,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Node, NodeEntry, NodeState, Placement};
 
-/// A wish about the cluster. Nodes are named by their ids.
+/// A requested change to the cluster. Nodes are named by id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum AdminOp {
-    /// Adds a node, or gives one that is there new addresses.
+    /// Adds a node, or changes an existing node's addresses.
     Add(NodeEntry),
-    /// A running node's word on its own addresses. Another node may have had them, and not yet have announced its own.
+    /// A running node's report of its own addresses. Clashes are allowed: the previous owner of an address may not have
+    /// announced its new one yet.
     Announce(NodeEntry),
-    /// Takes a node's replicas away from it.
+    /// Moves all replicas off a node.
     Drain(String),
-    /// Undoes a drain, or a removal that has not finished. The moves under way turn back.
+    /// Cancels a drain, or an unfinished removal. Moves in progress are reversed.
     Undrain(String),
-    /// Drains a node, dead or alive, and then forgets it.
+    /// Drains a node, dead or alive, and then removes it from the placement.
     Remove(String),
     /// Removes one node and adds another in one step, so that the replicas move only once.
     Replace {
@@ -29,11 +30,11 @@ pub enum AdminOp {
         /// The node to add.
         new: NodeEntry,
     },
-    /// Gives shards another home zone.
+    /// Changes the home zone of some shards.
     Home {
         /// The shards.
         shards: Vec<u32>,
-        /// Their home.
+        /// The new home zone.
         zone: String,
     },
     /// Sets [`Placement::pace`].
@@ -42,12 +43,12 @@ pub enum AdminOp {
     Set {
         /// The setting.
         name: String,
-        /// Its new value.
+        /// The new value.
         value: String,
     },
 }
 
-/// Why an order was refused.
+/// Why an admin operation was refused.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct BadAdminOp(String);
@@ -70,7 +71,7 @@ fn refuse<T>(why: String) -> Result<T, BadAdminOp> {
 }
 
 impl Placement {
-    /// The next version, or `None` if this one already says what `op` does.
+    /// The next version of the placement, or `None` if `op` changes nothing.
     pub fn apply(&self, op: &AdminOp) -> Result<Option<Self>, BadAdminOp> {
         let mut draft = self.clone();
         match op {
@@ -135,7 +136,7 @@ impl Placement {
         Ok(())
     }
 
-    /// The replica of `group` in the zone of `node`. If there is none, it is on its way to another zone.
+    /// The replica that replaces the one of `group` on `node`: in the same zone, or else joining in a new zone.
     fn in_place_of(&self, node: &Node, group: u32) -> Option<u32> {
         let placed = self.group(group);
         let is_new_zone = |zone: &String| {
@@ -184,7 +185,7 @@ impl Placement {
         Ok(())
     }
 
-    /// Turns back the move, if there is one, that was bringing `shard` to a zone that is no longer its home.
+    /// Reverses any move that was bringing `shard` to `old_home`.
     fn turn_back_from(&mut self, old_home: &str, shard: u32) -> Option<()> {
         let to = self.replicas(shard).find(|it| it.zone == old_home && self.group(shard).joining.contains(&it.number));
         let is_given_up = |node: &&Node| node.is_active() && self.replicas(shard).all(|other| other.zone != node.zone);

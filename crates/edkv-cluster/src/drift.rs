@@ -1,10 +1,10 @@
-//! Where a cluster file no longer says what its cluster does. After `edkv init` the file only tells a node where to
-//! find the cluster, so an operator who has edited anything else must hear that the edit is not used.
+//! Differences between the cluster file and the running cluster. After `edkv init`, a node uses the file only to find
+//! the cluster, so an operator who edits anything else needs a warning that the edit has no effect.
 
 use crate::{ClusterFile, Placement};
 
 impl Placement {
-    /// One line for each thing in `file` that is not used, with the command that would make the change, if any does.
+    /// One line for each value in `file` that differs from the cluster's, with any command that would make the change.
     pub fn unused_in(&self, file: &ClusterFile) -> Vec<String> {
         let mut lines = Vec::new();
         let mut compare = |what: &str, in_file: &str, in_force: &str, advice: &str| {

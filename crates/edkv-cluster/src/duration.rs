@@ -1,4 +1,4 @@
-//! Lengths of time, such as `"250ms"`.
+//! Parsing and printing durations, such as `"250ms"`.
 
 use std::time::Duration;
 
@@ -7,10 +7,10 @@ use serde::Deserializer;
 
 pub(crate) use humantime_serde::serialize;
 
-/// Any longer time is taken for this, so that no sum with an `Instant`, and no small multiple, can overflow.
+/// The cap on durations, so that adding one, or a small multiple, to an `Instant` cannot overflow.
 const LONGEST: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
-/// Reads a length of time that an operator has given. One of over a century is taken for a century.
+/// Parses a duration given by an operator, capped at a century.
 #[expect(clippy::disallowed_methods, reason = "this is the replacement")]
 pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
     humantime::parse_duration(text).map(|duration| duration.min(LONGEST))
@@ -20,7 +20,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
     humantime_serde::deserialize(deserializer).map(|duration: Duration| duration.min(LONGEST))
 }
 
-/// The same, for a setting that can be switched off. As text, that is written `"off"`.
+/// For a duration that can be switched off, which is written `"off"`.
 pub(crate) mod optional {
     use std::time::Duration;
 

@@ -13,54 +13,54 @@ use crate::{Settings, Timing, Window, size};
 /// Why a cluster file was refused.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The file could not be read at all.
+    /// The file could not be read.
     #[error("cannot read the cluster file {}: {reason}", path.display())]
     Unreadable {
-        /// Where it was looked for.
+        /// The file's path.
         path: PathBuf,
-        /// What the operating system said.
+        /// The operating system's error.
         reason: io::Error,
     },
-    /// It is not TOML, or a field is unknown, missing or of the wrong type. The message quotes the line.
+    /// The file is not TOML, or a field is unknown, missing or of the wrong type. The message quotes the line.
     #[error("bad cluster file: {0}")]
     Malformed(toml::de::Error),
-    /// A field has a value that no cluster could run with.
+    /// A field has an unusable value.
     #[error("bad cluster file: `{field}` {problem}")]
     Invalid {
         /// The field, such as `window.age` or `node[2].peer`.
         field: String,
-        /// What is wrong with it.
+        /// What is wrong with the value.
         problem: String,
     },
 }
 
-/// A cluster as its operator describes it. One that was parsed has passed [`ClusterFile::validate`].
+/// The contents of a cluster file. Parsing also runs [`ClusterFile::validate`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
-    /// Tells this cluster's nodes and disks from another's.
+    /// The cluster's name, which distinguishes its nodes and disks from another cluster's.
     pub name: String,
-    /// How many shards the keys are split into.
+    /// The number of shards.
     pub shards: u32,
-    /// How many replicas each shard has, each in a zone of its own.
+    /// The number of replicas of each shard, each in a different zone.
     pub replicas: usize,
-    /// Shard `s` is at home in `leader_zones[s % length]`. Empty means every zone, in order of name.
+    /// Shard `s` has its home in `leader_zones[s % length]`. Empty means every zone, sorted by name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub leader_zones: Vec<String>,
-    /// The bytes of data at which a node refuses writes that would add more.
+    /// The bytes of data at which a node refuses writes that add more.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "size::optional")]
     pub max_memory: Option<u64>,
-    /// The bytes a second at which one move copies its shard.
+    /// The copy rate of one move, in bytes a second.
     #[serde(default = "ClusterFile::usual_move_rate", with = "size")]
     pub move_rate: u64,
-    /// How long a node may be silent before its replicas are rebuilt elsewhere, unless repair is off.
+    /// How long a node may be silent before its replicas are rebuilt elsewhere. `None` switches repair off.
     #[serde(default = "ClusterFile::usual_repair_after", with = "crate::duration::optional")]
     #[serde(skip_serializing_if = "ClusterFile::is_usual_repair_after")]
     pub repair_after: Option<Duration>,
     /// How much a shard may acknowledge ahead of replication.
     #[serde(default)]
     pub window: Window,
-    /// How fast failures are noticed.
+    /// The lease and the heartbeat interval.
     #[serde(default)]
     pub timing: Timing,
     /// The nodes, in any order.
@@ -74,33 +74,33 @@ pub struct ClusterFile {
 pub struct NodeEntry {
     /// The node's name, unique in the cluster.
     pub id: String,
-    /// The group of nodes that may fail together with it.
+    /// The node's failure domain.
     pub zone: String,
-    /// Where clients reach it.
+    /// The address for clients.
     pub client: String,
-    /// Where other nodes reach it.
+    /// The address for other nodes.
     pub peer: String,
-    /// Where it serves `/health`, `/ready` and `/metrics`, if anywhere.
+    /// The address for `/health`, `/ready` and `/metrics`, if any.
     pub http: Option<String>,
 }
 
 impl ClusterFile {
-    /// The [`Self::move_rate`] of a file that gives none.
+    /// The default [`Self::move_rate`].
     pub fn usual_move_rate() -> u64 {
         Settings::default().move_rate
     }
 
-    /// The [`Self::repair_after`] of a file that gives none.
+    /// The default [`Self::repair_after`].
     pub fn usual_repair_after() -> Option<Duration> {
         Settings::default().repair_after
     }
 
-    /// A written file leaves the default out, so that the lab can still run a build from before this setting.
+    /// The default is not written out, so that the lab can still run a build that predates this setting.
     fn is_usual_repair_after(after: &Option<Duration>) -> bool {
         *after == Self::usual_repair_after()
     }
 
-    /// The settings that a cluster made from this file begins with.
+    /// The initial settings of a cluster made from this file.
     pub fn settings(&self) -> Settings {
         let Self { max_memory, move_rate, repair_after, window, timing, .. } = *self;
         Settings { max_memory, move_rate, repair_after, window, timing }
@@ -112,17 +112,17 @@ impl ClusterFile {
         fs::read_to_string(path).map_err(|reason| Error::Unreadable { path: path.to_owned(), reason })?.parse()
     }
 
-    /// The text that parses back to this file.
+    /// Serializes the file.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("every field has a TOML form")
     }
 
-    /// The node called `id`.
+    /// The node with this `id`.
     pub fn node(&self, id: &str) -> Option<&NodeEntry> {
         self.nodes.iter().find(|node| node.id == id)
     }
 
-    /// Every zone that has a node, in order of name.
+    /// Every zone that has a node, sorted by name.
     pub fn zones(&self) -> Vec<&str> {
         let zones: BTreeSet<&str> = self.nodes.iter().map(|node| node.zone.as_str()).collect();
         zones.into_iter().collect()

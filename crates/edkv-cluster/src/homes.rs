@@ -1,19 +1,20 @@
-//! Which node should lead each group.
+//! Each group's home node: the preferred leader.
 //!
-//! That is its replica in its home zone. If the whole zone is drained, its groups are dealt in order to their other
-//! replicas, so a group's stand-in depends on how many of that zone's come before it.
+//! The home node holds the group's replica in the home zone. If that whole zone is drained, its groups are assigned
+//! round-robin to their other replicas. So a group's substitute depends on how many earlier groups have the same home
+//! zone.
 
 use std::collections::BTreeMap;
 
 use crate::{Node, Placement};
 
-/// Finds home nodes. Asked about groups in order, it counts each shard once for a drained zone, however many there are.
+/// Finds home nodes. For groups queried in order, it caches the round-robin count, so the total cost is linear.
 pub struct Homes<'a> {
     placement: &'a Placement,
     counts: BTreeMap<&'a str, Count>,
 }
 
-/// How many of the first few shards are at home in some zone.
+/// `at_home` of the first `among` shards have their home in one zone.
 #[derive(Default)]
 struct Count {
     among: usize,
@@ -21,19 +22,19 @@ struct Count {
 }
 
 impl Placement {
-    /// The node that leads `group` when all is well. To ask about many groups, use [`Self::homes`].
+    /// The preferred leader of `group`. For many groups, use [`Self::homes`].
     pub fn home_node(&self, group: u32) -> &Node {
         self.homes().node_of(group)
     }
 
-    /// For finding the home nodes of many groups.
+    /// Returns a cache for finding the home nodes of many groups.
     pub fn homes(&self) -> Homes<'_> {
         Homes { placement: self, counts: BTreeMap::new() }
     }
 }
 
 impl<'a> Homes<'a> {
-    /// The node that leads `group` when all is well.
+    /// The preferred leader of `group`.
     pub fn node_of(&mut self, group: u32) -> &'a Node {
         let (placement, zone) = (self.placement, &self.placement.group(group).home_zone);
         let is_home = |node: &&Node| node.zone == *zone && (node.is_active() || placement.has_active_node(zone));

@@ -1,20 +1,20 @@
-//! The placement that a cluster is born with.
+//! The placement of a new cluster.
 //!
-//! It is dealt like cards, in two steps. First each shard gets its zones: its home, and then the zones whose nodes have
-//! least to carry. Then each zone deals its replicas round its nodes, those at home first. Dealing in that order evens
-//! out the leaders as well as the replicas. The obvious `shard % nodes` does not: with three zones of three nodes, it
-//! gives all of a zone's leaders to one node.
+//! There are two steps. First each shard gets its zones: the home zone, and then the zones with the fewest replicas per
+//! node. Then each zone assigns its replicas to its nodes round-robin, home replicas first. That order balances leaders
+//! as well as replicas. `shard % nodes` would not: with three zones of three nodes, one node gets all of a zone's
+//! leaders.
 //!
-//! The other replicas are dealt one home zone at a time, so that when a zone is lost, every node takes a like share of
-//! its shards. Dealt in order of shard, two zones' would alternate, and half of the nodes could get all of one's.
+//! The remaining replicas are assigned one home zone at a time, so that the shards of a lost zone fail over evenly. In
+//! shard order, two zones' shards would alternate, and half of the nodes could get all of one zone's shards.
 
 use crate::{ClusterFile, ClusterId, Node, Placement, ShardPlacement};
 
-/// Until an operator says otherwise. Two, so that one replica is copied while another is being handed over.
+/// The default pace. With two, one replica is copied while another is being handed over.
 const INITIAL_PACE: u32 = 2;
 
 impl Placement {
-    /// The placement that a cluster is born with, but for its id. The order of the nodes in `file` makes no difference to it.
+    /// The placement of a new cluster, without its cluster id. The order of the nodes in `file` does not matter.
     ///
     /// # Panics
     /// If `file` would not pass [`ClusterFile::validate`].
@@ -33,7 +33,7 @@ impl Placement {
                 shards[shard].replicas.push(node);
             }
         }
-        // On the same nodes as a shard, the meta group needs no connections of its own.
+        // On the same nodes as a shard, the meta group needs no extra connections.
         let meta_group = shards[0].clone();
         let (name, settings) = (file.name.clone(), file.settings());
         Self {
@@ -51,14 +51,14 @@ impl Placement {
     }
 }
 
-/// Numbers the nodes from zero by zone and id. Shorter ids come first, so that `a2` stands before `a10`.
+/// Numbers the nodes from zero, by zone and then id. Shorter ids come first, so `a2` is before `a10`.
 fn number_nodes(file: &ClusterFile) -> Vec<Node> {
     let mut entries = file.nodes.clone();
     entries.sort_by(|a, b| (&a.zone, a.id.len(), &a.id).cmp(&(&b.zone, b.id.len(), &b.id)));
     (0..).zip(entries).map(|(number, entry)| Node::new(number, entry)).collect()
 }
 
-/// A zone, and the shards that it has been given so far.
+/// A zone, and the shards assigned to it so far.
 struct Zone<'a> {
     name: &'a str,
     nodes: Vec<u32>,
@@ -72,7 +72,7 @@ impl<'a> Zone<'a> {
         Self { name, nodes, at_home: Vec::new(), away: Vec::new() }
     }
 
-    /// Replicas per node if it took one more, in fixed point: every machine must round alike.
+    /// Replicas per node after adding one more. Fixed point, so that every machine rounds the same way.
     fn load_with_one_more(&self) -> u64 {
         (((self.at_home.len() + self.away.len() + 1) as u64) << 32) / self.nodes.len() as u64
     }
@@ -86,7 +86,7 @@ fn choose_zones(file: &ClusterFile, zones: &mut [Zone]) {
     };
     let homes = || leader_zones.iter().copied().cycle().take(file.shards as usize).enumerate();
 
-    // Homes leave no choice, so all of them are counted before any follower is placed.
+    // Home zones are fixed, so count them all before placing any follower.
     for (shard, home) in homes() {
         zones[home].at_home.push(shard);
     }

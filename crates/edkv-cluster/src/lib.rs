@@ -1,10 +1,10 @@
-//! What a cluster is made of, as plain data.
+//! A cluster's description, as plain data.
 //!
-//! An operator describes the cluster in a [`ClusterFile`]. From it `edkv init` works out the first
-//! [`Placement`], which says where each shard's replicas live.
+//! An operator describes the cluster in a [`ClusterFile`]. From that file, `edkv init` computes the first
+//! [`Placement`], which says which nodes hold each shard.
 //!
-//! Later versions of the placement follow from an operator's [`AdminOp`]s, and from the moves that
-//! [`Placement::advance`] plans to carry them out. They reach the nodes as [`Update`]s.
+//! Later versions of the placement come from an operator's [`AdminOp`]s, and from the moves that [`Placement::advance`]
+//! plans for them. New versions reach the nodes as [`Update`]s.
 //!
 //! ```
 //! use edkv_cluster::{ClusterFile, Placement};

@@ -1,10 +1,10 @@
 //! Which nodes hold which shards.
 //!
-//! A placement says where replicas *should* be. Who is in a shard is decided by that shard's own log, so a node whose
-//! placement is out of date may waste some work, but cannot make any answer wrong.
+//! A placement says where replicas *should* be. A shard's actual membership is in the shard's own log, so an outdated
+//! placement can waste work but cannot cause a wrong answer.
 //!
-//! The placement is itself kept by a replicated group, the **meta group**. It is numbered after the last shard, and is
-//! placed and moved like any of them. A **group** is a shard or the meta group.
+//! The placement is stored in a replicated group, the **meta group**, which is numbered after the last shard and is
+//! placed and moved like a shard. A **group** is a shard or the meta group.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeEntry, Settings};
 
-/// A random number that `edkv init` draws. It is on every data directory, handshake and backup of the cluster.
+/// A random id chosen by `edkv init`. Every data directory, handshake and backup of the cluster carries it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
@@ -36,88 +36,88 @@ impl FromStr for ClusterId {
 /// The nodes of a cluster, and the replicas of each shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// What people, and the nodes' certificates, call the cluster.
+    /// The cluster's name, as operators and the nodes' certificates use it.
     pub name: String,
-    /// Tells the cluster from every other, even from one that was made from the same file.
+    /// Distinguishes this cluster from every other, even one made from the same file.
     pub cluster_id: ClusterId,
-    /// How many nodes the cluster was made with. Those have the lowest numbers.
+    /// The number of nodes at `edkv init`. Those nodes have the lowest numbers.
     pub initial_nodes: u32,
-    /// Counts the changes since the cluster was made.
+    /// Increases with every change.
     pub version: u64,
-    /// How many moves one node may take part in at once. At zero, none begins.
+    /// The most moves that one node may take part in at once. At zero, no move begins.
     pub pace: u32,
-    /// The cluster's settings. No node takes them from anywhere else.
+    /// The cluster's settings. Nodes read them only from here.
     pub settings: Settings,
-    /// In order of number.
+    /// The nodes, sorted by number.
     pub nodes: Vec<Node>,
-    /// The nodes that there once were, in the order in which they went.
+    /// The removed nodes, in order of removal.
     pub removed: Vec<RemovedNode>,
     /// Indexed by shard.
     pub shards: Vec<ShardPlacement>,
-    /// Where the placement itself is kept.
+    /// The placement of the meta group.
     pub meta_group: ShardPlacement,
 }
 
 /// A member of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
-    /// What logs and peer messages call it. It is never changed, and never given to another node.
+    /// The node's number in logs and peer messages. Never changed or reused.
     pub number: u32,
-    /// What people call it.
+    /// The node's name, as operators use it.
     pub id: String,
-    /// The group of nodes that may fail together with it.
+    /// The node's failure domain.
     pub zone: String,
-    /// Where clients reach it, as `host:port`.
+    /// The address for clients, as `host:port`.
     pub client: String,
-    /// Where other nodes reach it.
+    /// The address for other nodes.
     pub peer: String,
-    /// Where it serves `/health`, `/ready` and `/metrics`, if anywhere.
+    /// The address for `/health`, `/ready` and `/metrics`, if any.
     pub http: Option<String>,
-    /// Whether it should hold replicas.
+    /// Whether the node should hold replicas.
     pub state: NodeState,
-    /// How many times repair has drained it since it was last steady for long.
+    /// How many times repair has drained the node since its last long period of uptime.
     pub repairs: u32,
-    /// The version in which this last changed.
+    /// The placement version in which this node last changed.
     pub revision: u64,
 }
 
-/// What an operator, or repair, wants of a node.
+/// A node's desired state, set by an operator or by repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
-    /// It takes its share of its zone's replicas.
+    /// The node takes its share of its zone's replicas.
     Active,
-    /// It gives up its replicas.
+    /// The node's replicas are moved away.
     Draining,
-    /// It gives up its replicas, and is then removed.
+    /// The node's replicas are moved away, and the node is then removed.
     Removing,
-    /// Repair takes it for dead. It gives up its replicas to its own zone, as far as that has room.
+    /// Repair considers the node dead. Its replicas are rebuilt in the same zone, as far as there is room.
     Dead,
 }
 
-/// What is remembered of a node that has gone, so that neither its number nor its id is used again.
+/// A tombstone for a removed node, which prevents reuse of its number and id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemovedNode {
-    /// Its number.
+    /// The node's number.
     pub number: u32,
-    /// Its id.
+    /// The node's id.
     pub id: String,
-    /// The version in which it went.
+    /// The placement version in which the node was removed.
     pub revision: u64,
 }
 
-/// Where one group lives.
+/// The placement of one group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardPlacement {
-    /// The zone that its leadership returns to.
+    /// The zone that should hold the leader.
     pub home_zone: String,
-    /// The numbers of the nodes that should hold it, no two in one zone.
+    /// The numbers of the nodes that should hold the group, each in a different zone.
     pub replicas: Vec<u32>,
-    /// During a move, those of `replicas` that may not be voters yet.
+    /// During a move, the `replicas` that may not be voters yet.
     pub joining: Vec<u32>,
-    /// During a move, the other nodes that may still be members.
+    /// During a move, the nodes outside `replicas` that may still be members.
     pub leaving: Vec<u32>,
-    /// The version in which this last changed.
+    /// The placement version in which this group last changed.
     pub revision: u64,
 }
 
@@ -126,13 +126,13 @@ impl Node {
         Self { number, id, zone, client, peer, http, state: NodeState::Active, repairs: 0, revision: 0 }
     }
 
-    /// This node as a cluster file would list it.
+    /// This node as an entry of a cluster file.
     pub fn entry(&self) -> NodeEntry {
         let Self { id, zone, client, peer, http, .. } = self.clone();
         NodeEntry { id, zone, client, peer, http }
     }
 
-    /// Gives it the addresses in `entry`.
+    /// Copies the addresses from `entry`.
     pub fn take_addresses(&mut self, entry: &NodeEntry) {
         (self.client, self.peer, self.http) = (entry.client.clone(), entry.peer.clone(), entry.http.clone());
     }
@@ -148,7 +148,7 @@ impl ShardPlacement {
         !self.leaving.is_empty()
     }
 
-    /// The numbers of the nodes that should hold it or still may.
+    /// The numbers of the nodes in `replicas` and `leaving`.
     pub fn holders(&self) -> impl Iterator<Item = u32> {
         self.replicas.iter().chain(&self.leaving).copied()
     }
@@ -158,7 +158,7 @@ impl ShardPlacement {
         self.holders().any(|holder| holder == node)
     }
 
-    /// Begins to move the replica on `from` to `to`. This may turn back, or redirect, a move that is under way.
+    /// Begins to move the replica on `from` to `to`. This may reverse or redirect a move in progress.
     pub(crate) fn begin_move(&mut self, from: u32, to: u32) {
         self.replicas.iter_mut().filter(|replica| **replica == from).for_each(|replica| *replica = to);
         self.joining.retain(|&node| node != from);
@@ -185,12 +185,12 @@ impl Placement {
         self.removed.iter().any(|node| node.id == id)
     }
 
-    /// The number that the next node to be added will get.
+    /// The number for the next node to be added.
     pub fn next_number(&self) -> u32 {
         (self.nodes.len() + self.removed.len()) as u32
     }
 
-    /// How many replicas each group has when no move is under way.
+    /// The number of replicas of each group, outside a move.
     pub fn copies(&self) -> usize {
         self.meta_group.replicas.len()
     }
@@ -200,7 +200,7 @@ impl Placement {
         self.shards.len() as u32
     }
 
-    /// Where the group with this number lives.
+    /// The placement of the group with this number.
     pub fn group(&self, number: u32) -> &ShardPlacement {
         self.shards.get(number as usize).unwrap_or(&self.meta_group)
     }
@@ -219,7 +219,7 @@ impl Placement {
         self.group(group).replicas.iter().filter_map(|&number| self.node(number))
     }
 
-    /// The nodes that should hold `group`, and during a move also those that it is leaving.
+    /// The nodes that should hold `group`, and during a move also the nodes that the group is leaving.
     pub fn holders(&self, group: u32) -> impl Iterator<Item = &Node> {
         self.group(group).holders().filter_map(|number| self.node(number))
     }

@@ -1,12 +1,12 @@
-//! The planner: which replicas to move next.
+//! The planner, which chooses the next replicas to move.
 //!
-//! It keeps no plan. Each time it looks at the placement afresh, and begins the moves that are most wanted and that
-//! the [pace](Placement::pace) allows. So there is nothing to resume after a crash, and nothing to unwind when an
-//! operator has a change of mind. In order of need, it moves:
+//! The planner has no state. Each run reads the placement and begins the most urgent moves that the
+//! [pace](Placement::pace) allows. So a crash leaves nothing to resume, and a cancelled operation leaves nothing to
+//! undo. By priority, the planner moves:
 //!
-//! 1. replicas off nodes that are draining, the leading ones first, and within their zone if it has another node;
-//! 2. a replica into a shard's home zone, if it has none there;
-//! 3. replicas within a zone, until its nodes lead alike and follow alike, give or take one shard.
+//! 1. replicas off draining nodes, leaders first, and within the zone if the zone has another node;
+//! 2. a replica into a shard's home zone, if the shard has none there;
+//! 3. replicas within a zone, until the nodes' counts of leaders, and of followers, differ by at most one.
 //!
 //! A [dead](NodeState::Dead) node is drained like any other, but only as [repair](crate::repair) allows.
 
@@ -16,13 +16,13 @@ use crate::repair::Repairs;
 use crate::{Node, NodeState, Placement, RemovedNode, ShardPlacement};
 
 impl Placement {
-    /// The next version, if there is anything to do. `is_move_done` says whether a group has *committed* just the
-    /// members that it is placed on, which ends its move.
+    /// The next version, if there is anything to do. `is_move_done` says whether a group has *committed* exactly the
+    /// membership that the placement asks for.
     pub fn advance(&self, is_move_done: impl Fn(u32, &ShardPlacement) -> bool) -> Option<Self> {
         self.succeeded_by(self.planned(is_move_done, None))
     }
 
-    /// This placement with the finished moves ended and the next begun. Without `repairs`, no dead node is drained.
+    /// This placement with finished moves ended and new moves begun. Without `repairs`, no dead node is drained.
     pub(crate) fn planned(
         &self,
         is_move_done: impl Fn(u32, &ShardPlacement) -> bool,
@@ -42,7 +42,7 @@ impl Placement {
         Planner::new(draft, repairs).plan()
     }
 
-    /// The placement that this one comes to if nobody gives another order.
+    /// The placement after all moves finish, if no further admin operation comes.
     pub fn outcome(&self) -> Self {
         let hurried = Self { pace: u32::MAX, ..self.clone() };
         let last = std::iter::successors(Some(hurried), |placement| placement.advance(|_, _| true)).last();
@@ -50,7 +50,7 @@ impl Placement {
     }
 }
 
-/// What a replica is to its node. The two are evened out separately, because a leader costs far more.
+/// A replica's usual role. Leaders and followers are balanced separately, because a leader costs far more.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Role {
     Leader,
@@ -66,9 +66,9 @@ impl Role {
 struct Planner<'a> {
     draft: Placement,
     repairs: Option<&'a Repairs<'a>>,
-    /// For each node and part, the shards that it will hold once the moves so far are done.
+    /// For each node and role, the shards that the node will hold after the moves so far.
     shares: BTreeMap<(u32, Role), BTreeSet<u32>>,
-    /// For each node, how many moves it takes part in.
+    /// The number of moves that each node takes part in.
     moves: BTreeMap<u32, u32>,
 }
 
@@ -95,7 +95,7 @@ impl<'a> Planner<'a> {
         for shard in 0..self.draft.meta_group_number() {
             self.bring_home(shard, &active);
         }
-        // Evening out waits for a zone's drains, or some replicas would move twice.
+        // Balancing waits for a zone's drains to finish, or some replicas would move twice.
         let mut zones: BTreeSet<&String> = active.iter().map(|node| &node.zone).collect();
         for node in draining.iter().filter(|node| self.draft.shards_on(node.number).next().is_some()) {
             zones.remove(&node.zone);
@@ -110,7 +110,7 @@ impl<'a> Planner<'a> {
         self.draft
     }
 
-    /// Moves what it can off a draining node, the replicas that lead first.
+    /// Begins as many moves off a draining node as the pace allows, leaders first.
     fn evacuate(&mut self, from: &Node, active: &[&Node]) {
         let held = self.draft.groups().filter(|(_, placed)| placed.replicas.contains(&from.number));
         let in_order: BTreeSet<_> = held.map(|(group, placed)| (Role::of(placed, &from.zone), group)).collect();
@@ -118,13 +118,13 @@ impl<'a> Planner<'a> {
             let placed = self.draft.group(group);
             let is_open =
                 |to: &&Node| to.zone == from.zone || self.draft.replicas(group).all(|other| other.zone != to.zone);
-            // A node that the group is just leaving has the data already.
+            // A node that the group is leaving still has the data.
             let is_new = |to: &Node| !placed.leaving.contains(&to.number);
             let cost = |to: &&Node| (to.zone != from.zone, is_new(to), self.share(to, Role::of(placed, &to.zone)));
             let is_allowed = |to: &&Node| from.state != NodeState::Dead || self.may_repair(group, from, to);
             let Some(to) = active.iter().copied().filter(is_open).filter(is_allowed).min_by_key(cost) else { continue };
-            // A move to this node that has not finished is redirected whatever the pace. The node may be dead, and its
-            // moves would then never end and make room.
+            // An unfinished move to the draining node is redirected regardless of the pace. If the node is dead, that
+            // move would never finish, and would use up the pace for ever.
             let may_leave = self.is_free(from) || placed.joining.contains(&from.number);
             if may_leave && (self.is_free(to) || !is_new(to)) {
                 self.begin_move(group, from, to);
@@ -137,14 +137,14 @@ impl<'a> Planner<'a> {
         to.zone == from.zone && self.repairs.is_some_and(is_due) && self.has_room(to, group)
     }
 
-    /// Whether `node` can take `group` besides its share, as far as is known.
+    /// Whether `node` has capacity for `group` besides its current share. True if capacities are unknown.
     fn has_room(&self, node: &Node, group: u32) -> bool {
         let shares = self.shares.range((node.number, Role::Leader)..=(node.number, Role::Follower));
         let groups = shares.flat_map(|(_, shards)| shards).copied().chain([group]);
         self.repairs.is_none_or(|repairs| repairs.health.can_hold(node, groups))
     }
 
-    /// Begins to move a replica into the shard's home zone, if it has none there.
+    /// Begins to move a replica into the shard's home zone, if the shard has none there.
     fn bring_home(&mut self, shard: u32, active: &[&Node]) -> Option<()> {
         let placed = self.draft.group(shard);
         if placed.is_moving() || self.draft.replicas(shard).any(|node| node.zone == placed.home_zone) {
@@ -156,8 +156,8 @@ impl<'a> Planner<'a> {
         (self.is_free(&from) && self.is_free(to)).then(|| self.begin_move(shard, &from, to))
     }
 
-    /// Begins one move from a node that has more than its share to one that has less, if there is such a pair.
-    /// In a zone that `is_repaired`, that must not fill a node that repair has passed over for want of room.
+    /// Begins one move from a node above its share to a node below its share, if there is such a pair. In a zone that
+    /// `is_repaired`, the target's capacity is checked too, as repair checks it.
     fn even_out(&mut self, nodes: &[&Node], role: Role, is_repaired: bool) -> Option<()> {
         let total: usize = nodes.iter().map(|node| self.share(node, role)).sum();
         let free = || nodes.iter().filter(|node| self.is_free(node)).map(|node| (self.share(node, role), *node));

@@ -1,67 +1,67 @@
-//! Repair: draining a node that has long been silent, and giving it work again when it returns.
+//! Repair: draining a node that has been silent for `repair_after`, and reactivating the node when it returns.
 //!
-//! Repair only changes a node's [`NodeState`], and limits the moves that the [planner](crate::plan) may begin. A move is safe
-//! whether its nodes are dead or alive, so a wrong [`Health`] costs copying and never data.
+//! Repair only changes a node's [`NodeState`], and limits the moves that the [planner](crate::plan) may begin. A move
+//! is safe whether its nodes are dead or alive, so a wrong [`Health`] costs copying but never data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::{Node, NodeState, Placement, ShardPlacement};
 
-/// More than one in so many of a zone's nodes, and more than one node, is an outage.
+/// A zone has an outage if more than one in this many of its nodes, and more than one node, are silent.
 const OUTAGE_ONE_IN: usize = 3;
 /// Repair fills no node beyond this percentage of its capacity.
 const MAX_FILL_PERCENT: u64 = 80;
-/// A node that returns waits `repair_after`, doubled for each earlier repair, at most so many times.
+/// A returning node waits `repair_after`, doubled for each earlier repair, at most this many times.
 const MAX_DOUBLINGS: u32 = 5;
 
-/// What a failure detector believes. By default that is nothing.
+/// The failure detector's view of the cluster. The default has no information.
 #[derive(Clone, Debug, Default)]
 pub struct Health {
-    /// By number. A node that the detector has only just begun to listen for is left out.
+    /// By node number. Omits a node that the detector has only just begun to watch.
     pub nodes: BTreeMap<u32, NodeHealth>,
-    /// The groups that have lately had a leader.
+    /// The groups that have recently had a leader.
     pub led: BTreeSet<u32>,
     /// The bytes of each group's keys, as last reported.
     pub sizes: BTreeMap<u32, u64>,
 }
 
-/// What is believed of one node.
+/// The failure detector's view of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeHealth {
-    /// It has lately been heard.
+    /// The node was heard recently.
     Up {
-        /// For how long it has been heard without a break, less the time that a heartbeat may spend on its way.
+        /// How long the node has been heard continuously, minus the longest delay of a heartbeat.
         steady_for: Duration,
-        /// The bytes of keys that its memory and its disk can hold in all.
+        /// The total bytes of keys that the node's memory and disk can hold.
         capacity: u64,
     },
-    /// It has not been heard, for at least this long outside any outage.
+    /// The node has been silent for at least this long, not counting outages.
     Silent(Duration),
 }
 
-/// What repair is doing about one node, or why it waits.
+/// What repair is doing about one node, or why repair is waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RepairState {
     /// `repair_after` is off.
     Off,
     /// Too much of the node's zone is silent.
     Outage,
-    /// No other node of the zone is active and heard.
+    /// No other node in the zone is active and up.
     NoOtherNode,
-    /// The node will be drained after so much more silence.
+    /// The node will be drained after this much more silence.
     Due(Duration),
     /// Replicas are being rebuilt.
     Rebuilding,
     /// The pace is zero.
     Paused,
-    /// None of the groups that are left has a leader.
+    /// None of the node's remaining groups has a leader.
     NoLeader,
-    /// No node of the zone has room for any of those that have one.
+    /// No node in the zone has room for any remaining group that has a leader.
     NoRoom,
     /// The node holds nothing.
     Done,
-    /// The node is heard again, and will be given work after so much longer.
+    /// The node is up again, and will be reactivated after this much more time.
     Returned(Duration),
 }
 
@@ -74,8 +74,8 @@ impl Health {
         matches!(self.nodes.get(&node.number), Some(NodeHealth::Up { .. }))
     }
 
-    /// Whether `node` is up and can hold all of `groups`. A node's free space would be out of date after each move, so
-    /// this compares its whole capacity with all that is placed on it.
+    /// Whether `node` is up and can hold all of `groups`. Reported free space would be stale after each move, so this
+    /// compares the node's total capacity with everything placed on the node.
     pub(crate) fn can_hold(&self, node: &Node, groups: impl Iterator<Item = u32>) -> bool {
         let Some(&NodeHealth::Up { capacity, .. }) = self.nodes.get(&node.number) else { return false };
         let bytes = groups.filter_map(|group| self.sizes.get(&group)).fold(0, |sum, &size| size.saturating_add(sum));
@@ -84,7 +84,7 @@ impl Health {
 }
 
 impl Placement {
-    /// Like [`Self::advance`], but it also drains dead nodes and reinstates those that have returned.
+    /// Like [`Self::advance`], but also drains dead nodes and reactivates nodes that have returned.
     pub fn advance_repairing(
         &self,
         health: &Health,
@@ -108,12 +108,12 @@ impl Placement {
         self.succeeded_by(draft.planned(is_move_done, Some(&Repairs { health, to_drain })))
     }
 
-    /// Whether [`Self::advance_repairing`] may do more than [`Self::advance`]. This is far cheaper.
+    /// A cheap test of whether [`Self::advance_repairing`] may do more than [`Self::advance`].
     pub fn may_need_repair(&self, health: &Health) -> bool {
         self.nodes.iter().any(|node| node.repairs > 0 || health.is_silent(node))
     }
 
-    /// The nodes that are silent or were drained for their silence. A node that an operator drains is left out.
+    /// The repair state of each node that is silent or dead. Omits nodes that an operator is draining.
     pub fn repair_states(&self, health: &Health) -> Vec<(&Node, RepairState)> {
         let outages = self.outages(health);
         let is_concerned = |node: &&Node| node.state == NodeState::Dead || (node.is_active() && health.is_silent(node));
@@ -121,8 +121,8 @@ impl Placement {
         self.nodes.iter().filter(is_concerned).filter_map(state).collect()
     }
 
-    /// The zones of which so much is silent that the cause is unlikely to be the machines. If most of the cluster is
-    /// silent, the cause may be the listener, so that is every zone.
+    /// The zones with so many silent nodes that machine failure is an unlikely cause. If most of the cluster is silent,
+    /// this node may be the one that is partitioned, so every zone is returned.
     pub fn outages(&self, health: &Health) -> BTreeSet<&str> {
         let mut zones = BTreeMap::<&str, (usize, usize)>::new();
         for node in self.nodes.iter().filter(|node| matches!(node.state, NodeState::Active | NodeState::Dead)) {
@@ -160,13 +160,13 @@ impl Placement {
         })
     }
 
-    /// How long a node that has been drained so many times must be heard before it is given work.
+    /// How long a node must be up before reactivation, after this many `repairs`.
     fn probation(&self, repairs: u32) -> Duration {
         let doublings = repairs.saturating_sub(1).min(MAX_DOUBLINGS);
         self.settings.repair_after.unwrap_or_default().saturating_mul(1 << doublings)
     }
 
-    /// Whether its earlier repairs no longer count against a node.
+    /// Whether `node` has been up long enough to reset its count of repairs.
     fn has_long_been_steady(&self, node: &Node, health: &Health) -> bool {
         let long = self.probation(u32::MAX).saturating_mul(2);
         node.is_active()
@@ -174,7 +174,7 @@ impl Placement {
     }
 }
 
-/// What repair asks of the planner.
+/// Repair's input to the planner.
 pub(crate) struct Repairs<'a> {
     pub(crate) health: &'a Health,
     /// The dead nodes whose replicas may begin to move.

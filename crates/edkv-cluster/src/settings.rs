@@ -11,29 +11,30 @@ use toml::{Table, Value};
 use crate::validate::{invalid, require};
 use crate::{Error, size};
 
-/// Below this range no majority answers in time. A lease cannot be taken back, so a mistyped one must not be long.
+/// Below this range, no majority responds in time. A granted lease cannot be revoked, so the maximum limits a typo's
+/// harm.
 const LEASES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_secs(60);
-/// A lease then outlasts a few lost heartbeats, and still leaves time for a round trip.
+/// With this many, a lease survives a few lost heartbeats and still leaves time for a round trip.
 const MIN_HEARTBEATS_PER_LEASE: u32 = 5;
-/// Gossip goes twice a second, so in less time it could not tell a dead node from a live one.
+/// Gossip runs twice a second, so a shorter time could not distinguish a dead node from a live one.
 const MIN_REPAIR_AFTER: Duration = Duration::from_secs(2);
 
 /// A cluster's settings. Each has the same name and form as in the cluster file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
-    /// The bytes of data at which a node refuses writes that would add more.
+    /// The bytes of data at which a node refuses writes that add more.
     #[serde(with = "size::optional")]
     pub max_memory: Option<u64>,
-    /// The bytes a second at which one move copies its shard.
+    /// The copy rate of one move, in bytes a second.
     #[serde(with = "size")]
     pub move_rate: u64,
-    /// How long a node may be silent before its replicas are rebuilt elsewhere, unless repair is off.
+    /// How long a node may be silent before its replicas are rebuilt elsewhere. `None` switches repair off.
     #[serde(with = "crate::duration::optional")]
     pub repair_after: Option<Duration>,
     /// How much a shard may acknowledge ahead of replication.
     pub window: Window,
-    /// How fast failures are noticed.
+    /// The lease and the heartbeat interval.
     pub timing: Timing,
 }
 
@@ -49,7 +50,7 @@ impl Default for Settings {
     }
 }
 
-/// The bounds on a shard's speculative tail. At any one of them, its leader takes no more writes.
+/// Limits on a shard's uncommitted tail. The leader refuses writes when any limit is reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Window {
@@ -58,7 +59,7 @@ pub struct Window {
     pub age: Duration,
     /// The number of entries.
     pub entries: u64,
-    /// Their total size.
+    /// The total size of the entries.
     #[serde(with = "size")]
     pub bytes: u64,
 }
@@ -69,14 +70,14 @@ impl Default for Window {
     }
 }
 
-/// The protocol's two clocks.
+/// The protocol's two timeouts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timing {
-    /// How long a leader may serve on one answer from a quorum, and so how long a failover has to wait.
+    /// How long a leader may serve after one response from a quorum, and so how long a failover must wait.
     #[serde(with = "crate::duration")]
     pub lease: Duration,
-    /// The longest that a leader with nothing else to send waits before it renews its lease.
+    /// The longest interval between an idle leader's heartbeats.
     #[serde(with = "crate::duration")]
     pub heartbeat: Duration,
 }

@@ -1,4 +1,4 @@
-//! Numbers of bytes, such as `"16MiB"`. As text they are written back exactly, never rounded.
+//! Parsing and printing byte sizes, such as `"16MiB"`. Printing is exact, never rounded.
 
 use bytesize::{ByteSize, GIB, KIB, MIB};
 use serde::{Deserialize, Deserializer, Serializer};
@@ -16,7 +16,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
     ByteSize::deserialize(deserializer).map(|size| size.as_u64())
 }
 
-/// The same, for a setting that may have no value. As text, that is written `"unset"`.
+/// For a size that may be absent, which is written `"unset"`.
 pub(crate) mod optional {
     use serde::de::value::StrDeserializer;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};

@@ -1,31 +1,32 @@
-//! Versions of the placement, and the difference between two.
+//! Placement versions, and the deltas between them.
 //!
-//! Every node and group is stamped with the version in which it last changed. So one step of a move costs the
-//! cluster some tens of bytes a node, and one update serves everybody whose version lies in its range.
+//! Every node and group records the version in which it last changed. So one step of a move sends each node only tens
+//! of bytes, and one update applies to any version in its range.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, Placement, RemovedNode, Settings, ShardPlacement};
 
-/// No cluster ever gets this far, so there is always room for the next version.
+/// An upper bound on versions, so that adding one cannot overflow.
 const UNREACHABLE_VERSION: u64 = 1 << 62;
 
-/// A version's lowest bits count changes. The next are random, and the rest are the generation of the meta group's history.
+/// A version's low bits count changes. The middle bits are random. The high bits are the meta group's recovery
+/// generation.
 const CHANGE_BITS: u32 = 24;
 const RANDOM_BITS: u32 = 12;
 
-/// What brings an earlier version up to date.
+/// A delta that brings an earlier version of the placement up to date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update(Contents);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Contents {
     Changes(Changes),
-    /// For a version from before a recovery of the meta group, which may have changes that this one never had.
+    /// The full placement, for a receiver whose version predates a recovery of the meta group and may have diverged.
     Whole(Placement),
 }
 
-/// All that changed after version `since`, as it stands at `version`.
+/// Everything that changed after version `since`, with its value at `version`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Changes {
     since: u64,
@@ -51,8 +52,9 @@ impl Placement {
         version >> (CHANGE_BITS + RANDOM_BITS)
     }
 
-    /// The first version after a recovery of the meta group, unless this is later. It outranks whatever a node that was out
-    /// of reach has had from the old history. `random` tells apart two recoveries that knew nothing of each other.
+    /// The first version after a recovery of the meta group in `generation`, or `None` if this placement already
+    /// reflects that recovery. The new version outranks every version of the old history, which an unreachable node may
+    /// hold. `random` distinguishes two independent recoveries.
     pub fn recovered_in(&self, generation: u64, random: u64) -> Option<Self> {
         let version = ((generation << RANDOM_BITS) | (random % (1 << RANDOM_BITS))) << CHANGE_BITS;
         let mut next = (generation > self.generation()).then(|| Self { version, ..self.clone() })?;
@@ -60,13 +62,13 @@ impl Placement {
         Some(next)
     }
 
-    /// `later`, unless that is no news, or impossible, or of another cluster.
+    /// Returns `later` if it is newer, valid and of this cluster.
     pub fn replaced_by(&self, later: Self) -> Option<Self> {
         let is_ours = later.cluster_id == self.cluster_id && later.shards.len() == self.shards.len();
         (is_ours && later.version > self.version && later.is_valid()).then_some(later)
     }
 
-    /// What a node that has version `since` lacks, if anything.
+    /// The update for a node that has version `since`, unless that node is current.
     pub fn since(&self, since: u64) -> Option<Update> {
         let is_same_history = since >> CHANGE_BITS == self.version >> CHANGE_BITS;
         let contents =
@@ -87,7 +89,8 @@ impl Placement {
         }
     }
 
-    /// The version that `update` leads to, unless that is no news, or impossible, or it starts from a later one than this.
+    /// Applies an update. Returns `None` if the update is not newer, starts after this version, or gives an invalid
+    /// result.
     pub fn updated(&self, Update(contents): Update) -> Option<Self> {
         let update = match contents {
             Contents::Whole(later) => return self.replaced_by(later),
@@ -113,7 +116,8 @@ impl Placement {
         next.is_valid().then_some(next)
     }
 
-    /// Whether a planner could have made it. One that none could would be saved, and then stop every start.
+    /// Whether the planner could have produced this placement. An invalid placement, once saved, would fail every
+    /// start.
     pub fn is_valid(&self) -> bool {
         let is_placed = |placed: &ShardPlacement| {
             !placed.replicas.is_empty() && placed.holders().all(|number| self.node(number).is_some())
@@ -123,7 +127,7 @@ impl Placement {
             && self.groups().all(|(_, placed)| is_placed(placed))
     }
 
-    /// Makes `draft` the next version, unless it is the same as this one.
+    /// Gives `draft` the next version number and updates its revisions. Returns `None` if nothing changed.
     pub(crate) fn succeeded_by(&self, mut draft: Self) -> Option<Self> {
         if draft == *self {
             return None;

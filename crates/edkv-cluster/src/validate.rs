@@ -1,4 +1,4 @@
-//! What makes a well-formed cluster file a usable one. Every refusal names its field.
+//! Validation of a parsed cluster file. Every error names its field.
 
 use std::collections::{HashMap, HashSet};
 use std::net::Ipv6Addr;
@@ -8,7 +8,7 @@ use crate::{ClusterFile, Error, NodeEntry};
 /// A shard owns at least one of Redis Cluster's slots.
 pub const MAX_SHARDS: u32 = 16_384;
 
-/// Names go into greetings, file names and metric labels, all of which are bounded.
+/// Names appear in handshakes, file names and metric labels, all of which have size limits.
 const MAX_NAME_BYTES: usize = 64;
 
 impl ClusterFile {
@@ -54,7 +54,7 @@ impl ClusterFile {
 }
 
 impl NodeEntry {
-    /// Checks the form of its names and addresses. `field` says what to call each in a refusal.
+    /// Checks the syntax of the node's names and addresses. `field` gives each field's name for error messages.
     pub(crate) fn check(&self, field: impl Fn(&'static str) -> String) -> Result<(), Error> {
         check_name(&field("id"), &self.id)?;
         check_name(&field("zone"), &self.zone)?;
@@ -63,7 +63,7 @@ impl NodeEntry {
         })
     }
 
-    /// Each of its addresses, with the name of its field.
+    /// The node's addresses, each with its field name.
     pub(crate) fn addresses(&self) -> impl Iterator<Item = (&'static str, &String)> {
         [("client", &self.client), ("peer", &self.peer)].into_iter().chain(self.http.iter().map(|http| ("http", http)))
     }
@@ -83,7 +83,7 @@ fn is_name_char(c: char) -> bool {
     c.is_ascii_alphanumeric() || matches!(c, '-' | '_' | '.')
 }
 
-/// Looks only at the form: a name may not resolve until its machine has started.
+/// Checks only the syntax: a host name may not resolve until its machine has started.
 fn is_address(address: &str) -> bool {
     let Some((host, port)) = address.rsplit_once(':') else { return false };
     let host_is_valid = match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {

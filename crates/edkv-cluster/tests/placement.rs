@@ -1,4 +1,4 @@
-//! The placement is safe and even, whatever the cluster's shape and whatever orders follow.
+//! The placement stays safe and balanced, for any cluster shape and any admin operations.
 
 use std::collections::HashSet;
 
@@ -109,7 +109,8 @@ fn one_of_a_thousand_nodes_has_a_handful_of_peers() {
     }
 }
 
-/// Orders, planning and arrivals in a random order. A node hears of only some of the versions, from various others.
+/// Admin operations, planning and finished moves, in random order. A node receives only some versions, from varying
+/// peers.
 #[test]
 fn any_run_of_orders_keeps_zones_apart_and_ends_even() {
     for seed in 0..300 {
@@ -138,7 +139,7 @@ fn any_run_of_orders_keeps_zones_apart_and_ends_even() {
     }
 }
 
-/// The node that they were going to may be dead, and then they would never end.
+/// The target of such a move may be dead, and the move would then never finish.
 #[test]
 fn moves_to_another_zone_turn_back_when_their_order_is_undone() {
     let obey = |placement: Placement, order| placement.apply(&order).unwrap().unwrap();

@@ -1,4 +1,4 @@
-//! What repair decides, given what a failure detector believes. The simulator tries the detector too.
+//! Repair's decisions for a given `Health`. The simulator also tests the failure detector.
 
 use std::time::Duration;
 
@@ -108,7 +108,7 @@ fn a_node_waits_twice_as_long_for_work_after_each_repair_until_it_has_long_been_
         placement = settle(&placement, &health(&placement, &["a1"]));
         assert_eq!(steady(&placement, MINUTE * minutes - Duration::from_secs(1)), placement);
         placement = steady(&placement, MINUTE * minutes);
-        // It gets a third of the zone's four leaders and eight followers, each rounded down.
+        // The node gets a third of the zone's four leaders and eight followers, each rounded down.
         assert_eq!(shards_on(&placement, "a1"), 1 + 2);
     }
     assert_eq!(steady(&placement, MINUTE * 65).node_named("a1").unwrap().repairs, 0);

@@ -1,4 +1,4 @@
-//! What peers say to each other, once they have shaken hands. `framing` tells one [`Frame`] from the next.
+//! What peers send each other after the handshake. [`framing`] delimits each [`Frame`].
 
 use edkv_cluster::NodeEntry;
 use serde::{Deserialize, Serialize};
@@ -7,28 +7,28 @@ use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
 use crate::rebalance::{Ages, GossipUpdate};
 use crate::replica::PeerMessage;
 
-/// Raised whenever a frame's encoding changes. Nodes of different versions refuse each other.
+/// Increase this whenever a frame's encoding changes. Nodes of different versions refuse to connect.
 pub const VERSION: u32 = 8;
-/// Room for the largest entry, twice over.
+/// Twice the largest entry.
 const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
 
-/// One thing that a node says to another.
+/// One message from a node to another node.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// From one replica of a shard to another.
     PeerMessage {
         /// The shard.
         shard: u32,
-        /// What it says.
+        /// The message.
         peer_message: PeerMessage,
     },
-    /// Of leaders and of the placement.
+    /// Updates about leaders, the placement and node liveness.
     Gossip(GossipUpdate),
-    /// How lately each shard has served.
+    /// How recently each shard has served.
     Served(Ages),
     /// The sender's own addresses, for the meta group's leader.
     Addresses(NodeEntry),
-    /// Makes the [probes](PeerMessage::is_health_probe) behind it as hard to deliver as entries are.
+    /// Padding that makes the following [health probes](PeerMessage::is_health_probe) as costly to deliver as entries.
     Padding(Vec<u8>),
 }
 
@@ -38,7 +38,7 @@ impl Frame {
         framing::encode(self, bytes);
     }
 
-    /// The first frame in `bytes` and its size, if all of it is there.
+    /// The first frame in `bytes` and its size, or `None` if the frame is incomplete.
     pub fn decode(bytes: &[u8]) -> Result<Option<(Self, usize)>, BadFrame> {
         let Some((&header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
         let header = Header::decode(header, MAX_BODY_BYTES)?;

@@ -1,5 +1,5 @@
-//! How one value is told from the next, between peers and in backup files: a length and a CRC-32, each four bytes and
-//! little-endian, and then the value in postcard. TCP's own checksum is too weak for data that will be kept.
+//! The framing of peer connections and backup files: a length and a CRC-32, each four bytes and little-endian, and then
+//! the value in postcard. TCP's checksum is too weak for data that will be stored.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -10,13 +10,13 @@ pub const HEADER_BYTES: usize = 8;
 /// The stream or file cannot be read any further.
 #[derive(Debug, thiserror::Error)]
 pub enum BadFrame {
-    /// Its length is more than its reader allows.
+    /// The length exceeds the reader's limit.
     #[error("a frame of {0} bytes is too long")]
     TooLong(usize),
-    /// It has changed since it was written.
+    /// The body does not match the checksum.
     #[error("a frame fails its checksum")]
     Checksum,
-    /// It is not a frame of this version.
+    /// The body is not in this version's format.
     #[error("a frame cannot be read: {0}")]
     Format(#[from] postcard::Error),
 }
@@ -31,7 +31,7 @@ pub fn encode(value: &impl Serialize, bytes: &mut Vec<u8>) {
     header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
 }
 
-/// The start of a frame, which says how much more there is to read.
+/// The length and the checksum at the start of a frame.
 pub struct Header {
     /// The size of the body that follows.
     pub body_bytes: usize,
@@ -39,7 +39,7 @@ pub struct Header {
 }
 
 impl Header {
-    /// Refuses a length beyond `max_body_bytes`, so that nobody waits or makes room for a body that cannot be right.
+    /// Refuses a length over `max_body_bytes`, so that the reader never allocates or waits for an impossible body.
     pub fn decode(bytes: [u8; HEADER_BYTES], max_body_bytes: usize) -> Result<Self, BadFrame> {
         let [a, b, c, d, checksum @ ..] = bytes;
         let body_bytes = u32::from_le_bytes([a, b, c, d]) as usize;
@@ -49,7 +49,7 @@ impl Header {
         Ok(Self { body_bytes, checksum: u32::from_le_bytes(checksum) })
     }
 
-    /// The value in `body`, the bytes that followed this header.
+    /// Verifies and decodes `body`, the bytes that followed this header.
     pub fn decode_body<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, BadFrame> {
         if crc32fast::hash(body) != self.checksum {
             return Err(BadFrame::Checksum);

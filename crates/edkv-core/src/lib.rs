@@ -1,12 +1,12 @@
-//! Everything that an edkv node decides. There are no sockets, threads, clocks or files here, and a lint keeps them out.
+//! All of an edkv node's decisions, without I/O. A lint keeps sockets, threads, clocks and files out of this crate.
 //!
-//! Each part is given the time and its inputs, and returns what should be sent and stored. `edkv-server` carries that
-//! out on a real machine, and `edkv-sim` on a simulated one.
+//! Each part takes the time and its inputs, and returns what to send and store. The *host* does the I/O: `edkv-server`
+//! on a real machine, and `edkv-sim` on a simulated one.
 //!
 //! | Module | What it decides |
 //! |---|---|
-//! | [`replica`] | All about one replica of one shard: it joins `ed-raft`, `edkv-store` and `edkv-log`. |
-//! | [`flow`] | How fast a leader takes writes, and how fast it sends them. |
+//! | [`replica`] | Everything about one replica of one shard. Joins `ed-raft`, `edkv-store` and `edkv-log`. |
+//! | [`flow`] | How fast a leader accepts writes and sends them. |
 //! | [`rebalance`] | Which replicas a node holds. |
 //! | [`bootstrap`] | How a node becomes a member of a cluster. |
 //! | [`recovery`] | How a shard with no quorum starts again. |

@@ -1,7 +1,7 @@
-//! Stopping in good order, so that no put is lost and no sync fails.
+//! Graceful shutdown, which loses no put and fails no sync.
 //!
-//! Every replica [retires](crate::replica::Shard::retire), and the node stays until no group needs it. There is one limit: the node
-//! gives up when the groups that it waits for have made no progress for a long time.
+//! Every replica [retires](crate::replica::Shard::retire), and the node keeps running until no group needs it. The node
+//! exits earlier only if the groups that it waits for stop making progress.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use ed_raft::Time;
 
 use crate::replica::StopStatus;
 
-/// A stop gives up after this long without progress, kept within these numbers of leases.
+/// A shutdown gives up after this long without progress, clamped to the range of leases below.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 const STALL_LIMIT_IN_LEASES: [u32; 2] = [10, 50];
 
@@ -19,17 +19,17 @@ pub struct Stopping {
     /// The sum of [`StopStatus::progress`] over the groups that still need the node, and when that last changed.
     progress: u64,
     progressed_at: Time,
-    /// Since when no group has needed the node. A new term, won with its vote, may need it again.
+    /// Since when no group has needed the node. A new term that was won with the node's vote may need the node again.
     retired_at: Option<Time>,
 }
 
 impl Stopping {
-    /// For a node that was told to stop at `now`.
+    /// Begins a shutdown at `now`.
     pub fn new(now: Time, lease: Duration) -> Self {
         Self { lease, progress: 0, progressed_at: now, retired_at: None }
     }
 
-    /// Whether to exit now. `log_backlog` is the age of the oldest write that the node has yet to flush.
+    /// Whether to exit now. `log_backlog` is the age of the node's oldest unflushed write.
     pub fn may_exit(&mut self, now: Time, groups: &[StopStatus], log_backlog: Option<Duration>) -> bool {
         let mut waiting = groups.iter().filter(|group| !group.has_retired).peekable();
         self.retired_at = waiting.peek().is_none().then(|| self.retired_at.unwrap_or(now));
@@ -37,7 +37,7 @@ impl Stopping {
         if std::mem::replace(&mut self.progress, progress) != progress {
             self.progressed_at = now;
         }
-        // In that half lease, requests on their way get a redirection, and the last records are given to the log.
+        // The extra half lease lets requests in flight get a redirection, and the last records reach the log.
         let done_at = self.retired_at.map(|since| since + self.lease / 2).filter(|&done_at| now >= done_at);
         let [least, most] = STALL_LIMIT_IN_LEASES.map(|leases| self.lease * leases);
         done_at.is_some_and(|done_at| log_backlog.is_none_or(|age| age < now - done_at))
@@ -49,7 +49,8 @@ impl Stopping {
 mod tests {
     use super::*;
 
-    /// The second in which a node exits, given its one group's progress in each second, or `None` once that has retired.
+    /// The second in which a node exits. `progress` gives its one group's progress in each second, or `None` once
+    /// retired.
     fn exits_in(progress: impl Fn(u64) -> Option<u64>, log_backlog: impl Fn(u64) -> Option<u64>) -> Option<u64> {
         let mut stopping = Stopping::new(Time::ZERO, Duration::from_millis(200));
         (0..1000).find(|&second| {

@@ -1,17 +1,17 @@
-//! Ending a term so that nothing is lost.
+//! Handover: leadership transfer that loses no acknowledged write.
 //!
-//! The leader stops serving and *releases* its term. It goes on replicating, and the release follows the last entry
-//! down the same pipe. The successor campaigns as soon as it has both, with no pre-vote and no lease to wait out, and
-//! can then record that the epoch ended whole. The leader's vote follows the release, unasked. With three voters that
-//! elects the successor, and the pause is a round trip and a half.
+//! The leader stops serving and *releases* its term. It keeps replicating, and sends the release behind the last entry
+//! on the same connection. With both in hand, the successor campaigns at once, skipping the pre-vote and the lease
+//! wait, and records that the epoch ended whole. The leader sends its vote behind the release without being asked. With
+//! three voters that vote elects the successor, so the pause is one and a half round trips.
 //!
-//! With more than three voters, the others could elect a shorter log by themselves. So there the leader first *drains*:
-//! it takes no writes until its tail has committed. That adds a round trip, and can be called off. A long tail is drained
-//! in any group, since reads and syncs can go on meanwhile.
+//! With more than three voters, the other voters could elect a shorter log. So the leader first *drains*: it refuses
+//! writes until its tail has committed. Draining adds a round trip and can be cancelled. A long tail is drained in a
+//! group of any size, because reads and syncs continue during a drain.
 //!
-//! When a whole group is being stopped there is no successor, and the release must reach a majority while there still is
-//! one. So a follower that is retiring waits for one of two words: a *farewell*, if a majority will be left without it,
-//! and otherwise the release. Votes then carry that release to whoever leads next.
+//! When the whole group is shutting down there is no successor, and the release must reach a majority while a majority
+//! is still running. So a retiring follower waits for a [`Body::ShutdownAck`], which says that a majority will remain,
+//! or else for the release. Votes later carry the release to the next leader.
 
 use super::Leader;
 use crate::raft_core::RaftCore;
@@ -25,7 +25,7 @@ pub(super) struct Handover {
 }
 
 impl Leader {
-    /// The voters that could take over at once, the best placed first: the least behind, and of those the nearest.
+    /// The voters that could take over now, sorted by lag and then by round-trip time.
     pub(crate) fn successors(&self, core: &RaftCore, now: Time) -> Vec<NodeId> {
         let membership = core.log.membership();
         if self.serving(core, now).is_err() || !self.has_fit_majority(core, now, membership) {
@@ -54,10 +54,10 @@ impl Leader {
         Ok(())
     }
 
-    /// Takes a handover on: from draining to the release, or back to taking writes if the successor does not catch up.
+    /// Advances a handover from draining to the release, or cancels the handover if the successor does not catch up.
     ///
-    /// The successor has a limited time, but that runs only once the tail has committed. To give up earlier would leave
-    /// the tail to an election.
+    /// The successor's timeout starts only when the tail has committed. Giving up earlier would expose the tail to an
+    /// election.
     pub(super) fn review_handover(&mut self, core: &mut RaftCore, now: Time) {
         if let Some(handover) = self.draining.as_mut().or(self.handover.as_mut())
             && !core.log.is_all_committed()
@@ -79,8 +79,8 @@ impl Leader {
 
     /// Whether every election that can follow the release will keep the whole log.
     ///
-    /// The successor campaigns, and so deposes this leader, only once it holds the whole log. If the two are a majority,
-    /// every winner needs the vote of one of them, and there is nothing to wait for. That saves a round trip.
+    /// The successor campaigns only when it holds the whole log. If the leader and the successor are a majority, any
+    /// winner needs a vote from one of them, so no drain is needed. That saves a round trip.
     fn may_release(&self, core: &RaftCore, successor: NodeId) -> bool {
         let are_a_majority = core.log.membership().voters().count() <= 3;
         let is_tail_short = core.log.bytes(core.log.commit(), core.log.last().index) <= core.config.batch_bytes;
@@ -100,7 +100,7 @@ impl Leader {
         retiring > 0 && 2 * staying <= core.log.membership().voters().count()
     }
 
-    /// Tells each follower that is retiring whether the group can do without it, or is draining with its help.
+    /// For each retiring follower: a `ShutdownAck` if the group can spare it, or `Draining` if it must stay.
     pub(super) fn shutdown_acks(&self, core: &RaftCore, now: Time) -> impl Iterator<Item = Message> {
         let retiring = self.followers.iter().filter(|(_, progress)| progress.phase == Phase::Retiring);
         retiring.filter_map(move |(&id, progress)| {
@@ -112,7 +112,8 @@ impl Leader {
         })
     }
 
-    /// Changes as the log reaches followers and disks. Once the leader takes no more writes, it can change only so often.
+    /// A counter that changes as entries reach followers and disks. It stops changing once the tail is fully
+    /// replicated.
     pub(crate) fn progress(&self, core: &RaftCore) -> u64 {
         let followers = self.followers.values().flat_map(|it| [it.flushed.0, it.carried / core.config.trickle_bytes()]);
         followers.fold(core.disk.flushed().0, u64::wrapping_add)
@@ -122,7 +123,7 @@ impl Leader {
         self.handover.is_some()
     }
 
-    /// The release for the successor, once every entry has been sent to it. It is repeated with every round.
+    /// The release for the successor, once every entry has been sent there. Every round repeats it.
     pub(super) fn release_message(&self, core: &RaftCore) -> Option<Message> {
         let (successor, last) = (self.handover?.successor, core.log.last());
         let body = Body::Release { release: Release(last), successor: Some(successor) };
@@ -134,11 +135,11 @@ impl Leader {
         self.followers.keys().map(|&id| core.message(id, body.clone())).collect()
     }
 
-    /// Tells the followers that it is giving up, so that any that can still hear it need not wait out their promises.
+    /// Sends the release to every follower, so that the reachable ones need not wait for their follower leases to end.
     pub(crate) fn step_down(&self, core: &mut RaftCore) {
         let (previous, commit, floor) = (core.log.last(), core.log.commit(), self.floor(core));
         for &id in self.followers.keys() {
-            // The previous leader may be waiting to stop until it hears that this epoch began.
+            // The previous leader may be delaying its shutdown until it learns that this epoch began.
             if let Some(round_id) = self.confirmed.filter(|_| self.round_wanted) {
                 core.send(
                     id,

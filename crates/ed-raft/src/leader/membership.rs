@@ -1,36 +1,36 @@
-//! Changing the membership: admitting incarnations, and adding and removing members.
+//! Membership changes: admitting incarnations, and adding and removing members.
 //!
-//! Voters change one at a time, and each change commits before the next begins. So the majorities of any two memberships
-//! that can be in use at once have a member in common.
+//! This is Raft's single-server change. Each change commits before the next begins, so the majorities of any two
+//! memberships in use at the same time overlap.
 
 use super::Leader;
 use super::progress::Progress;
 use crate::raft_core::RaftCore;
 use crate::{Admission, Incarnation, Member, Membership, NodeId, Payload, Phase, Refusal, Time};
 
-/// A change of members.
+/// A membership change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Change {
     /// Adds a learner.
     Add(NodeId),
     /// Makes a learner a voter.
     Promote(NodeId),
-    /// Makes a learner a voter even if it is down or behind, provided that a majority of the voters is not.
+    /// Makes a learner a voter even if it is down or behind, provided that a majority of the voters is up and current.
     PromoteUnfit(NodeId),
     /// Removes a voter or a learner.
     Remove(NodeId),
 }
 
-/// Why a change of members or a handover did not begin.
+/// Why a membership change or a handover did not begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum ChangeError {
-    /// Only a leader that is serving can begin one.
+    /// The replica is not a serving leader.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// The last change of the membership has not committed yet, or a handover has begun.
+    /// The last membership change has not committed, or a handover has begun.
     #[error("an earlier change has not committed yet")]
     Busy,
-    /// It names a member that is there already, is not there, or is the leader itself.
+    /// The named member is already present, is absent, or is the leader.
     #[error("the change does not apply to that member")]
     Inapplicable,
     /// The group would have to wait for a member that is behind, silent or unverified.
@@ -39,7 +39,8 @@ pub enum ChangeError {
 }
 
 impl Leader {
-    /// Admits an incarnation, unless the membership has it already. From here on, its predecessor does not count.
+    /// Appends an admission for `incarnation`, unless there is one. The member's earlier incarnation then stops
+    /// counting.
     pub(super) fn admit(&mut self, core: &mut RaftCore, id: NodeId, incarnation: Incarnation) {
         let Some(&member) = core.log.membership().member(id) else { return };
         if member.admitted_at(incarnation).is_none() && self.handover.is_none() {
@@ -73,8 +74,7 @@ impl Leader {
         Ok(())
     }
 
-    /// Whether the group could rely on `member` at once: it is verified, answers, can vote, and has flushed nearly
-    /// all that is committed.
+    /// Whether `member` could be part of a quorum now: verified, responsive, able to vote, and nearly caught up.
     pub(crate) fn is_fit(&self, core: &RaftCore, now: Time, member: &Member) -> bool {
         let Some(progress) = self.followers.get(&member.id) else {
             return member.is_verified_by(core.disk_state()) && !core.retiring;
@@ -98,7 +98,7 @@ impl Leader {
         self.track_members(core);
     }
 
-    /// Keeps a progress for every other member of the latest membership, and for nobody else.
+    /// Adds and removes `Progress` records to match the latest membership.
     pub(super) fn track_members(&mut self, core: &RaftCore) {
         let membership = core.log.membership();
         self.followers.retain(|&id, _| membership.member(id).is_some());

@@ -1,8 +1,8 @@
-//! A leader settles, and then serves for as long as a quorum keeps answering it.
+//! The leader role. A leader commits its settle entry, and then serves while a quorum keeps responding.
 //!
-//! This file holds what clients see: the lease, the window and barriers. [`replication`] sends the log, using a
-//! [`progress`] for each follower. [`membership`] changes the membership, and [`handover`] ends the term in good order.
-//! [`stall`] ends it if a follower would do better.
+//! This file has what clients see: the lease, the window and barriers. [`replication`] sends the log, with a
+//! [`progress`] record for each follower. [`membership`] adds and removes members. [`handover`] transfers leadership,
+//! and [`stall`] resigns if a follower would do better.
 
 mod handover;
 mod membership;
@@ -21,30 +21,32 @@ use self::stall::Stall;
 use crate::raft_core::{ElectionState, RaftCore};
 use crate::{Data, DiskState, Ending, Entry, Index, NodeId, Payload, Receipt, RoundId, Term, Time};
 
-/// Why a replica will not answer a client just now. Nothing has been changed.
+/// Why a replica will not serve a client now. Nothing has been changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Refusal {
-    /// It does not lead. It names the leader if it knows one, or else the candidate that it has just voted for.
+    /// The replica is not the leader. Holds the known leader, or else the candidate that the replica just voted for.
     #[error("this replica does not lead")]
     NotLeader(Option<NodeId>),
-    /// It has won its pre-vote or been handed a release, and will most likely lead within a round trip.
+    /// The replica has won its pre-vote or received a handover, and will probably lead within a round trip.
     #[error("this replica is being elected")]
     Campaigning,
-    /// Its settle entry has not committed yet.
+    /// The leader's settle entry has not committed yet.
     #[error("the new leader is settling")]
     Settling,
-    /// It has released its term, and its successor has not yet taken over.
+    /// The leader has released its term, and the successor has not taken over yet.
     #[error("the leader is handing over")]
     HandingOver,
-    /// No quorum has answered it lately.
+    /// The lease has expired: no quorum has responded recently.
     #[error("the leader has not heard from a majority")]
     NoLease,
-    /// Its uncommitted tail is at a bound.
+    /// The uncommitted tail is at a limit of the [`Window`](crate::Window).
     #[error("the window of unreplicated writes is full")]
     WindowFull,
 }
 
-/// A point that a sync waits for: the log as it was is committed, and a quorum has since shown that its leader led.
+/// What a sync waits for: Raft's ReadIndex, taken at the end of the log instead of at the commit index.
+///
+/// A barrier passes when the log has committed up to `index` and a quorum has responded to `round` or a later round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Barrier {
     term: Term,
@@ -52,52 +54,52 @@ pub struct Barrier {
     round: u64,
 }
 
-/// How a [`Barrier`] stands. Those of one term pass in the order in which they were set.
+/// The state of a [`Barrier`]. The barriers of one term pass in the order in which they were set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BarrierState {
-    /// Not yet.
+    /// The barrier has not passed yet.
     Waiting,
-    /// The committed metadata now holds the fate of all that any leader acknowledged before the barrier was set.
+    /// [`CommittedMeta`](crate::CommittedMeta) now has the fate of every write acknowledged before the barrier was set.
     Passed,
-    /// Its term is over, and its index may come to hold other entries. Ask the next leader.
+    /// The barrier's term is over, and its index may get another entry. Ask the next leader.
     Void,
 }
 
 /// The size of a leader's uncommitted tail.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tail {
-    /// The age of its oldest write.
+    /// The age of the oldest write.
     pub age: Duration,
-    /// Its entries.
+    /// The number of entries.
     pub entries: u64,
-    /// Their size.
+    /// The total size of the entries.
     pub bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Leader {
-    /// One for every other member of the latest membership.
+    /// One record for each other member of the latest membership.
     followers: BTreeMap<NodeId, Progress>,
-    /// The round last sent. Rounds count from 1.
+    /// The last round sent. Rounds count from 1.
     round: u64,
-    /// The latest stamp that a quorum has answered.
+    /// The latest round that a quorum has responded to.
     confirmed: Option<RoundId>,
-    /// Until when the promises of a quorum let it serve.
+    /// When the leader's lease expires.
     lease_end: Time,
     elected_at: Time,
-    /// Whether every follower must be sent something in the next round, entries or not.
+    /// Whether the next round must go to every follower, even without entries.
     round_wanted: bool,
     heartbeat_at: Time,
     /// The round of the last heartbeat.
     heartbeat_round: u64,
-    /// When it last pulsed in a lapse. If each answer could set off a round, the rounds would multiply.
+    /// When lease probes were last sent for an overdue heartbeat. Limits them to one round in each heartbeat interval.
     probed_at: Time,
     /// When each uncommitted write was acknowledged, oldest first.
     speculation: VecDeque<(Index, Time)>,
     stall: Stall,
-    /// While set, the leader takes no writes, and waits for its tail to spread before it releases the term.
+    /// While set, the leader refuses writes and waits for its tail to replicate before releasing the term.
     draining: Option<Handover>,
-    /// Once set, the leader appends nothing and serves nobody.
+    /// Once set, the term is released: the leader appends nothing and serves no client.
     handover: Option<Handover>,
 }
 
@@ -120,7 +122,8 @@ impl Leader {
         };
         leader.track_members(core);
 
-        // Only its own leader can say where an epoch ended, and only a log that ends just there has all of it.
+        // Only an epoch's own leader knows where the epoch ended. The epoch is whole only if this log ends exactly
+        // there.
         let previous = if core.holds_a_whole_term() { Ending::Whole } else { Ending::Cut };
         core.append(Payload::Settle { previous });
 
@@ -129,7 +132,7 @@ impl Leader {
         leader
     }
 
-    /// A receipt for the committed state, if this is the term's epoch and it is not over.
+    /// A receipt for the committed state, if the settle entry has committed and the term is not released.
     fn settled(&self, core: &RaftCore) -> Result<Receipt, Refusal> {
         if self.handover.is_some() {
             return Err(Refusal::HandingOver);
@@ -154,7 +157,7 @@ impl Leader {
             return 0;
         }
         let (tail, window) = (self.tail(core, now), core.config.window);
-        // The followers can commit without this replica's own disk, which must not fall behind without limit.
+        // The followers can commit without the leader's disk, so that disk's backlog needs a limit of its own.
         let unflushed = core.log.bytes(core.disk.flushed(), core.log.last().index);
         if tail.age >= window.age || tail.entries >= window.entries || unflushed >= window.bytes {
             0
@@ -192,7 +195,7 @@ impl Leader {
         }
     }
 
-    /// When it will step down, unless a quorum answers or its successor takes over first.
+    /// When the leader will step down, unless a quorum responds or the successor takes over first.
     pub(crate) fn step_down_at(&self, core: &RaftCore) -> Time {
         let last_contact = self.confirmed.map_or(self.elected_at, |round_id| round_id.sent);
         let is_replaceable = self.was_replaceable(core, last_contact);
@@ -201,17 +204,18 @@ impl Leader {
         (last_contact + limit).min(handover.map_or(Time::NEVER, |it| it.waiting_since + core.config.patience()))
     }
 
-    /// Whether the followers were a quorum by themselves at some time in the lease before `then`. If not, to step down
-    /// would most likely free nobody to lead, and only add an election to a stall. They may just be out of this
-    /// replica's reach, though, so it cannot stay for ever.
+    /// Whether the followers alone were a quorum at some time in the lease before `then`. If not, they probably cannot
+    /// elect another leader, and stepping down would only add an election to the outage. They may merely be unreachable
+    /// from here, so the leader still steps down eventually.
     fn was_replaceable(&self, core: &RaftCore, then: Time) -> bool {
         let answered = |id| self.followers.get(&id).and_then(|progress| progress.disk_state.zip(progress.answered));
         let without_it = core.log.membership().quorum_value(answered).map_or(self.elected_at, |round_id| round_id.sent);
         then - without_it < core.config.lease
     }
 
-    /// The follower whose silence has cost this leader its majority. Those that answered later may be on this side of
-    /// a partition, and those that answered earlier may have been down before it.
+    /// The follower whose silence cost this leader its majority, and so the best guess at the other side of a
+    /// partition. Followers that responded later may be on this side. Followers that responded earlier may have been
+    /// down already.
     pub(crate) fn missing_for_quorum(&self, core: &RaftCore) -> Option<NodeId> {
         let voters = || core.log.membership().voters();
         let answered = |id| Some((self.followers.get(&id)?.answered?.sent, id));
@@ -224,21 +228,21 @@ impl Leader {
         self.heartbeat_at
     }
 
-    /// How many voters say that their disks have lost data.
+    /// The number of voters that report lost data.
     fn losses(&self, core: &RaftCore) -> usize {
         let disk_state = |id| self.followers.get(&id).map_or(Some(core.disk_state()), |progress| progress.disk_state);
         let disk_states = core.log.membership().voters().filter_map(|member| disk_state(member.id));
         disk_states.filter(|disk_state| disk_state.status.has_lost_data()).count()
     }
 
-    /// What a quorum has reached, given this replica's own value and a way to read each follower's.
+    /// The highest value that a quorum has reached, given the leader's `own` value and a way to read each follower's.
     fn quorum_value<T: Copy + Ord>(
         &self,
         core: &RaftCore,
         own: T,
         theirs: impl Fn(&Progress) -> Option<T>,
     ) -> Option<T> {
-        // With half of the disks lost, all who knew of a later term may have forgotten it. Agreement shows nothing.
+        // With half of the disks lost, every replica that knew of a later term may have forgotten that term.
         if 2 * self.losses(core) >= core.log.membership().voters().count() {
             return None;
         }

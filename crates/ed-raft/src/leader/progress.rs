@@ -1,7 +1,7 @@
-//! What a leader knows of one follower.
+//! The leader's record of one follower's replication progress.
 //!
-//! The leader streams entries without waiting for answers. If the follower says that it lacks what came
-//! before, the leader *rewinds*. If that takes it past the entries in memory, the follower needs a snapshot.
+//! The leader pipelines entries without waiting for responses. If the follower rejects an append, the leader *rewinds*
+//! `sent`. If the entries at that point are no longer in memory, the follower needs a snapshot.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,55 +11,55 @@ use crate::log::Log;
 use crate::raft_core::RaftCore;
 use crate::{Config, DiskState, Index, NodeId, Phase, Position, RoundId, Time};
 
-/// A follower's progress, as a host needs it for flow control.
+/// A follower's progress, for the host's flow control.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FollowerState {
     /// The follower.
     pub id: NodeId,
-    /// The log up to here has been sent to it. Raft's `nextIndex` is one more.
+    /// The last index sent. Raft's `nextIndex` is one more.
     pub sent: Index,
-    /// Its disk holds the log up to here: Raft's `matchIndex`.
+    /// The last index on the follower's disk: Raft's `matchIndex`.
     pub flushed: Index,
-    /// The size of the entries between the two.
+    /// The size of the entries after `flushed` and up to `sent`.
     pub in_flight_bytes: u64,
-    /// The least time that it has taken to answer.
+    /// The shortest response time seen.
     pub round_trip: Duration,
-    /// When the latest message that it has answered was sent.
+    /// The send time of the latest message that the follower responded to.
     pub answered: Time,
-    /// The same, leaving out lease probes.
+    /// Like `answered`, but ignoring lease probes.
     pub answered_append: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Progress {
-    /// What it last said of itself. Everything else here is about that incarnation.
+    /// The follower's last reported disk state. Every other field is about that incarnation.
     pub(super) disk_state: Option<DiskState>,
-    /// The latest stamp that it has answered.
+    /// The latest round that the follower responded to.
     pub(super) answered: Option<RoundId>,
-    /// The same, leaving out lease probes. It falls behind when the log's way there or back is slow.
+    /// Like `answered`, but ignoring lease probes. It falls behind when the connection for entries is slow.
     pub(super) followed: RoundId,
     pub(super) phase: Phase,
-    /// The least time that it has taken to answer.
+    /// The shortest response time seen.
     pub(super) round_trip: Duration,
-    /// Its disk holds the leader's log up to here.
+    /// The last matching index on the follower's disk: Raft's `matchIndex`.
     pub(super) flushed: Index,
-    /// And its memory up to here.
+    /// The last matching index in the follower's memory.
     pub(super) held: Index,
-    /// The log up to here has been sent, though it may not have arrived.
+    /// The last index sent. Raft's `nextIndex` is one more.
     pub(super) sent: Index,
-    /// The last index and the size of each append that it has not yet flushed.
+    /// The last index and the size of each append that the follower has not flushed.
     in_flight: VecDeque<(Index, u64)>,
     in_flight_bytes: u64,
     /// See [`Replica::limit_in_flight`](crate::Replica::limit_in_flight).
     pub(super) limit: u64,
-    /// Answers to this round and earlier ones may come from an incarnation that has been replaced since.
+    /// Responses to this round and earlier rounds may come from an incarnation that has since been replaced.
     pub(super) met_in_round: u64,
-    /// Complaints about this round and earlier ones have been dealt with.
+    /// Rejections of this round and earlier rounds have already caused a rewind.
     rewound_in_round: u64,
-    /// The snapshot that it is getting, or is catching up from.
+    /// The snapshot that the follower is receiving, or is catching up from.
     pub(super) transfer: Option<Transfer>,
     pub(super) reported: Option<Reported>,
-    /// The bytes that it has reported receiving while something for it was on the way.
+    /// The bytes that the follower reported receiving while entries or a snapshot were in flight to it.
     pub(super) carried: u64,
 }
 
@@ -71,7 +71,7 @@ pub(super) struct Transfer {
 }
 
 impl Progress {
-    /// Hopes that the follower holds the log up to `sent`.
+    /// Assumes that the follower holds the log up to `sent`. A rejection corrects that.
     pub(super) fn new(sent: Index, met_in_round: u64) -> Self {
         Self {
             disk_state: None,
@@ -93,12 +93,12 @@ impl Progress {
         }
     }
 
-    /// Whether it has answered an append that was sent within half a lease.
+    /// Whether the follower has responded to an append sent within the last half lease.
     pub(super) fn is_alive(&self, core: &RaftCore, now: Time) -> bool {
         self.followed != RoundId::default() && now - self.followed.sent < core.config.lease / 2
     }
 
-    /// Whether it has answered an append lately enough to be sent a snapshot. Its link may be slow.
+    /// Whether the follower has responded to an append recently enough to be sent a snapshot. Allows for a slow link.
     pub(super) fn can_take_snapshot(&self, core: &RaftCore, now: Time) -> bool {
         self.followed != RoundId::default() && now - self.followed.sent < core.config.longest_lapse() / 2
     }
@@ -109,7 +109,7 @@ impl Progress {
         FollowerState { id, sent, flushed, in_flight_bytes, round_trip, answered, answered_append }
     }
 
-    /// Whether the next entries that it needs are no longer in memory.
+    /// Whether the follower's next entries are no longer in memory.
     pub(super) fn needs_snapshot(&self, log: &Log) -> bool {
         self.sent < log.base().index
     }
@@ -143,7 +143,7 @@ impl Progress {
         self.transfer.take_if(|transfer| transfer.arrived && self.flushed >= log.commit());
     }
 
-    /// The follower could not use an append of round `rejected`; the current round is `round`.
+    /// Rewinds after the follower rejected an append of round `rejected`. `round` is the current round.
     pub(super) fn on_missing(&mut self, log: &Log, theirs: Position, rejected: u64, round: u64) {
         if rejected > self.rewound_in_round {
             self.sent = log.last_possible_match(theirs).index.max(self.flushed);
@@ -154,7 +154,7 @@ impl Progress {
         }
     }
 
-    /// The index after which the log is worth keeping for this follower, if it is near enough to catch up from memory.
+    /// The index after which to keep entries for this follower, unless it is too far behind to catch up from memory.
     pub(super) fn floor(&self, log: &Log, buffer_bytes: u64) -> Option<Index> {
         let (floor, allowance) = match self.transfer {
             // Up to the snapshot's own size, keeping the log is cheaper than sending another snapshot.

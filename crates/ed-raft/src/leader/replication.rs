@@ -1,4 +1,4 @@
-//! Sending the log, and drawing conclusions from the answers.
+//! Log replication: sending `AppendEntries` and lease probes, handling responses, and advancing the commit index.
 
 use super::Leader;
 use super::progress::{FollowerState, Progress, Transfer};
@@ -9,9 +9,9 @@ use crate::{
 };
 
 impl Leader {
-    /// Sends a round: new entries to each follower that can take them, and heartbeats if they are due or wanted.
+    /// Sends a round: new entries to each follower that has credit, and heartbeats if they are due or wanted.
     pub(crate) fn poll_messages(&mut self, core: &mut RaftCore, now: Time, out: &mut Vec<Message>) {
-        // A host that is behind may have read its clock before the lease probes. A later round must not win a shorter lease.
+        // A delayed host may have read `now` before the last lease probes. A later round must not get a shorter lease.
         let now = now.max(self.probed_at);
         self.review_handover(core, now);
         let is_heartbeat = now >= self.heartbeat_at;
@@ -29,11 +29,12 @@ impl Leader {
                 out.push(core.message(id, Body::AppendEntries(append)));
             };
             let sent_entries = stream(core, id, progress, &mut send);
-            // Entries are answered only once they are flushed, and the lease must not depend on anybody's disk.
+            // A follower responds to entries only after a flush. The lease must not depend on a disk, so heartbeats go
+            // anyway.
             if is_heartbeat || (wanted && !sent_entries) {
                 send(progress.sent, Vec::new());
             }
-            // Voters give a new leader little time, and its first append may wait behind other groups' entries.
+            // Voters give a new leader little time, and its first append may be queued behind other groups' entries.
             if self.round == 0 || (is_heartbeat && progress.followed.round < self.heartbeat_round) {
                 out.push(core.message(id, Body::LeaseProbe(round_id)));
             }
@@ -50,7 +51,7 @@ impl Leader {
         }
     }
 
-    /// Sends a round of lease probes, if the host has let a whole heartbeat go by.
+    /// Sends a round of lease probes, if the heartbeat is overdue by a whole interval.
     pub(crate) fn send_lease_probes(&mut self, core: &mut RaftCore, now: Time) {
         let is_lapse = (core.config.heartbeat..core.config.longest_lapse()).contains(&(now - self.heartbeat_at));
         if is_lapse && now >= self.probed_at + core.config.heartbeat {
@@ -77,7 +78,7 @@ impl Leader {
         sender: Header,
         response: AppendResponse,
     ) {
-        // An answer to a round that was never sent would pass barriers that nobody has heard of.
+        // A response to a round that was never sent would pass barriers without any follower's confirmation.
         if response.round_id.round > self.round {
             return;
         }
@@ -87,7 +88,7 @@ impl Leader {
             if response.round_id.round <= progress.met_in_round {
                 return;
             }
-            // Nothing that another incarnation said holds for this one.
+            // Progress of another incarnation does not apply to this one.
             if progress.disk_state.is_some() {
                 *progress = Progress::new(core.log.last().index, self.round);
             }
@@ -113,18 +114,18 @@ impl Leader {
         self.confirm(core, RoundId { round: self.round, sent: now, lease: core.config.lease });
     }
 
-    /// Whether the next round would send anything but heartbeats that are due.
+    /// Whether the next round would send anything besides regular heartbeats.
     pub(crate) fn has_unsent(&self, core: &RaftCore) -> bool {
         self.round_wanted || self.followers.values().any(|progress| progress.sent < core.log.last().index)
     }
 
-    /// Commits what a quorum has flushed. This replica too counts only for what it has flushed.
+    /// Commits the entries that a quorum has flushed. The leader also counts only for what it has flushed.
     pub(crate) fn advance_commit(&mut self, core: &mut RaftCore) {
         let flushed = self.quorum_value(core, core.disk.flushed(), |progress| Some(progress.flushed));
-        // An entry of an earlier term can be on a quorum and still be replaced, so it commits only behind one of ours.
+        // Raft's figure 8: an entry of an earlier term commits only behind an entry of the current term.
         let ours = flushed.and_then(|index| core.log.position(index)).filter(|entry| entry.term == core.term());
         if let Some(entry) = ours {
-            // Tell the followers at once that the epoch has begun: the previous leader's clients are waiting to know.
+            // Announce the new epoch at once: the previous leader's clients are waiting for the fates of their writes.
             self.round_wanted |= core.log.committed_meta().epoch() != core.term();
             core.log.commit_to(entry.index);
             while self.speculation.pop_front_if(|(index, _)| *index <= entry.index).is_some() {}
@@ -133,20 +134,20 @@ impl Leader {
         core.try_verify();
     }
 
-    /// Renews the lease, and lets barriers through. This replica agrees with itself up to `own`.
+    /// Recomputes the lease and the confirmed round, which barriers wait for. `own` is the leader's own latest round.
     fn confirm(&mut self, core: &RaftCore, own: RoundId) {
         self.confirmed = self.confirmed.max(self.quorum_value(core, own, |progress| progress.answered));
         let granted = self.quorum_value(core, own.lease_end(), |progress| progress.answered.map(RoundId::lease_end));
         self.lease_end = self.lease_end.max(granted.unwrap_or(Time::ZERO));
     }
 
-    /// The index after which entries must stay in memory: for some follower, or for this replica should it crash.
+    /// The index after which entries must stay in memory, because a follower or the leader's own disk lacks them.
     pub(crate) fn floor(&self, core: &RaftCore) -> Index {
         let floors = self.followers.values().filter_map(|follower| follower.floor(&core.log, core.config.buffer_bytes));
         floors.fold(core.log.commit().min(core.disk.flushed()), Index::min)
     }
 
-    /// How many committed entries a follower has yet to flush.
+    /// The number of committed entries that a follower has not flushed.
     pub(crate) fn lag(&self, core: &RaftCore, id: NodeId) -> Option<u64> {
         self.followers.get(&id).map(|progress| core.log.commit().since(progress.flushed))
     }
@@ -178,7 +179,7 @@ impl Leader {
 
 /// Sends one follower as many entries as it has credit for. Returns whether there were any.
 fn stream(core: &RaftCore, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Vec<Entry>)) -> bool {
-    // A learner cannot campaign, so it must never hold the best log: an election that needs every vote would be stuck.
+    // A learner cannot campaign, so it must never hold the longest log: a unanimous election would have no winner.
     let end = if core.log.membership().is_voter(id) { core.log.last().index } else { core.log.commit() };
     let start = progress.sent;
     while progress.sent < end && !progress.needs_snapshot(&core.log) && progress.credit(&core.config) > 0 {

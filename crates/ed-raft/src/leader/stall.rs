@@ -1,14 +1,14 @@
-//! A leader that makes no progress gives way to a follower that could.
+//! Stall detection: a leader that makes no progress resigns if a follower would do better.
 //!
-//! Lease probes keep a leader's lease while its entries wait, and that is right in an overload: an election would erase writes
-//! and cure nothing. So a leader resigns only on evidence of both kinds.
+//! Lease probes keep the lease while entries are delayed. In an overload that is right, because an election would lose
+//! writes and fix nothing. So the leader resigns only if both of these hold:
 //!
-//! - **It is stalled.** An entry has waited eight leases, either for the leader's own disk, or to commit while hardly
-//!   any bytes reached a quorum. One huge entry is therefore no stall, on a link about as good as the followers'.
-//! - **Another would do better.** A follower has passed a [probe](crate::probe) without the leader's help, and the stall
-//!   has outlasted that. When every disk or link is slow, none passes.
+//! - **The leader is stalled.** An entry has waited eight leases, either for the leader's own disk, or to commit while
+//!   almost no bytes reached a quorum. One huge entry on a working link is therefore not a stall.
+//! - **A follower would do better.** A follower has passed a [health probe](crate::probe) without the leader, and the
+//!   stall has continued since. When every disk or link is slow, no probe passes.
 //!
-//! If the followers can commit its tail, the leader lets them, and nothing is lost.
+//! If the followers can commit the tail, the leader waits for that before resigning, and no write is lost.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,58 +18,59 @@ use crate::probe::Probation;
 use crate::raft_core::RaftCore;
 use crate::{Body, Index, NodeId, StallReport, Time};
 
-/// A leader asks its followers for reports once an entry has waited so many leases.
+/// The leader asks for stall reports once an entry has waited this many leases.
 const LEASES_BEFORE_ASKING: u32 = 3;
-/// It resigns no sooner than so many leases later. That is also the span over which it counts bytes.
+/// The leader resigns no sooner than this many leases after asking. Also the period over which bytes are counted.
 const LEASES_OF_ASKING: u32 = 5;
-/// A fault that all share may end a moment earlier for a follower, so its probe must have passed this long ago.
+/// A probe must have passed this many leases ago. A fault that all replicas share may end slightly earlier for a
+/// follower.
 const LEASES_SINCE_THE_PROBE: u32 = 2;
-/// However quick a follower's probe was, a leader is stalled only if it sends less than so many probes in five leases.
+/// Caps `enough_bytes`: a leader that sends this many probes' worth of bytes in five leases is never stalled.
 const MOST_PROBES: u32 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Stall {
     commit: Wait,
     flush: Wait,
-    /// Set while it is asking for reports.
+    /// Set while the leader is asking for stall reports.
     inquiry: Option<Inquiry>,
-    /// Whether it takes no more writes, so that it can resign with none lost.
+    /// Whether the leader refuses writes, so that it can resign without losing any.
     pub(super) is_resigning: bool,
 }
 
-/// Entries that the commit index, or the leader's own disk, has yet to reach, and since when. They are samples of the
-/// log's end, oldest first. With only one, each step of a crawl would start the wait again.
+/// Measures how long entries wait for the commit index, or for the leader's disk. Holds samples of the last index and
+/// their times, oldest first. With a single sample, each small advance would restart the measurement.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Wait(VecDeque<(Index, Time)>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Inquiry {
     next_question: Time,
-    /// When it began, or a quorum had last received enough bytes.
+    /// When the inquiry began, or when a quorum last received enough bytes.
     moved_at: Time,
-    /// When commits were last slow. Until then the followers' disks were no better than the leader's.
+    /// When commits were last slow. Until then, the followers' disks were no better than the leader's.
     slow_commit_at: Time,
 }
 
-/// What a follower has said during an inquiry.
+/// A follower's stall reports during one inquiry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Reported {
     received: u64,
-    /// What `received` was at [`Inquiry::moved_at`].
+    /// The value of `received` at [`Inquiry::moved_at`].
     baseline: u64,
-    /// Since when its probes have been passing, and how long the latest took.
+    /// Since when the follower's probes have passed, and how long the latest probe took.
     passing: Option<(Time, Duration)>,
 }
 
 impl Reported {
-    /// Entries must be sent again, so the bytes that have arrived were no progress.
+    /// Stops counting the bytes received so far as progress, because the entries must be sent again.
     pub(super) fn discount(&mut self) {
         self.baseline = u64::MAX;
     }
 }
 
 impl Wait {
-    /// Returns how long the oldest has waited. Samples are half a lease apart, and span as long as a stall may take.
+    /// Returns the age of the oldest unreached sample. Samples are half a lease apart, and cover the longest stall.
     fn update(&mut self, now: Time, lease: Duration, reached: Index, last: Index) -> Duration {
         while self.0.pop_front_if(|(goal, _)| *goal <= reached).is_some() {}
         let is_due = self.0.back().is_none_or(|&(goal, since)| goal < last && now - since >= lease / 2);
@@ -81,7 +82,7 @@ impl Wait {
 }
 
 impl Leader {
-    /// Returns whether it should resign now.
+    /// Returns whether the leader should resign now.
     pub(crate) fn review_stall(&mut self, core: &mut RaftCore, now: Time) -> bool {
         let (lease, last) = (core.config.lease, core.log.last().index);
         let commit_wait = self.stall.commit.update(now, lease, core.log.commit(), last);
@@ -90,7 +91,7 @@ impl Leader {
             if self.stall.inquiry.take().is_some() {
                 self.followers.values_mut().for_each(|progress| progress.reported = None);
             }
-            // Its disk may have crawled on, but the tail is about to commit.
+            // A resignation goes ahead even if the disk has since advanced a little.
             return self.stall.is_resigning && core.log.is_all_committed();
         }
 
@@ -112,15 +113,15 @@ impl Leader {
         (self.stall.is_resigning && core.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
     }
 
-    /// What follows if it loses the lead now. A link that is too narrow can starve the lease too, before any inquiry
-    /// has ended, so a leader that loses two terms in quick succession is taken to be at fault.
+    /// The probation that applies if the leader loses its term now. A slow link can also end the lease before an
+    /// inquiry finishes, so a leader that loses two terms in quick succession is assumed to be faulty.
     pub(crate) fn probation(&self, core: &RaftCore, now: Time) -> Option<Probation> {
         let is_again = core.prober.probation.is_some() && now - self.elected_at < core.config.longest_lapse();
         let probation = if is_again { Probation::Yields(now) } else { Probation::MayCampaign };
         (!core.log.is_all_committed() && !self.is_handing_over()).then_some(probation)
     }
 
-    /// Whether it is asking for reports. It then acknowledges no probe, since its followers must do without it.
+    /// Whether the leader is asking for stall reports. It then ignores health probes, which must pass without it.
     pub(crate) fn is_stalled(&self) -> bool {
         self.stall.inquiry.is_some()
     }
@@ -147,11 +148,11 @@ impl Leader {
         }
     }
 
-    /// How many bytes must reach a quorum in five leases: half of what a follower's probe shows that it could send. By
-    /// default that lies between 256 KiB and 1 MiB.
+    /// The bytes that must reach a quorum in five leases: half of what a follower could send, judging by its probe. By
+    /// default this is between 256 KiB and 1 MiB.
     fn enough_bytes(&self, core: &RaftCore) -> u64 {
         let config = &core.config;
-        // A leader that is being stopped soon takes no more writes, so it can afford to crawl to the end of its tail.
+        // A retiring leader soon refuses writes, so even slow progress will finish its tail.
         if core.retiring {
             return config.trickle_bytes();
         }
@@ -159,7 +160,8 @@ impl Leader {
         config.probe_bytes().max(1) * probes.clamp(1, MOST_PROBES.into()) as u64
     }
 
-    /// How soon its own probes must pass if it resigns now. A link that is so fast carries [enough](Self::enough_bytes).
+    /// How fast the leader's own probes must pass after it resigns: fast enough to carry [enough
+    /// bytes](Self::enough_bytes).
     pub(crate) fn recovery_limit(&self, core: &RaftCore) -> Duration {
         let limit = core.config.probe_limit();
         (self.quickest_probe() * 2).clamp(limit / MOST_PROBES, limit)

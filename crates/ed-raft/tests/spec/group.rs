@@ -1,4 +1,4 @@
-//! Hosts joined by a [network](crate::network), with a narrator who tells what happens to them.
+//! A group of hosts joined by a [network](crate::network), and the log of events that a script prints.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,9 +10,9 @@ use crate::network::Network;
 use crate::show;
 
 const STEP: Duration = Duration::from_millis(1);
-/// Time for many campaigns. A replica that has not won by then never will.
+/// Long enough for many campaigns. A replica that has not won by then fails the test.
 const ELECTION_LIMIT: Duration = Duration::from_secs(10);
-/// Far more than any one instant of a script needs.
+/// Far more packets than any script delivers without time passing.
 const MAX_PACKETS: usize = 10_000;
 
 #[derive(Default)]
@@ -20,9 +20,9 @@ pub(crate) struct Group {
     pub(crate) config: Config,
     pub(crate) hosts: BTreeMap<NodeId, Host>,
     pub(crate) network: Network,
-    /// Hosts that do nothing, each with the packets that wait for it.
+    /// The paused hosts, each with its undelivered packets.
     pub(crate) paused: BTreeMap<NodeId, Vec<Packet>>,
-    /// Hosts that take in packets, but do only their control work.
+    /// Hosts that receive packets, but send only control messages.
     pub(crate) behind: BTreeSet<NodeId>,
     pub(crate) stopped_clocks: BTreeSet<NodeId>,
     /// Copies of whole machines.
@@ -34,7 +34,7 @@ pub(crate) struct Group {
     pub(crate) ignores_syncs: bool,
     /// The lines that the script has yet to print.
     pub(crate) story: Vec<String>,
-    /// The term that each host leads, as far as the story has told.
+    /// The term that each host leads, as last printed.
     leading: BTreeMap<NodeId, Term>,
     hosts_made: u64,
 }
@@ -54,7 +54,7 @@ impl Group {
         self.hosts[&id].replica().expect("the script names a host that is running")
     }
 
-    /// Starts a new machine, in place of any that had the same name.
+    /// Starts a new machine, replacing any with the same name.
     pub(crate) fn add_host(&mut self, id: NodeId, stored: Stored) {
         self.hosts_made += 1;
         let mut host = Host::new(id, self.config.clone(), stored, self.hosts_made);
@@ -77,7 +77,7 @@ impl Group {
         self.story.clear();
     }
 
-    /// Lets time pass, with only `id` campaigning, until it has `role` in a new term.
+    /// Advances time, with only `id` campaigning, until `id` has `role` in a new term.
     pub(crate) fn campaign(&mut self, id: NodeId, role: RoleName) {
         let state = |group: &Self| (group.replica(id).role(), group.replica(id).term());
         let before = state(self);
@@ -90,7 +90,7 @@ impl Group {
         self.story.push(format!("{} cannot win", show::name(id)));
     }
 
-    /// Lets time pass. Leaders keep their timers; of the others, only those that `may_campaign`.
+    /// Advances time. Timers fire on leaders, and on the other hosts only if they `may_campaign`.
     pub(crate) fn wait(&mut self, span: Duration, may_campaign: impl Fn(NodeId) -> bool) {
         for _ in 0..span.as_millis() {
             for (id, host) in self.hosts.iter_mut().filter(|(id, _)| !self.stopped_clocks.contains(id)) {
@@ -106,7 +106,7 @@ impl Group {
         }
     }
 
-    /// Does everything that can be done without time passing.
+    /// Delivers packets and completes writes until nothing is left to do at the current time.
     pub(crate) fn come_to_rest(&mut self) {
         for _ in 0..MAX_PACKETS {
             for (id, host) in self.hosts.iter_mut().filter(|(id, _)| !self.paused.contains_key(id)) {
@@ -123,7 +123,7 @@ impl Group {
         panic!("the replicas never stop talking");
     }
 
-    /// Wakes a host, which takes in all that has been waiting before it writes or sends anything.
+    /// Resumes a host, which receives all its waiting packets before it writes or sends anything.
     pub(crate) fn resume(&mut self, id: NodeId) {
         self.paused.remove(&id).expect("the host is paused").into_iter().for_each(|packet| self.arrive(packet));
     }

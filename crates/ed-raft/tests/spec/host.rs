@@ -1,4 +1,4 @@
-//! The smallest host that does its duties. Its state machine is a list of values, and its disk can be slow or worse.
+//! A minimal correct host. Its state machine is a list of values, and its disk can stall or lose data.
 
 use std::collections::VecDeque;
 
@@ -7,7 +7,7 @@ use ed_raft::{
     WriteId,
 };
 
-/// What travels between hosts.
+/// A message or a snapshot between hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Packet {
     Message(Message),
@@ -15,7 +15,7 @@ pub(crate) enum Packet {
 }
 
 impl Packet {
-    /// Its sender and its receiver.
+    /// The packet's sender and receiver.
     pub(crate) fn link(&self) -> (NodeId, NodeId) {
         match self {
             Self::Message(message) => (message.header.from, message.to),
@@ -39,15 +39,15 @@ pub(crate) struct Host {
     pub(crate) disk: Disk,
     /// While set, writes complete only through [`Host::flush_one`].
     pub(crate) stalled: bool,
-    /// What the freshness marker says: see [`Boot::disk_incarnation`].
+    /// The freshness marker's value: see [`Boot::disk_incarnation`].
     pub(crate) disk_incarnation: u64,
     loss: Option<u64>,
-    /// The source of numbers that no host has used yet.
+    /// A counter for unique seeds and incarnations.
     serial: u64,
     pub(crate) process: Option<Process>,
 }
 
-/// All that a crash erases.
+/// The state that a crash erases.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Process {
     pub(crate) replica: Replica,
@@ -55,7 +55,7 @@ pub(crate) struct Process {
     speculative: Vec<(Index, Data)>,
     /// The term that `speculative` belongs to.
     leading: Option<Term>,
-    /// Each with the values that go with its snapshot, if it has one.
+    /// The writes in flight, each with its snapshot's values, if any.
     unflushed: VecDeque<(WriteId, Write, Vec<Data>)>,
 }
 
@@ -80,7 +80,7 @@ impl Host {
         self.process.as_ref().map(|process| &process.replica)
     }
 
-    /// Calls the replica with the time, if it is running.
+    /// Calls the replica with the current time, if the host is running.
     pub(crate) fn call<T>(&mut self, call: impl FnOnce(&mut Replica, Time) -> T) -> Option<T> {
         self.process.as_mut().map(|process| call(&mut process.replica, self.clock))
     }
@@ -110,7 +110,7 @@ impl Host {
         self.disk = Disk::default();
     }
 
-    /// Loses the log, and knows it.
+    /// Loses the log, and detects the loss at the next start.
     pub(crate) fn damage(&mut self) {
         let hard = self.disk.stored.hard;
         self.wipe();
@@ -168,7 +168,7 @@ impl Host {
         true
     }
 
-    /// Does all that the replica wants done, and returns what it sends.
+    /// Handles all of the replica's output, and returns the packets to send.
     pub(crate) fn collect(&mut self) -> Vec<Packet> {
         let mut packets = Vec::new();
         while let Some(process) = &mut self.process {

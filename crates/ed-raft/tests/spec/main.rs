@@ -1,7 +1,7 @@
 //! The specification of ed-raft, in two executable forms.
 //!
-//! Each file under `tests/scripts` tells one behaviour as a story, in the language of [`script`]. The [`exhaustive`]
-//! check tries every story there is, up to a small size. Both run real replicas inside the same little [`host`].
+//! Each file under `tests/scripts` tests one behaviour, in the language of [`script`]. The [`exhaustive`] search tries
+//! every sequence of events up to a small size. Both run real replicas in the same minimal [`host`].
 
 mod exhaustive;
 mod group;

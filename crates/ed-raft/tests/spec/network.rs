@@ -6,7 +6,7 @@ use ed_raft::{Body, NodeId};
 
 use crate::host::Packet;
 
-/// The names by which a script can pick packets.
+/// The kinds of packet that a script can name.
 const KINDS: [&str; 15] = [
     "messages",
     "entries",
@@ -25,7 +25,7 @@ const KINDS: [&str; 15] = [
     "health_probes",
 ];
 
-/// Picks packets of one kind on one link.
+/// Selects the packets of one kind on one link.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Filter {
     pub(crate) kind: &'static str,
@@ -34,9 +34,9 @@ pub(crate) struct Filter {
 
 #[derive(Default)]
 pub(crate) struct Network {
-    /// Packets that these pick are lost.
+    /// Packets that match these filters are lost.
     pub(crate) losing: Vec<Filter>,
-    /// Packets that these pick are held.
+    /// Packets that match these filters are held.
     pub(crate) holding: Vec<Filter>,
     pub(crate) held: Vec<Packet>,
     pub(crate) arriving: VecDeque<Packet>,
@@ -51,7 +51,7 @@ impl Network {
         }
     }
 
-    /// Lets the held packets that `filter` picks arrive, and holds no more of them.
+    /// Delivers the held packets that match `filter`, and stops holding such packets.
     pub(crate) fn deliver(&mut self, filter: Filter) {
         self.holding.retain(|holding| *holding != filter);
         let before = self.arriving.len();
@@ -59,7 +59,7 @@ impl Network {
         assert!(self.arriving.len() > before, "the script delivers {} that were never held", filter.kind);
     }
 
-    /// Lets the oldest held packet that `filter` picks arrive.
+    /// Delivers the oldest held packet that matches `filter`.
     pub(crate) fn trickle(&mut self, filter: Filter) {
         let oldest = self.held.extract_if(.., |packet| filter.picks(packet)).next();
         self.arriving.push_back(oldest.expect("a packet of that kind is held"));
@@ -72,7 +72,7 @@ impl Filter {
     }
 }
 
-/// Refuses a misspelt name, which would pick no packet and so pass for a network that holds none.
+/// Panics on a misspelt name, which would otherwise match no packet and go unnoticed.
 pub(crate) fn kind_named(name: &str) -> &'static str {
     KINDS.into_iter().find(|known| *known == name).unwrap_or_else(|| panic!("{name} is no kind of packet"))
 }

@@ -1,10 +1,11 @@
-//! The language of the scripts. A block of commands is followed by `---` and what it prints, or `ok` for nothing.
+//! The language of the scripts. A block of commands is followed by `---` and the expected output, or `ok` for none.
 //!
-//! Hosts are called `a`, `b`, `c`, and the lease is 200 ms, the heartbeat 25 ms. After each command the group comes to
-//! rest: networks and disks take no time unless they are held or stalled. Nobody campaigns unless a command lets it.
-//! Every change of leader, every snapshot installed and every sync's verdict is printed as it happens.
+//! Hosts are called `a`, `b`, `c`. The lease is 200 ms and the heartbeat 25 ms. After each command, all packets are
+//! delivered and all writes complete, unless they are held or stalled. No host campaigns unless a command allows it.
+//! Every change of leader, snapshot installation and sync result is printed as it happens.
 //!
-//! Write what a new script should print *before* running it. `UPDATE_GOLDENFILES=1` overwrites that with what it does.
+//! Write a new script's expected output *before* running it. `UPDATE_GOLDENFILES=1` overwrites that with the real
+//! output.
 
 use std::error::Error;
 use std::time::Duration;
@@ -33,7 +34,7 @@ impl Runner for Group {
     }
 }
 
-/// The vocabularies. Each returns whether it knew the command.
+/// The commands, by topic. Each function returns whether it recognised the command.
 impl Group {
     fn story(&mut self, words: &[&str]) -> bool {
         match words {
@@ -133,7 +134,7 @@ impl Group {
             ["hold", kind, "from", from, "to", to @ ..] => network.holding.extend(filters(kind, from, to)),
             ["deliver", kind, "from", from, "to", to @ ..] => filters(kind, from, to).for_each(|f| network.deliver(f)),
             ["trickle", kind, "from", from, "to", to @ ..] => filters(kind, from, to).for_each(|f| network.trickle(f)),
-            // Nothing more is lost or held. What is held already stays so.
+            // Stops losing and holding packets. Packets already held stay held.
             ["heal"] => (network.losing, network.holding) = Default::default(),
             ["held", kind] => {
                 let kind = kind_named(kind);
@@ -149,7 +150,7 @@ impl Group {
         let obey: fn(&mut Self, NodeId) = match *verb {
             "start" => |group, id| group.host(id).start(),
             "crash" => |group, id| group.host(id).crash(),
-            // It crashes, and its death notice is sent.
+            // The host crashes, and its death notice is sent.
             "kill" => |group, id| {
                 let notice = group.replica(id).death_notice();
                 group.host(id).crash();
@@ -168,13 +169,13 @@ impl Group {
             "stop_clock" => |group, id| _ = group.stopped_clocks.insert(id),
             "start_clock" => |group, id| _ = group.stopped_clocks.remove(&id),
             "save" => |group, id| _ = group.saved.insert(id, group.hosts[&id].clone()),
-            // The saved disk comes back beside a later freshness marker, which shows the loss.
+            // Restores the saved disk but keeps the later freshness marker, which reveals the loss.
             "roll_back" => |group, id| {
                 let disk = group.saved[&id].disk.clone();
                 group.host(id).damage();
                 group.host(id).disk = disk;
             },
-            // The saved disk alone comes back, or the saved disk with its freshness marker.
+            // Restores the saved disk alone, or (below) together with its freshness marker.
             "restore_disk" => |group, id| {
                 group.host(id).power_off();
                 group.host(id).disk = group.saved[&id].disk.clone();

@@ -1,4 +1,4 @@
-//! How things are spelled in a script's output.
+//! Formatting for a script's output.
 
 use ed_raft::{Body, Data, Ending, Entry, Fate, NodeId, Payload, Refusal, Replica, RoleName, Status, Time};
 
@@ -44,7 +44,7 @@ pub(crate) fn status(Process { replica, .. }: &Process) -> String {
     format!("{role} in term {}, {disk_state}{alarm}", replica.term())
 }
 
-/// Where it stands in the stopping of its group.
+/// Whether the replica may shut down.
 pub(crate) fn shutdown(replica: &Replica, now: Time) -> &'static str {
     match (replica.is_quorum_leaving(now), replica.may_stop()) {
         (true, _) => "quorum leaving",
@@ -53,7 +53,7 @@ pub(crate) fn shutdown(replica: &Replica, now: Time) -> &'static str {
     }
 }
 
-/// What has been applied, and then the values in the uncommitted tail.
+/// The applied values, and then the values in the uncommitted tail.
 pub(crate) fn log(process: &Process) -> String {
     let tail = process.replica.image().entries;
     let applied = format!("applied {}", values(&process.committed));
@@ -64,7 +64,7 @@ pub(crate) fn disk(host: &Host) -> String {
     format!("stores {}", values(host.disk.snapshot.iter().chain(data(&host.disk.stored.entries))))
 }
 
-/// What a client would be told to do.
+/// Where the host would send a client.
 pub(crate) fn redirection(host: &Host) -> String {
     let guess = host.process.as_ref().and_then(|process| process.replica.guess(host.clock));
     match guess.map_or(host.get(), Err) {

@@ -1,7 +1,8 @@
-//! The two files that say which cluster a data directory belongs to. Each is a line with a CRC-32 in hex, and then JSON.
+//! The two files that tie a data directory to a cluster. Each has a line with a CRC-32 in hex, followed by JSON.
 //!
-//! `identity` follows a node through an init, and never changes once the node is sealed. `cluster_meta` is the latest
-//! placement, which only a sealed node writes. Each has a placement, so either is enough to start from.
+//! `identity` records the node's stage during an init, and never changes after the node is sealed. `cluster_meta` holds
+//! the latest placement, and only a sealed node writes it. Both files contain a placement, so a node can start from
+//! either.
 
 use std::io;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ const CLUSTER_META: &str = "cluster_meta";
 pub(super) struct Identity {
     pub(super) node: String,
     pub(super) stage: Stage,
-    /// The one with which the node was claimed, or joined.
+    /// The placement with which the node was claimed, or joined.
     pub(super) placement: Arc<Placement>,
 }
 

@@ -1,12 +1,13 @@
 //! The steps of `edkv init`.
 //!
-//! It asks every node for its stage, claims them, has each create its first replicas, and seals them. The first node, in
-//! order of number, is claimed, sealed and released before any other. That makes it the arbiter between inits that run
-//! at once, and its seal the moment at which the cluster exists.
+//! The command asks every node for its stage, claims the nodes, has each create its first replicas, and seals them. The
+//! lowest-numbered node is claimed, sealed and released before any other. So that node arbitrates between concurrent
+//! inits, and the cluster exists from the moment of its seal.
 //!
-//! **No replica is created in a cluster that has served.** An id is given to the first node only by the run that drew
-//! it. Any run that goes on with that id has seen the first node unsealed *after* it saw the others' stages, and its claims
-//! take effect only in those very stages. So a node that was sealed and then wiped is never claimed with the same id.
+//! **Invariant: no replica is created in a cluster that has served.** Only the run that chose a cluster id gives that
+//! id to the first node. Any run that continues with the id has seen the first node unsealed *after* reading the other
+//! nodes' stages, and a claim takes effect only if the node is still in the stage that was read. So a node that was
+//! sealed and then wiped is never claimed with the same id.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,9 +16,9 @@ use edkv_cluster::{ClusterFile, ClusterId, Placement};
 
 use super::{Claim, Request, Resharder, Stage};
 
-/// One run of `edkv init`. Call [`next`](Self::next) until it says that it is done.
+/// One run of `edkv init`. Call [`next`](Self::next) until it returns [`Step::Done`].
 pub struct Init {
-    /// Has the id of `claim`.
+    /// Its cluster id is always `claim.id`.
     placement: Arc<Placement>,
     claim: Claim,
     is_cancel: bool,
@@ -28,7 +29,7 @@ pub struct Init {
     has_claimed: bool,
 }
 
-/// What the last step was.
+/// The last step that was issued.
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Phase {
     Start,
@@ -38,18 +39,18 @@ enum Phase {
     Create,
     SealFirst,
     Release,
-    /// The last requests, after which this is the outcome whatever the replies.
+    /// The final requests were sent. The outcome does not depend on their replies.
     Finish(Outcome),
 }
 
 /// What the command should do now.
 pub enum Step {
-    /// Send each node its request, all at once, and collect the replies of those that answer.
+    /// Send each node its request in parallel, and collect the replies that arrive.
     Send(Vec<(String, Request)>),
-    /// Give this every chunk of the backup, if there is one, and then finish it. Send all the requests that it returns,
-    /// each node's in order, and collect each node's last reply.
+    /// Pass every chunk of the backup, if any, to the resharder, and then finish it. Send all the resulting requests,
+    /// in order for each node, and collect each node's last reply.
     Create(Resharder),
-    /// Pause, and go on with no replies. These nodes have not answered, or not as they should.
+    /// Pause, and continue with no replies. The listed nodes gave no reply, or an unexpected one.
     Wait(Vec<String>),
     /// Stop.
     Done(Outcome),
@@ -58,20 +59,20 @@ pub enum Step {
 /// How a run ends.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// This cluster now exists, and this run made it or finished making it.
+    /// This run created the cluster, or finished creating it.
     Created(ClusterId),
-    /// These nodes are sealed, each in its cluster, and so nothing was created.
+    /// Nothing was created, because these nodes are already sealed in the given clusters.
     Exists(BTreeMap<String, ClusterId>),
-    /// This node is held by an unfinished init of another file or backup. Finish or cancel that one.
+    /// An unfinished init with another file or backup has claimed this node. Finish or cancel that init.
     ClaimedOtherwise(String),
-    /// This node has data, and cannot tell of which cluster.
+    /// This node has data of an unknown cluster.
     Unidentified(String),
-    /// No unfinished init holds any node.
+    /// No node is claimed by an unfinished init any more.
     Cancelled,
 }
 
 impl Init {
-    /// Makes a cluster of `file`, from the backup with this checksum if there is one. `entropy` must be fresh.
+    /// Creates a cluster from `file`, and from the backup with this checksum if given. `entropy` must be fresh.
     pub fn new(file: &ClusterFile, backup: Option<u32>, entropy: u64) -> Self {
         let placement = Placement::initial(file);
         let checksum = crc32fast::hash(&postcard::to_stdvec(&placement).expect("plain data can be written to memory"));
@@ -86,17 +87,17 @@ impl Init {
         }
     }
 
-    /// Releases the nodes of `file` from any init that has sealed none of them.
+    /// Releases the nodes of `file` from any init that has sealed no node.
     pub fn cancel(file: &ClusterFile) -> Self {
         Self { is_cancel: true, ..Self::new(file, None, 0) }
     }
 
-    /// Whether this run has sent anything that can change a node. If not, giving up leaves everything as it was.
+    /// Whether this run has sent a request that can change a node. If not, aborting the run has no effect.
     pub fn has_claimed(&self) -> bool {
         self.has_claimed
     }
 
-    /// Takes the replies to the last step, by node, and returns the next.
+    /// Takes the replies to the last step, by node, and returns the next step.
     pub fn next(&mut self, replies: BTreeMap<String, Stage>) -> Step {
         let (claim, all) = (self.claim, self.placement.nodes.len());
         let is_claimed = |stage: Stage| stage.claim() == Some(claim);
@@ -108,7 +109,7 @@ impl Init {
             Phase::Start | Phase::Describe | Phase::Release | Phase::Finish(_) => (0, &|_| true),
         };
         if matches!(self.phase, Phase::ClaimFirst) {
-            // The first node must answer again: only a reply from after the others' shows that those are from before any seal.
+            // The first node must reply again. Only a reply later than the others' proves that theirs predate any seal.
             self.stages.remove(&self.placement.nodes[0].id);
         }
         self.stages.extend(replies);
@@ -134,7 +135,7 @@ impl Init {
                 return Step::Create(Resharder::new(self.placement.clone(), pending));
             }
             Phase::Create => (Phase::SealFirst, self.nodes().take(1).map(|node| (node, Request::Seal(id))).collect()),
-            // A node that misses its seal takes it from the first member that calls.
+            // A node that misses its seal is sealed by the first member that connects.
             Phase::SealFirst => (Phase::Finish(Outcome::Created(id)), self.seals(id)),
             Phase::Release => {
                 self.stages.clear();
@@ -146,7 +147,7 @@ impl Init {
         Step::Send(requests)
     }
 
-    /// Decides what to do about the stages that the nodes have described.
+    /// Chooses the next step from the stages that the nodes reported.
     fn begin(&mut self) -> Step {
         let is_same_source = |other: Claim| Claim { id: self.claim.id, ..other } == self.claim;
         let sealed = self.sealed();
@@ -178,7 +179,8 @@ impl Init {
         Step::Send(self.claims(0..1))
     }
 
-    /// Releases the first node, or once that is free, the others. A claim of a cluster that has a seal is left alone.
+    /// Releases the first node, or, once that node is free, the others. Skips claims of a cluster that has a sealed
+    /// node.
     fn release(&mut self) -> Step {
         if self.silent().next().is_some() {
             return self.wait(self.silent().collect());

@@ -1,52 +1,52 @@
-//! Whose word a node takes about its cluster.
+//! Which peers a node trusts: admitting callers, and deciding when an empty node may join a cluster.
 
 use std::collections::BTreeSet;
 
 use edkv_cluster::{ClusterId, Placement};
 use serde::{Deserialize, Serialize};
 
-/// In a large cluster, so many members do in place of a majority.
+/// In a large cluster, this many members suffice instead of a majority.
 pub const ENOUGH_ANSWERS: usize = 9;
 
-/// What a sealed node says when it is asked about its cluster.
+/// A sealed node's reply to a query about its cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
-    /// Who answered.
+    /// The replying node's id.
     pub node: String,
-    /// The latest placement that it has.
+    /// That node's latest placement.
     pub placement: Placement,
 }
 
-/// How near an empty node is to joining a cluster.
+/// How many more replies an empty node needs before it joins a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shortfall {
     /// The cluster.
     pub id: ClusterId,
-    /// How many of its other members have answered.
+    /// The number of other members that have replied.
     pub heard: usize,
-    /// How many must.
+    /// The number that must reply.
     pub needed: usize,
-    /// The group whose nodes are counted, once the cluster's are enough.
+    /// `None` while too few of the cluster's members have replied. After that, the group whose nodes are being counted.
     pub group: Option<u32>,
 }
 
-/// What a sealed node makes of a caller.
+/// A sealed node's decision about a connecting peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
-    /// A member, and the only kind of caller that takes part in anything.
+    /// A member. Only members may send peer messages.
     Member,
-    /// It has another cluster id. The two exchange only the refusal.
+    /// The caller has another cluster id, and is sent only a refusal.
     OtherCluster,
-    /// It was a member, and should stop for good.
+    /// The caller was removed from the cluster, and should stop permanently.
     Removed,
-    /// It may have been added in a later placement, which the node should ask the members that it knows for. It takes
-    /// that placement from the caller only if it is not [in touch](is_in_touch) with them.
+    /// The caller may have been added in a later placement. The node should ask its known members for that placement,
+    /// and accept the caller's copy only if the node is not [in touch](is_in_touch) with them.
     Unknown,
-    /// Its name and its number do not belong together in any placement to come.
+    /// The caller's name and number cannot match in this or any later placement.
     Impostor,
 }
 
-/// Judges a caller that has proved that its name is `node`, and gives this cluster id and number.
+/// Checks a caller that has authenticated as `node`, and claims this cluster id and number.
 pub fn admit(placement: &Placement, id: ClusterId, node: &str, number: u32) -> Admission {
     match placement.node_named(node) {
         _ if id != placement.cluster_id => Admission::OtherCluster,
@@ -57,15 +57,15 @@ pub fn admit(placement: &Placement, id: ClusterId, node: &str, number: u32) -> A
     }
 }
 
-/// Whether node `me` and the members that gave these answers are a majority, so that it cannot have been left behind.
+/// Whether node `me` and the members that replied are a majority, so that `me` cannot have missed a later placement.
 pub fn is_in_touch(placement: &Placement, me: &str, answers: &[Answer]) -> bool {
     let heard = count_members(placement, me, answers);
     heard >= ENOUGH_ANSWERS || 2 * (heard + 1) > count_other_established(placement, me) + 1
 }
 
-/// The latest placement of the cluster that node `me` should join, if enough of its members have answered. One member
-/// is enough for a node that has the `known` id already, and no other cluster will do. Otherwise this returns the cluster
-/// that came nearest.
+/// The latest placement of the cluster that node `me` should join, if enough members have replied. Otherwise returns
+/// the count for the cluster that came closest. A node with a `known` id needs only one reply, and joins no other
+/// cluster.
 pub(super) fn agree<'a>(
     me: &str,
     known: Option<ClusterId>,
@@ -88,10 +88,10 @@ pub(super) fn agree<'a>(
     }
 }
 
-/// A group that the empty node `me` has held, and whose other nodes among `answers` are too few to rebuild it.
+/// Finds a group that the empty node `me` used to hold, and that has too few other nodes in `answers` for a rebuild.
 ///
-/// That group is down whether or not the node joins. But to join moves the freshness marker on, so if the node's volume is only
-/// unmounted, the disk that could have saved the group would count as lost.
+/// Such a group is down whether or not the node joins. But joining advances the freshness marker. If the node's volume
+/// is merely unmounted, the one disk that could save the group would then count as lost.
 pub(super) fn find_group_without_quorum(placement: &Placement, me: &str, answers: &[Answer]) -> Option<Shortfall> {
     let (number, heard) = (placement.node_named(me)?.number, other_members(placement, me, answers));
     let mut held =
@@ -106,14 +106,14 @@ fn count_members(placement: &Placement, me: &str, answers: &[Answer]) -> usize {
     other_members(placement, me, answers).len()
 }
 
-/// The numbers of those that gave these answers.
+/// The numbers of the members that replied, excluding `me`.
 fn other_members(placement: &Placement, me: &str, answers: &[Answer]) -> BTreeSet<u32> {
     let ours = answers.iter().filter(|answer| answer.placement.cluster_id == placement.cluster_id && answer.node != me);
     ours.filter_map(|answer| Some(placement.node_named(&answer.node)?.number)).collect()
 }
 
-/// The other members that are known to have had the id: init made them, or a move to them has finished. If nodes that
-/// have only been added counted too, a cluster that was doubled at one stroke could never let them in.
+/// Counts the other members that are known to have the cluster id: init created them, or a move to them has finished.
+/// If newly added nodes counted too, a cluster that doubled in one step could never admit them.
 fn count_other_established(placement: &Placement, me: &str) -> usize {
     let settled = placement
         .groups()
@@ -121,6 +121,6 @@ fn count_other_established(placement: &Placement, me: &str) -> usize {
     let settled: BTreeSet<u32> = settled.collect();
     let others = placement.nodes.iter().filter(|node| node.id != me);
     let known = others.filter(|node| node.number < placement.initial_nodes || settled.contains(&node.number)).count();
-    // A node that a shard is leaving is not among those, but every shard has its voters somewhere.
+    // That count omits nodes that a shard is leaving, but every shard has at least this many other voters.
     known.max(placement.copies() - 1)
 }

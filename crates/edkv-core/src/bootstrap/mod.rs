@@ -1,17 +1,18 @@
-//! How a node comes to belong to a cluster. Nothing here opens a socket or reads a clock, and files are reached only
-//! through [`Disk`], so the simulator runs all of it.
+//! How a node becomes a member of a cluster. This module uses no sockets or clocks, and reaches files only through
+//! [`Disk`], so the simulator runs all of it.
 //!
 //! ```text
-//!              Claim             Keys, Create              Seal, or one member's word
+//!              Claim             Keys, Create             Seal, or one member's reply
 //!    Empty ───────────▶ Claimed ─────────────▶ Created ───────────────────────────────▶ Sealed
 //!     │ ▲                  │                      │                                       ▲
 //!     │ └──────────────────┴────── Release ───────┘                                       │
-//!     └──────────────────── Join, or the word of a majority of the members ───────────────┘
+//!     └──────────────────── Join, or replies from a majority of the members ──────────────┘
 //! ```
 //!
-//! Only a sealed node runs replicas. [`Init`] decides what `edkv init` asks of the nodes, and [`Newcomer`] what a node
-//! does about it. A node that is sealed without having been created holds nothing, so its replicas count as lost until a
-//! leader has filled them. [`admit`] decides which callers a sealed node takes for peers.
+//! A *sealed* node belongs to its cluster permanently, and only a sealed node runs replicas. [`Init`] is the side of
+//! `edkv init`, and [`Newcomer`] is the node's side. A node that is sealed without the `Created` stage holds no data,
+//! so its replicas count as lost until a leader fills them. [`admit`] decides which callers a sealed node accepts as
+//! peers.
 
 mod files;
 mod init;
@@ -33,70 +34,71 @@ pub use self::members::{Admission, Answer, ENOUGH_ANSWERS, Shortfall, admit, is_
 pub use self::newcomer::Newcomer;
 pub use self::resharder::Resharder;
 
-/// How far a node has got. It is the reply to every [`Request`].
+/// A node's bootstrap stage. Also the reply to every [`Request`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// Its data directory holds nothing.
+    /// The data directory is empty.
     Empty {
-        /// New whenever the node starts or is released, so that no request from before then can take effect.
+        /// Changes whenever the node starts or is released, which invalidates earlier requests.
         token: u64,
     },
-    /// An init has reserved it.
+    /// An init has reserved the node.
     Claimed(Claim),
-    /// Its first replicas are on its disk.
+    /// The node's first replicas are on its disk.
     Created(Claim),
-    /// It is a member of this cluster, for as long as its data directory lasts.
+    /// The node is a member of this cluster for as long as its data directory exists.
     Sealed(ClusterId),
-    /// Its data directory has a log, but has lost both files that hold the placement. No init may touch it.
+    /// The data directory has a log, but has lost both files that hold the placement. No init may claim the node.
     Unidentified,
 }
 
-/// An init that has not finished.
+/// Identifies an unfinished init.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    /// The cluster that it is making.
+    /// The id of the cluster being created.
     pub id: ClusterId,
-    /// A checksum of what its cluster file says.
+    /// A checksum of the cluster file's contents.
     pub file: u32,
-    /// A checksum of the backup that it restores, if any.
+    /// A checksum of the backup being restored, if any.
     pub backup: Option<u32>,
 }
 
-/// What a node is asked, as `ED.INIT`. One that does not fit the node's stage does nothing, so any may be repeated or late.
+/// A request to a node, sent as `ED.INIT`. A request that does not fit the node's stage does nothing, so duplicates and
+/// late requests are safe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Changes nothing.
+    /// Only asks for the stage.
     Describe,
     /// Reserves the node for a new cluster.
     Claim {
         /// The stage in which the node must still be.
         seen: Stage,
-        /// The init.
+        /// The claiming init.
         claim: Claim,
         /// The cluster's first placement.
         placement: Arc<Placement>,
     },
-    /// Some keys of a backup, which the node keeps in memory until it is told to create.
+    /// Keys from a backup. The node keeps them in memory until [`Request::Create`].
     Keys {
-        /// The cluster that has claimed it.
+        /// The cluster that claimed the node.
         id: ClusterId,
-        /// How many of these requests come before this one.
+        /// The sequence number of this request, from zero.
         number: u64,
-        /// Chunks, each with its shard.
+        /// Chunks of keys, each with its shard.
         chunks: Vec<(u32, ByteBuf)>,
     },
     /// Writes the node's first replicas.
     Create {
-        /// The cluster that has claimed it.
+        /// The cluster that claimed the node.
         id: ClusterId,
-        /// How many [`Request::Keys`] it must have had.
+        /// The number of [`Request::Keys`] that the node must have received.
         keys: u64,
     },
-    /// Says that every node of this cluster has been created.
+    /// Seals the node. Sent once every node of this cluster is `Created`.
     Seal(ClusterId),
     /// Undoes the claim of this cluster, unless the node is sealed.
     Release(ClusterId),
-    /// Makes an empty node a member of a cluster that exists, on an operator's word.
+    /// Makes an empty node a member of an existing cluster, on an operator's authority.
     Join {
         /// The stage in which the node must still be.
         seen: Stage,
@@ -107,19 +109,19 @@ pub enum Request {
 
 /// A node's data directory, which may not exist yet.
 pub trait Volume {
-    /// The directory. If it is missing, this makes it only if `create`, and otherwise fails with `NotFound`.
+    /// Opens the directory. If the directory is missing, creates it if `create`, and otherwise fails with `NotFound`.
     fn disk(&self, create: bool) -> io::Result<Arc<dyn Disk>>;
-    /// Opens the log in it, with its freshness marker.
+    /// Opens the log and its freshness marker.
     fn open_log(&self, owner: &Owner) -> edkv_log::Result<(Log, Recovered)>;
 }
 
-/// Why a node cannot do as it was asked, and will not be able to later.
+/// A bootstrap failure that retrying will not fix.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The data directory cannot be used.
     #[error(transparent)]
     Disk(#[from] edkv_log::Error),
-    /// The data directory is another node's, or another cluster's.
+    /// The data directory belongs to another node or another cluster.
     #[error("the data directory belongs to {0}: give this node its own, or start it as the node that it was")]
     WrongOwner(String),
     /// The request is for some other node, or is malformed.
@@ -137,7 +139,7 @@ impl From<io::Error> for Error {
 }
 
 impl Stage {
-    /// The init that holds the node, unless that has finished.
+    /// The unfinished init that has claimed the node, if any.
     pub fn claim(self) -> Option<Claim> {
         match self {
             Self::Claimed(claim) | Self::Created(claim) => Some(claim),
@@ -145,7 +147,7 @@ impl Stage {
         }
     }
 
-    /// The cluster that the node belongs to, or is about to.
+    /// The cluster that the node belongs to, or is claimed for.
     pub fn cluster_id(self) -> Option<ClusterId> {
         if let Self::Sealed(id) = self { Some(id) } else { self.claim().map(|claim| claim.id) }
     }
@@ -163,7 +165,7 @@ impl fmt::Display for Stage {
     }
 }
 
-/// What the log and the freshness marker of node `number` are marked with.
+/// The owner that is recorded in the log and the freshness marker of node `number`.
 pub fn owner(placement: &Placement, number: u32) -> Owner {
     Owner { cluster: format!("{} {}", placement.name, placement.cluster_id), node: number }
 }

@@ -1,7 +1,7 @@
-//! A node that is not sealed yet.
+//! The node's side of bootstrap, until the node is sealed.
 //!
-//! It reads its stage from the data directory at every step, and remembers none. A volume that is mounted while the node
-//! waits is therefore noticed, and never written over.
+//! Every step reads the stage from the data directory, and nothing is cached. So a volume that is mounted while the
+//! node waits is noticed, and never overwritten.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,7 +16,7 @@ use super::members::{agree, find_group_without_quorum};
 use super::{Answer, Error, Request, Shortfall, Stage, Volume, owner};
 use crate::replica::{FirstReplica, create_replicas};
 
-/// Takes one node from an empty disk to a seal. After any error of the disk, treat the node as having crashed.
+/// Takes one node from an empty disk to the sealed stage. After any disk error, treat the node as crashed.
 pub struct Newcomer {
     node: String,
     cluster_name: Option<String>,
@@ -24,7 +24,7 @@ pub struct Newcomer {
     loaded: Loaded,
 }
 
-/// The keys that have been sent for one claim.
+/// The backup keys received for one claim.
 #[derive(Default)]
 struct Loaded {
     id: ClusterId,
@@ -33,18 +33,18 @@ struct Loaded {
 }
 
 impl Newcomer {
-    /// For `node`, which will belong only to a cluster of this name, if one is given. `entropy` must be fresh.
+    /// If `cluster_name` is given, `node` joins only a cluster of that name. `entropy` must be fresh.
     pub fn new(node: &str, cluster_name: Option<&str>, entropy: u64) -> Self {
         let cluster_name = cluster_name.map(str::to_owned);
         Self { node: node.to_owned(), cluster_name, token: entropy, loaded: Loaded::default() }
     }
 
-    /// How far the node has got. Once it is sealed, it starts with what [`load_placement`] gives.
+    /// The node's current stage. A sealed node starts with the placement from [`load_placement`].
     pub fn stage(&self, volume: &impl Volume) -> Result<Stage, Error> {
         Ok(self.read(volume)?.0)
     }
 
-    /// Does what `request` asks if that fits the node's stage, durably, and returns the stage afterwards.
+    /// Carries out `request` durably if it fits the node's stage. Returns the resulting stage.
     pub fn handle(&mut self, volume: &impl Volume, request: Request) -> Result<Stage, Error> {
         let (stage, own) = self.read(volume)?;
         let is_claimable = stage.claim().is_some() || matches!(stage, Stage::Empty { .. });
@@ -85,7 +85,7 @@ impl Newcomer {
         }
     }
 
-    /// Seals the node if enough members of one cluster have given these answers. If too few have, it says how many.
+    /// Seals the node if `answers` has enough members of one cluster. Otherwise returns how many replies are missing.
     pub fn hear(&mut self, volume: &impl Volume, answers: &[Answer]) -> Result<Option<Shortfall>, Error> {
         let stage = self.stage(volume)?;
         match agree(&self.node, stage.cluster_id(), answers) {
@@ -98,7 +98,7 @@ impl Newcomer {
         }
     }
 
-    /// The stage, and the placement of a claim.
+    /// The stage, and the placement of an unfinished claim.
     fn read(&self, volume: &impl Volume) -> Result<(Stage, Option<Arc<Placement>>), Error> {
         let disk = match volume.disk(false) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((self.empty(), None)),
@@ -127,7 +127,7 @@ impl Newcomer {
         self.cluster_name.as_ref().is_none_or(|name| *name == placement.name)
     }
 
-    /// The node's number in a placement that it has been offered, unless it cannot run with that placement.
+    /// The node's number in `placement`, or an error if the node cannot run with that placement.
     fn check(&self, placement: &Placement) -> Result<u32, Error> {
         let Self { node, cluster_name, .. } = self;
         match placement.node_named(node) {
@@ -149,7 +149,8 @@ impl Newcomer {
         &mut self.loaded
     }
 
-    /// Any log that a claimed node has is from a creation that was interrupted or given up, and has never voted.
+    /// Writes the first replicas. Any existing log is from an interrupted creation and has never voted, so it is
+    /// erased.
     fn create(&mut self, volume: &impl Volume, placement: &Placement) -> Result<(), Error> {
         let (number, mut chunks) = (self.check(placement)?, std::mem::take(&mut self.loaded).chunks);
         edkv_log::erase(&*volume.disk(false)?)?;
@@ -162,7 +163,7 @@ impl Newcomer {
         Ok(create_replicas(&mut log, HistoryId(placement.cluster_id.0), replicas)?)
     }
 
-    /// Seals the node in a cluster that has been sealed elsewhere. It creates no replica, since that cluster may have served.
+    /// Seals the node in an existing cluster. Creates no replica, because that cluster may have served.
     fn join(&self, volume: &impl Volume, stage: Stage, placement: Arc<Placement>) -> Result<Stage, Error> {
         let expected = owner(&placement, self.check(&placement)?);
         match stage {
@@ -184,7 +185,7 @@ impl Newcomer {
 }
 
 impl Loaded {
-    /// Every run of one init sends the same requests in the same order, so one that is out of turn can be dropped.
+    /// Every run of one init sends the same requests in the same order, so an out-of-sequence request can be dropped.
     fn add(&mut self, number: u64, chunks: Vec<(u32, ByteBuf)>) -> Result<(), Error> {
         let checked = chunks.iter().try_for_each(|(_, chunk)| edkv_store::validate(chunk));
         checked.map_err(|error| Error::BadRequest(error.to_string()))?;

@@ -1,4 +1,4 @@
-//! Sorts the keys of a backup into the shards of a new cluster, however many shards the backup had.
+//! Distributes a backup's keys over the shards of a new cluster, which may have a different number of shards.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,11 +10,11 @@ use serde_bytes::ByteBuf;
 
 use super::Request;
 
-/// Turns chunks into requests. The same chunks in the same order give a node the same requests, whichever other nodes
-/// are being loaded.
+/// Turns a backup's chunks into requests. The same chunks in the same order give a node the same requests, whichever
+/// other nodes are being loaded.
 pub struct Resharder {
     placement: Arc<Placement>,
-    /// The nodes that have yet to be created, each with how many [`Request::Keys`] it has been given.
+    /// The nodes that are not `Created` yet, each with the number of [`Request::Keys`] made for it.
     sent: BTreeMap<String, u64>,
 }
 
@@ -23,7 +23,7 @@ impl Resharder {
         Self { placement, sent: nodes.map(|node| (node, 0)).collect() }
     }
 
-    /// The requests that take the keys in `chunk` to every replica of their shards.
+    /// The requests that send the keys in `chunk` to every replica of their shards.
     pub fn split(&mut self, chunk: &[u8]) -> Result<Vec<(String, Request)>, Malformed> {
         let (id, shards) = (self.placement.cluster_id, self.placement.shards.len() as u32);
         let mut by_shard = BTreeMap::<u32, ByteBuf>::new();
@@ -44,7 +44,7 @@ impl Resharder {
         Ok(by_node.into_iter().filter_map(request).collect())
     }
 
-    /// The requests that have each node create its replicas, from all that it has been sent.
+    /// The final [`Request::Create`] for each node.
     pub fn finish(self) -> Vec<(String, Request)> {
         let id = self.placement.cluster_id;
         self.sent.into_iter().map(|(node, keys)| (node, Request::Create { id, keys })).collect()

@@ -1,8 +1,8 @@
-//! The failure detector, on which [repair](edkv_cluster::RepairState) rests.
+//! The failure detector that [repair](edkv_cluster::RepairState) uses.
 //!
-//! Each node keeps raising a counter of its own, and each leader one for its group. Gossip spreads the highest counters,
-//! and every node notes by its own clock when each last rose. A counter lives only in memory: its owner hears the old
-//! value back from gossip after a restart or an election, and goes on from there.
+//! Each node increments a heartbeat counter for itself, and each leader one for its group. Gossip spreads the highest
+//! counters, and every node records by its own clock when each counter last rose. Counters are not stored: after a
+//! restart or an election, the owner receives the old value by gossip and continues from there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,18 +12,18 @@ use edkv_cluster::{Health, Node, NodeHealth, Placement, Settings};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// The longest [`timeout`]. It leaves time for a heartbeat to take another way through a thousand nodes.
+/// The longest [`timeout`]. Leaves time for a heartbeat to take another route through a thousand nodes.
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
-/// How many times in a [`timeout`] a neighbour is sent the counters, if gossip goes that often.
+/// How many times in one [`timeout`] the counters go to a neighbour, if gossip runs that often.
 const HEARTBEATS_PER_TIMEOUT: u32 = 5;
-/// Sizes travel in this unit, which keeps them to a few bytes.
+/// The unit of sizes on the wire, which keeps each size to a few bytes.
 const SIZE_UNIT: u64 = 1024;
 
-/// What one node has heard of every node and group.
+/// This node's record of the heartbeats of every node and group.
 #[derive(Default)]
 pub struct Detector(Mutex<State>);
 
-/// The latest heartbeats that the sender knows, of nodes and of groups, by number.
+/// The sender's latest known heartbeats, by node number and by group number.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Heartbeats {
     nodes: Vec<(u32, Heartbeat)>,
@@ -33,7 +33,7 @@ pub(super) struct Heartbeats {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Heartbeat {
     counter: u64,
-    /// A node's capacity, or a group's keys, in [`SIZE_UNIT`]s.
+    /// A node's capacity, or the size of a group's keys, in [`SIZE_UNIT`]s.
     size: u64,
 }
 
@@ -45,33 +45,33 @@ struct State {
     assessed_at: Time,
 }
 
-/// Since when a node's silence means something.
+/// The times from which a node's silence is measured.
 #[derive(Clone, Copy)]
 struct Watch {
-    /// Of the node's entry in the placement.
+    /// The revision of the node's entry in the placement.
     revision: u64,
-    /// For a [`timeout`] after this, a node that has not been heard is not yet silent.
+    /// When watching began. The node does not count as silent for one [`timeout`] after this.
     began: Time,
-    /// No earlier silence counts towards `repair_after`.
+    /// Silence before this time does not count towards `repair_after`.
     counts_from: Time,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Record {
     latest: Heartbeat,
-    /// When the counter last rose. The first value heard may be of any age, so that is no rise.
+    /// When the counter last rose. The first value received may be of any age, so it does not count as a rise.
     rose_at: Option<Time>,
-    /// Since when it has kept rising.
+    /// Since when the counter has risen without a timeout.
     steady_since: Time,
 }
 
-/// How often a neighbour should be sent the [`Heartbeats`].
+/// The interval between sending [`Heartbeats`] to a neighbour.
 pub(super) fn interval(settings: &Settings) -> Duration {
     timeout(settings) / HEARTBEATS_PER_TIMEOUT
 }
 
-/// A counter that has not risen for this long is silent. That is well before `repair_after`, so that all the nodes of an
-/// outage are silent before the first is due.
+/// A node is silent when its counter has not risen for this long. The timeout is well below `repair_after`, so that an
+/// outage is recognised before any of its nodes is due for repair.
 fn timeout(settings: &Settings) -> Duration {
     settings.repair_after.map_or(MAX_TIMEOUT, |after| MAX_TIMEOUT.min(after / 2))
 }
@@ -98,13 +98,13 @@ impl Record {
 }
 
 impl Detector {
-    /// Notes that this node leads `group`, whose keys take so many `bytes`.
+    /// Increments the counter of `group`, which this node leads and whose keys take `bytes`.
     pub(super) fn note_leading(&self, placement: &Placement, now: Time, group: u32, bytes: u64) {
         let mut state = self.0.lock();
         state.groups.entry(group).or_default().raise(bytes.div_ceil(SIZE_UNIT), now, timeout(&placement.settings));
     }
 
-    /// Raises the counter of this node, `me`, and returns what to tell a neighbour.
+    /// Increments the counter of this node, `me`, and returns the heartbeats to gossip.
     pub(super) fn heartbeats(&self, placement: &Placement, now: Time, me: NodeId, capacity: u64) -> Heartbeats {
         let mut state = self.0.lock();
         state.nodes.retain(|&number, _| placement.node(number).is_some());
@@ -113,7 +113,7 @@ impl Detector {
         Heartbeats { nodes: list(&state.nodes), groups: list(&state.groups) }
     }
 
-    /// Takes in what a neighbour has told.
+    /// Merges a neighbour's heartbeats.
     pub(super) fn merge(&self, placement: &Placement, now: Time, heard: Heartbeats) {
         let (mut state, timeout) = (self.0.lock(), timeout(&placement.settings));
         let hear = |records: &mut BTreeMap<u32, Record>, (number, latest)| {
@@ -125,8 +125,9 @@ impl Detector {
         groups.for_each(|heartbeat| hear(&mut state.groups, heartbeat));
     }
 
-    /// What this node believes. Silence counts only while this is called regularly, since a node that was paused has
-    /// heard nobody. It counts afresh after an outage, whose nodes return one by one, and after an order about the node.
+    /// Returns the health of every node. Silence counts only while this is called regularly, because a paused node
+    /// receives no heartbeats. The count restarts after an outage, whose nodes return one by one, and after an admin
+    /// operation on the node.
     pub fn assess(&self, placement: &Placement, now: Time) -> Health {
         let (mut state, timeout) = (self.0.lock(), timeout(&placement.settings));
         let State { nodes, groups, watches, assessed_at } = &mut *state;
@@ -142,7 +143,7 @@ impl Detector {
             let record = nodes.get(&number).copied().unwrap_or_default();
             let rose_at = record.rose_at.unwrap_or(watch.began);
             if record.is_live(now, timeout) {
-                // The first heartbeat may have come at once, and the last after as much as a timeout on its way.
+                // The first heartbeat may have had no delay, and the last a delay of up to one timeout.
                 let steady_for = (rose_at - record.steady_since).saturating_sub(timeout);
                 return Some((number, NodeHealth::Up { steady_for, capacity: record.bytes() }));
             }
@@ -175,7 +176,7 @@ mod tests {
         let (node, sender, hearer) = (placement.nodes[0].number, Detector::default(), Detector::default());
         let at = |millis| Time::default() + Duration::from_millis(millis);
         let mut steady_for = Duration::ZERO;
-        // The first heartbeats come at once, and the rest by a longer way.
+        // The first heartbeats have no delay, and the rest take a longer route.
         for sent in (0..=4000).step_by(200) {
             let heard = at(if sent < 400 { sent } else { sent + 700 });
             hearer.merge(&placement, heard, sender.heartbeats(&placement, at(sent), NodeId(node), 0));

@@ -1,6 +1,7 @@
-//! Who tells whom what, so that any node can point a client to any shard.
+//! Gossip, which lets any node redirect a client to any shard's leader.
 //!
-//! Each node tells four neighbours whatever it learns, and when it connects, all that they may lack.
+//! Each node forwards what it learns to four neighbours. On a new connection, it sends everything that the neighbour
+//! may lack.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::detector::{self, Heartbeats};
 use super::{Host, LeaderInfo};
 
-/// What one node has learnt since it last spoke to another.
+/// What a node has learnt since its last update to one neighbour.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GossipUpdate {
     placement: Option<Update>,
@@ -19,15 +20,16 @@ pub struct GossipUpdate {
     heartbeats: Option<Heartbeats>,
 }
 
-/// How much a neighbour has been told over one connection. Nothing is repeated, so a connection must lose nothing.
+/// Tracks what has been sent over one connection. Nothing is resent, so the connection must be reliable.
 pub struct GossipCursor {
     placement_version: u64,
     leaders_version: u64,
     heartbeats_sent_at: Option<Time>,
 }
 
-/// The node in place `i` tells those in places `3i + 1` to `3i + 3`, so news crosses 1,000 nodes in seven steps, and
-/// comes to each from three far-apart places. It also tells the next in line, which keeps small clusters connected.
+/// The nodes that `me` gossips to. The node at position `i` sends to positions `3i + 1` to `3i + 3`, so an update
+/// crosses 1,000 nodes in seven hops and reaches each node from three distant positions. It also sends to `i + 1`,
+/// which keeps small clusters connected.
 pub fn neighbours(placement: &Placement, me: NodeId) -> BTreeSet<NodeId> {
     let nodes = &placement.nodes;
     let i = nodes.partition_point(|node| node.number < me.0);
@@ -36,12 +38,12 @@ pub fn neighbours(placement: &Placement, me: NodeId) -> BTreeSet<NodeId> {
 }
 
 impl GossipCursor {
-    /// For a neighbour that has just said which version of the placement it has.
+    /// Starts a cursor for a neighbour that has reported its `placement_version`.
     pub fn new(placement_version: u64) -> Self {
         Self { placement_version, leaders_version: 0, heartbeats_sent_at: None }
     }
 
-    /// What `host` knows and has not yet told.
+    /// Returns what `host` knows and has not yet sent, and advances the cursor.
     pub fn next(&mut self, host: &impl Host) -> GossipUpdate {
         let known = host.placement();
         let placement = known.since(self.placement_version);
@@ -50,7 +52,8 @@ impl GossipCursor {
         let is_due = self.heartbeats_sent_at.is_none_or(|sent_at| now - sent_at >= detector::interval(&known.settings));
         let heartbeats = is_due.then(|| {
             self.heartbeats_sent_at = Some(now);
-            // Repair may move the meta group to this node, which must then know how long each other has been silent.
+            // Keep the detector current: repair may move the meta group to this node, which then needs each node's
+            // silence.
             host.detector().assess(&known, now);
             host.detector().heartbeats(&known, now, host.id(), host.capacity())
         });
@@ -59,7 +62,7 @@ impl GossipCursor {
 }
 
 impl GossipUpdate {
-    /// Has `host` take it in.
+    /// Applies the update to `host`.
     pub fn apply(self, host: &impl Host) {
         if let Some(placement) = self.placement.and_then(|update| host.placement().updated(update)) {
             host.learn(placement);

@@ -1,5 +1,5 @@
-//! Who leads each shard of the cluster, as far as this node has heard. It is used to point a client somewhere, and
-//! to tell the planner that a move is over, so being out of date costs a redirection or a delay and nothing more.
+//! The leader of each group, as far as this node has heard. The table is used to redirect clients and to tell the
+//! planner that a move has finished, so a stale entry costs only a redirection or a delay.
 
 use ed_raft::{NodeId, Term};
 use parking_lot::RwLock;
@@ -7,33 +7,33 @@ use serde::{Deserialize, Serialize};
 
 use crate::replica::Shard;
 
-/// That a node has settled as the leader of a shard. A later epoch outdates an earlier one.
+/// Says that a node has settled as a shard's leader. A later epoch replaces an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderInfo {
     /// The shard.
     pub shard: u32,
-    /// The epoch.
+    /// The leader's epoch.
     pub epoch: Term,
-    /// The node.
+    /// The leader.
     pub leader: NodeId,
     /// The last move that the leader has finished: see [`Shard::finished_move`].
     pub(crate) finished_move: Option<u64>,
 }
 
-/// The latest leader info of every group.
+/// The latest [`LeaderInfo`] of every group.
 pub struct Leaders {
     table: RwLock<Table>,
     on_change: Box<dyn Fn() + Send + Sync>,
 }
 
 struct Table {
-    /// By shard: the latest leader info, and the `version` that brought it.
+    /// By shard: the latest info, and the table's `version` when the info was added.
     leader_infos: Vec<Option<(LeaderInfo, u64)>>,
     version: u64,
 }
 
 impl LeaderInfo {
-    /// The leader info that a replica knows of at first hand, unless it is between two.
+    /// The leader that a local replica knows, if that leader has settled.
     pub fn of(shard: &Shard) -> Option<Self> {
         let (replica, epoch) = (shard.replica(), shard.replica().committed_meta().epoch());
         let leader = replica.leader().filter(|_| epoch == replica.term())?;
@@ -42,22 +42,22 @@ impl LeaderInfo {
 }
 
 impl Leaders {
-    /// For so many groups, with no leader info known.
+    /// An empty table for this many groups.
     pub fn new(groups: usize) -> Self {
         Self { table: RwLock::new(Table { leader_infos: vec![None; groups], version: 0 }), on_change: Box::new(|| ()) }
     }
 
-    /// Calls `on_change` after each leader info that is learnt.
+    /// Calls `on_change` after each change to the table.
     pub fn notifying(self, on_change: impl Fn() + Send + Sync + 'static) -> Self {
         Self { on_change: Box::new(on_change), ..self }
     }
 
-    /// The latest leader info of `shard`.
+    /// The latest known leader of `shard`.
     pub fn of(&self, shard: u32) -> Option<LeaderInfo> {
         self.table.read().leader_infos[shard as usize].map(|(leader_info, _)| leader_info)
     }
 
-    /// Takes in a leader info, unless a later one is known.
+    /// Records `leader_info`, unless the table has the same or a later one.
     pub fn learn(&self, leader_info: LeaderInfo) {
         let table = &mut *self.table.write();
         let known = table.leader_infos.get_mut(leader_info.shard as usize);
@@ -71,7 +71,7 @@ impl Leaders {
         }
     }
 
-    /// The leader infos learnt since `version`, which is then brought up to date.
+    /// Returns the entries added since `version`, and updates `version`.
     pub(super) fn since(&self, version: &mut u64) -> Vec<LeaderInfo> {
         let table = self.table.read();
         let seen = std::mem::replace(version, table.version);

@@ -1,8 +1,7 @@
-//! The meta group: the group that keeps the placement. It is a [`Shard`] like any other, but owns no slot, and has one
-//! key.
+//! The meta group, which stores the placement. It is an ordinary [`Shard`] with one key and no slots.
 //!
-//! Its leader takes operators' orders, runs the planner, and tells the gossip of each version once that is durable.
-//! Nothing else reads it. While it is down the placement stands still, and nothing worse happens.
+//! Its leader accepts admin operations, runs the planner, and gossips each version once the version is durable. No
+//! other node reads the key. While the meta group is down the placement cannot change, but the shards keep serving.
 
 use ed_raft::{Payload, Refusal};
 use edkv_cluster::{AdminOp, BadAdminOp, Health, NodeState, Placement};
@@ -14,31 +13,31 @@ use crate::replica::{Now, Shard};
 
 const KEY: &[u8] = b"placement";
 
-/// What the meta group held at one moment.
+/// One read of the meta group's key.
 struct Reading {
     placement: Placement,
     is_durable: bool,
     mark: Receipt,
 }
 
-/// What has come of an order.
+/// The result of submitting an admin operation.
 pub enum Outcome {
-    /// This durable version says what the order does.
+    /// The operation is in force in this durable version.
     InForce(u64),
-    /// Give it again in a moment.
+    /// The operation is not durable yet. Submit it again shortly.
     Pending,
-    /// It cannot be obeyed.
+    /// The operation is invalid.
     Refused(BadAdminOp),
 }
 
-/// Takes an order, if this node leads the meta group.
+/// Submits an admin operation, if this node leads the meta group.
 pub fn submit_admin_op(host: &impl Host, op: &AdminOp) -> Result<Outcome, Refusal> {
     let reading = read(host)?;
     Ok(match reading.placement.apply(op) {
         Ok(Some(next)) => write(host, reading.mark, &next).map(|()| Outcome::Pending)?,
         _ if !reading.is_durable => Outcome::Pending,
         Ok(None) => {
-            // Whoever is told of this version may ask this node for the placement next.
+            // The caller may next ask this node for that version of the placement.
             let version = reading.placement.version;
             host.learn(reading.placement);
             Outcome::InForce(version)
@@ -47,7 +46,7 @@ pub fn submit_admin_op(host: &impl Host, op: &AdminOp) -> Result<Outcome, Refusa
     })
 }
 
-/// The version of the last placement that this node's replica holds and does not know to be durable.
+/// The version of the last placement in the local replica's uncommitted tail, if any.
 pub fn unconfirmed_version(host: &impl Host) -> Option<u64> {
     let entries = visit(host, |meta_group| Ok(meta_group.replica().uncommitted())).ok()?;
     entries.iter().rev().find_map(|entry| {
@@ -56,15 +55,15 @@ pub fn unconfirmed_version(host: &impl Host) -> Option<u64> {
     })
 }
 
-/// Runs the planner, on the meta group's leader.
+/// Runs the planner on the meta group's leader.
 #[derive(Default)]
 pub struct Planning {
-    /// A mark of the meta group at which there was nothing left to do.
+    /// The meta group's [`Shard::mark`] when the planner last had nothing to do.
     idle_at: Option<Receipt>,
 }
 
 impl Planning {
-    /// Ends the moves that are over and begins the next. Call it every so often, and sooner if it returns true.
+    /// Ends finished moves and begins new ones. Call this periodically, and sooner after it returns true.
     pub fn review(&mut self, host: &impl Host) -> bool {
         let has_work =
             visit(host, |meta_group| meta_group.mark(host.now())).is_ok_and(|mark| Some(mark) != self.idle_at);
@@ -77,7 +76,7 @@ impl Planning {
     }
 }
 
-/// Returns a mark if there will be nothing to do until the meta group has moved on from it.
+/// Runs the planner once. Returns the meta group's mark if there is nothing to do until that mark changes.
 fn plan(host: &impl Host, assessed_version: u64, health: &Health) -> Result<Option<Receipt>, Refusal> {
     let Reading { placement, is_durable, mark } = read(host)?;
     if !is_durable {
@@ -85,7 +84,7 @@ fn plan(host: &impl Host, assessed_version: u64, health: &Health) -> Result<Opti
     }
     host.learn(placement.clone());
     let finished_move = |group| host.leaders().of(group).and_then(|leader_info| leader_info.finished_move);
-    // The detector has yet to see what this version says, such as that an operator has just undrained a silent node.
+    // The detector has not seen this version yet. An operator may just have undrained a silent node, for example.
     if placement.version != assessed_version {
         return Ok(None);
     }
@@ -116,7 +115,7 @@ fn read(host: &impl Host) -> Result<Reading, Refusal> {
     })?;
     let decode = |bytes: &[u8]| postcard::from_bytes::<Placement>(bytes).expect("only `write` sets the key");
     let stored = Reply::parse(reply.as_bytes()).ok().flatten().and_then(|(reply, _)| reply.as_bytes().map(decode));
-    // The meta group starts empty, and one that was recovered by force may have gone back.
+    // The meta group starts empty, and a forced recovery may have rolled it back.
     let known = host.placement();
     let placement = stored.filter(|stored| stored.version > known.version).unwrap_or_else(|| Placement::clone(&known));
     if let Some(recovered) = placement.recovered_in(generation.0, mark.history) {
@@ -125,7 +124,8 @@ fn read(host: &impl Host) -> Result<Reading, Refusal> {
     Ok(Reading { placement, is_durable, mark })
 }
 
-/// Does nothing if the meta group has moved on from `mark`: whoever wants the change reads again and finds it undone.
+/// Stores `placement` if the meta group is still at `mark`. Otherwise does nothing, and the caller's next read shows
+/// that.
 fn write(host: &impl Host, mark: Receipt, placement: &Placement) -> Result<(), Refusal> {
     let bytes = postcard::to_stdvec(placement).expect("plain data can be written to memory");
     visit(host, |meta_group| {

@@ -1,11 +1,13 @@
-//! What each node does to keep the cluster's replicas where they should be. Like a [shard](crate::replica), it does no
-//! I/O, so the simulator runs it too.
+//! Keeping the cluster's replicas where the placement says. Like [`replica`](crate::replica), this module does no I/O,
+//! so the simulator runs it too.
 //!
-//! ```text
-//!  an order ──▶ meta group ──▶ news ──▶ replicas ──▶ a shard moves ──▶ leaders ──▶ news ──▶ meta group
-//!               begins a     of the   are started                    hears that           ends the
-//!               move         placement  and aimed                    it has arrived       move
-//! ```
+//! One move goes through these steps:
+//!
+//! 1. `meta_group`: an admin operation or repair changes the placement, and the planner begins the move.
+//! 2. `gossip` spreads the new placement.
+//! 3. `replicas`: each node starts any new replica, and gives each replica its target.
+//! 4. The shard's leader changes the membership, and reports that in its [`LeaderInfo`], which `gossip` spreads.
+//! 5. `meta_group` ends the move.
 
 mod availability;
 mod detector;
@@ -30,28 +32,28 @@ pub use self::repair_status::repair_status;
 pub use self::replicas::{concerns, groups_to_start, reconcile_replicas, start_replica};
 use crate::replica::{Now, Shard};
 
-/// A node, as this module needs it. Other threads may use it between any two calls.
+/// The node, as this module sees it. Other threads may change the node between any two calls.
 pub trait Host {
-    /// Its number in the placement.
+    /// The node's number in the placement.
     fn id(&self) -> NodeId;
-    /// Its clocks.
+    /// Reads the node's clocks.
     fn now(&self) -> Now;
     /// A fresh seed.
     fn entropy(&self) -> u64;
-    /// The latest placement that it has heard of.
+    /// The latest known placement.
     fn placement(&self) -> Arc<Placement>;
-    /// Takes up a durable placement, unless it has a later one.
+    /// Adopts a durable placement, unless the node has a later one.
     fn learn(&self, placement: Placement);
-    /// Who leads each group, as far as it has heard.
+    /// The known leader of each group.
     fn leaders(&self) -> &Leaders;
-    /// What it has heard of the other nodes.
+    /// The node's failure detector.
     fn detector(&self) -> &Detector;
-    /// The bytes of keys that its memory and its disk can hold in all.
+    /// The total bytes of keys that the node's memory and disk can hold.
     fn capacity(&self) -> u64;
-    /// Runs `visit` on its replica of `group`, if it has one.
+    /// Runs `visit` on the local replica of `group`, if there is one.
     fn with_shard<T>(&self, group: u32, visit: impl FnOnce(&mut Shard) -> T) -> Option<T>;
-    /// Takes on a replica.
+    /// Adds a replica to the node.
     fn add_replica(&self, shard: Shard);
-    /// Drops a replica that [is gone](Shard::is_gone).
+    /// Removes a replica that [is gone](Shard::is_gone).
     fn remove_replica(&self, group: u32);
 }

@@ -1,11 +1,11 @@
-//! What repair is doing, in words for `edkv status` and in figures for `/metrics`.
+//! Repair's state, as text for `edkv status` and as figures for `/metrics`.
 
 use edkv_cluster::{Node, NodeState, Placement, RepairState};
 use edkv_wire::status::RepairStatus;
 
 use super::Host;
 
-/// Only the meta group's leader repairs, so any other node says nothing.
+/// The state of each repair. Empty unless this node leads the meta group, because only that leader repairs.
 pub fn repair_status(host: &impl Host) -> Vec<RepairStatus> {
     let (placement, now) = (host.placement(), host.now());
     if host.with_shard(placement.meta_group_number(), |meta_group| meta_group.serving(now).is_ok()) != Some(true) {

@@ -1,5 +1,5 @@
-//! Keeping a node's replicas in line with the placement: starting those that it should have, telling each where its
-//! shard should be, and dropping those that their shards have dismissed.
+//! Reconciling a node's replicas with the placement: starting missing replicas, giving each replica its target, and
+//! removing replicas whose deletion the shard's leader has confirmed.
 
 use std::collections::BTreeSet;
 
@@ -10,20 +10,20 @@ use edkv_log::Recovered;
 use super::Host;
 use crate::replica::{RecoveryError, Shard, Start, Target};
 
-/// Whether `placement` changes anything for `host` since version `saved`. If so, it must be on disk before it is acted
-/// on, or a restart would bring back a replica that was deleted, empty.
+/// Whether `placement` affects `host` since version `saved`. If so, save the placement before acting on it, or a
+/// restart would recreate a deleted replica, empty.
 pub fn concerns(host: &impl Host, placement: &Placement, saved: u64) -> bool {
     let mut changed = placement.groups().filter(|(_, placed)| placed.revision > saved);
     changed.any(|(group, placed)| placed.is_held_by(host.id().0) || host.with_shard(group, |_| ()).is_some())
 }
 
-/// The groups whose replicas a node starts with. One that the placement has no use for is among them, since only its
-/// shard can say that it may go.
+/// The groups to start replicas for. Includes groups that are only in the log, because only a shard's leader can allow
+/// a replica's deletion.
 pub fn groups_to_start(host: &impl Host, placement: &Placement, log: &Recovered) -> BTreeSet<u32> {
     placement.groups_on(host.id().0).chain(log.groups()).collect()
 }
 
-/// Starts the replica of `group`, from whatever `log` holds for it. `boot` is what the log found out about the disk.
+/// Starts the replica of `group` from its records in `log`. `boot` is the log's finding about the disk.
 pub fn start_replica(
     host: &impl Host,
     group: u32,
@@ -43,7 +43,7 @@ pub fn start_replica(
     Ok(())
 }
 
-/// Starts, aims and drops replicas as `placement` asks.
+/// Starts, updates and removes replicas to match `placement`.
 pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
     let mut homes = placement.homes();
     for (group, placed) in placement.groups() {
@@ -83,8 +83,8 @@ fn ids(numbers: &[u32]) -> Vec<NodeId> {
     numbers.iter().copied().map(NodeId).collect()
 }
 
-/// No setting may stop the meta group, since only the meta group can change the setting back. So it keeps the default window,
-/// and takes the cluster's lease only if that is longer than the default.
+/// The protocol's settings for `group`. No setting may stop the meta group, which is needed to change the setting back.
+/// So the meta group keeps the default window, and never uses a lease shorter than the default.
 fn protocol_config(placement: &Placement, group: u32) -> Config {
     let Settings { mut timing, mut window, .. } = placement.settings;
     if group == placement.meta_group_number() {

@@ -1,5 +1,6 @@
-//! The command's steps. They reach nodes, time and the operator only through an [`Environment`], and may be abandoned
-//! at any `await`: what they leave behind is a pending recovery, which another run finishes or cancels.
+//! The steps of `edkv recover`. They reach nodes, time and the operator only through an [`Environment`].
+//!
+//! A run may be abandoned at any `await`. That leaves a pending recovery, which another run finishes or cancels.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,45 +15,45 @@ use super::{Answer, Body, Options, Planned, Problem, QuorumStatus, Reply, Reques
 use crate::bootstrap::{self, Stage};
 use crate::replica::StepError;
 
-/// The pause between two looks at the whole cluster.
+/// The pause between two polls of the whole cluster.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// The pause before a step is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
-/// A shard's keys in a backup, or why they cannot be read.
+/// A shard's chunks of keys in a backup, or the error from reading them.
 pub type Chunks = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
 
-/// The command's surroundings.
+/// The command's I/O.
 #[expect(async_fn_in_trait, reason = "the command stays on one thread")]
 pub trait Environment {
-    /// Sends the requests all at once, and returns the replies that come in time. A request that gets no reply may
-    /// still be carried out, however much later.
+    /// Sends the requests in parallel, and returns the replies that arrive in time. A request without a reply may still
+    /// take effect, at any later time.
     async fn call(&mut self, requests: Vec<(Node, Request)>) -> Vec<Option<Reply>>;
-    /// The same, for nodes that may not belong to any cluster.
+    /// Like [`Self::call`], but with bootstrap requests, for nodes that may belong to no cluster.
     async fn call_newcomers(&mut self, requests: Vec<(Node, bootstrap::Request)>) -> Vec<Option<Stage>>;
-    /// Lets time pass.
+    /// Sleeps for `span`.
     async fn pause(&mut self, span: Duration);
-    /// The time since any fixed moment. It only limits waits.
+    /// The time since any fixed moment. Used only for timeouts.
     fn elapsed(&self) -> Duration;
     /// A random number.
     fn entropy(&mut self) -> u64;
-    /// Tells the operator what may be lost, and returns whether to go on. A plan with no group only admits empty nodes.
+    /// Shows the operator what may be lost, and returns whether to continue. An empty plan only admits empty nodes.
     async fn confirm(&mut self, placement: &Placement, plan: &[Planned]) -> bool;
     /// Opens the operator's backup of `shard`.
     fn backup(&mut self, shard: u32) -> Result<Chunks, String>;
 }
 
-/// The new history of each group that was recovered.
+/// The new history of each recovered group.
 pub type Recovered = BTreeMap<u32, HistoryId>;
 
-/// How far a run got. It has no effect, now or later, on any group that is not listed here.
+/// The state that a failed run left. The run has no effect, now or later, on any group not listed here.
 #[derive(Clone, Debug)]
 pub struct Failure {
-    /// What stopped it.
+    /// What stopped the run.
     pub problem: Problem,
-    /// The groups whose new histories serve.
+    /// The groups whose new histories are serving.
     pub recovered: Recovered,
-    /// The groups whose recovery may or may not take effect, until it is finished or cancelled.
+    /// The groups whose recovery may or may not take effect, until another run finishes or cancels it.
     pub pending: BTreeSet<u32>,
 }
 
@@ -60,34 +61,34 @@ pub struct Failure {
 pub struct Command<E> {
     environment: E,
     options: Options,
-    /// How long a node may take over one step.
+    /// The timeout for one step at one node.
     patience: Duration,
-    /// How long a leader may take to step down, and a new history to serve.
+    /// The timeout for a leader to step down, and for a new history to serve.
     wait: Duration,
     view: View,
     recovered: Recovered,
     pending: BTreeSet<u32>,
 }
 
-/// The recovery of one group, once it is under way.
+/// The recovery of one group, in progress.
 struct Attempt<'a> {
     planned: &'a Planned,
     generation: Term,
     history: HistoryId,
-    /// The nodes that were asked for a fence, and those that confirmed one.
+    /// The nodes that were asked for a fence, and (below) the nodes that confirmed one.
     asked: BTreeSet<u32>,
     fenced: BTreeSet<u32>,
-    /// Whether it has gone too far for the lifting of its fences to undo it.
+    /// Whether lifting the fences can no longer undo the attempt.
     is_committed: bool,
 }
 
-/// By node and group. `None` if the node did not answer.
+/// The result of a step, by node and group. `None` if the node did not reply.
 type Outcomes = BTreeMap<(u32, u32), Option<Result<(), StepError>>>;
 
 impl<E: Environment> Command<E> {
     /// `placement` may be out of date.
     pub fn new(environment: E, placement: Placement, options: Options, patience: Duration, wait: Duration) -> Self {
-        // A replica that has just started refuses a fence for a lease.
+        // A replica refuses a fence for one lease after it starts.
         let patience = patience + 2 * placement.settings.timing.lease;
         let view = View { placement, nodes: BTreeMap::new(), empty: BTreeMap::new() };
         Self { environment, options, patience, wait, view, recovered: Recovered::new(), pending: BTreeSet::new() }
@@ -117,7 +118,7 @@ impl<E: Environment> Command<E> {
             return Err(Problem::NotConfirmed);
         }
         let admitted = self.admit_empty_nodes().await;
-        // In a recovery, a node that has not started counts as down.
+        // Admission errors matter only if there is nothing else to do. In a recovery, such a node counts as down.
         if plan.is_empty() {
             return admitted;
         }
@@ -141,7 +142,7 @@ impl<E: Environment> Command<E> {
             let generation = view.fence_generation(group);
             view.nodes_of(group).into_iter().map(move |node| (node, (group, generation, Step::LiftFence)))
         };
-        // A history that begins before its replica's fence is lifted shows in the second look.
+        // If a history begins before its replica's fence is lifted, the second poll shows that.
         let cancellable = groups.iter().filter(|&&group| !self.has_begun(group));
         let outcomes = self.take_steps(cancellable.flat_map(|&group| lift(&self.view, group)).collect()).await;
         self.look().await?;
@@ -163,7 +164,7 @@ impl<E: Environment> Command<E> {
         first_problem.map_or(Ok(groups), Err)
     }
 
-    /// Whether a recovery's history has begun, and no other has a leader that will supersede it.
+    /// Whether a recovery's history has begun, and no other history has a leader that will supersede it.
     fn has_begun(&self, group: u32) -> bool {
         self.view.leader(group).is_none() && self.view.replicas(group).any(|(_, replica)| replica.recovering)
     }
@@ -172,7 +173,7 @@ impl<E: Environment> Command<E> {
         self.view.placement.meta_group_number()
     }
 
-    /// Asks every node about itself, and again if a later placement names more nodes.
+    /// Refreshes the view from every node. Repeats if a later placement names more nodes.
     async fn look(&mut self) -> Result<(), Problem> {
         loop {
             let (version, placement) = (self.view.placement.version, &self.view.placement);
@@ -193,7 +194,7 @@ impl<E: Environment> Command<E> {
         }
     }
 
-    /// Looks until `obstacle` finds none, or `limit` has passed.
+    /// Polls the nodes until `obstacle` returns `None`, or `limit` has passed.
     async fn look_until(
         &mut self,
         limit: Duration,
@@ -210,7 +211,8 @@ impl<E: Environment> Command<E> {
         }
     }
 
-    /// A leader may stay for ten leases after it has lost its quorum. To pass its group over would leave that stuck.
+    /// Waits for leaders without a quorum to step down, which can take ten leases. Otherwise the plan would skip their
+    /// groups.
     async fn outwait_leaders(&mut self) -> Result<(), Problem> {
         self.look_until(self.wait, |Self { view, options, .. }| {
             let is_lapsing = |&group: &u32| {
@@ -234,7 +236,8 @@ impl<E: Environment> Command<E> {
         self.view.empty = stages.filter_map(|(node, stage)| Some((node, stage.filter(is_empty)?))).collect();
     }
 
-    /// Gives the empty nodes the cluster's id, which too few members may be left to do, and waits for them to start.
+    /// Sends the cluster id to the empty nodes, since too few members may be left to do so, and waits for them to
+    /// start.
     async fn admit_empty_nodes(&mut self) -> Result<(), Problem> {
         let (empty, placement) = (std::mem::take(&mut self.view.empty), Arc::new(self.view.placement.clone()));
         let join = |(&node, &seen): (&u32, &Stage)| {
@@ -260,7 +263,7 @@ impl<E: Environment> Command<E> {
         self.look_until(self.patience, obstacle).await
     }
 
-    /// Gives each group of `plan` a new history on one replica. A group that has found a quorum meanwhile is left alone.
+    /// Starts a new history on one replica of each group in `plan`. Skips a group that has regained a quorum.
     async fn begin_histories(&mut self, plan: &[&Planned]) -> Result<Recovered, Problem> {
         if plan.is_empty() {
             return Ok(Recovered::new());
@@ -288,14 +291,14 @@ impl<E: Environment> Command<E> {
     }
 
     async fn fence_and_begin(&mut self, attempts: &mut [Attempt<'_>]) -> Result<(), Problem> {
-        // A node that has not heard of a move would start no replica, or count the wrong nodes.
+        // A node with an old placement would lack a replica, or count the wrong nodes.
         let placement = &self.view.placement;
         let behind = self.view.nodes.iter().filter(|(_, node)| node.version < placement.version);
         self.call(behind.map(|(&node, _)| (node, Body::Learn(Box::new(placement.clone())))).collect()).await;
 
         let outcomes =
             self.take_steps(attempts.iter().flat_map(|it| it.for_all(Step::Fence(it.history))).collect()).await;
-        // The fenced logs can no longer change, and a move that began meanwhile shows now.
+        // The fenced logs are now final, and this poll shows any move that began meanwhile.
         self.look().await?;
         let mut sources = Vec::new();
         for attempt in attempts.iter_mut() {
@@ -316,7 +319,7 @@ impl<E: Environment> Command<E> {
             let empty = || Ok(Box::new(std::iter::empty()) as Chunks);
             let keys = if source == Source::Backup { self.environment.backup(group) } else { empty() };
             let (keys, mut chunks) = (keys.map_err(Problem::Backup)?, 0);
-            // A replica that holds keys gives them up at the first step.
+            // A replica that holds keys is superseded by the first step, which cannot be undone.
             attempt.is_committed = self.view.replicas(group).any(|(number, it)| number == node && it.history.is_some());
             self.take_step(attempt, node, Step::BeginRestore).await?;
             for chunk in keys {
@@ -330,8 +333,8 @@ impl<E: Environment> Command<E> {
         self.take_step(attempt, node, last_step).await
     }
 
-    /// Lifts the fences of the attempts that can still be undone. A fence that was never confirmed may yet arrive, so an
-    /// attempt stays pending unless every node that was asked confirms.
+    /// Lifts the fences of the attempts that can still be undone. An unconfirmed fence request may still arrive, so an
+    /// attempt stays pending unless every node that was asked confirms the lift.
     async fn roll_back(&mut self, attempts: &[Attempt<'_>]) {
         let undoable = || attempts.iter().filter(|attempt| !attempt.is_committed);
         let outcomes = self.take_steps(undoable().flat_map(|it| it.for_all(Step::LiftFence)).collect()).await;
@@ -353,7 +356,7 @@ impl<E: Environment> Command<E> {
             }
             let mut waiting = begun.iter().filter(|(group, _)| !self.recovered.contains_key(group)).peekable();
             let Some(&(&first, _)) = waiting.peek() else { return Ok(()) };
-            // Copying may take long, but not if the only replica of the history has stopped.
+            // Copying may take long, so the short timeout runs only while a history has no reachable replica.
             let now = self.environment.elapsed();
             if waiting.all(|(&group, &history)| self.view.replicas(group).any(|(_, it)| holds(it, history))) {
                 progressed_at = now;
@@ -365,7 +368,7 @@ impl<E: Environment> Command<E> {
         }
     }
 
-    /// Waits until the histories serve, and then until their running nodes vote: before that they can spare none.
+    /// Waits until the histories serve, and then until all their running nodes are voters, so that one may fail.
     async fn await_histories(&mut self, begun: &Recovered) -> Result<(), Problem> {
         let began = self.environment.elapsed();
         self.await_serving(begun).await?;
@@ -376,7 +379,7 @@ impl<E: Environment> Command<E> {
             };
             begun.keys().copied().find(|&group| !has_all_voters(group)).map(Problem::NotServing)
         };
-        // The recovery has succeeded, however this ends.
+        // The recovery has succeeded even if this wait times out.
         _ = self.look_until(self.wait.saturating_sub(self.environment.elapsed() - began), obstacle).await;
         Ok(())
     }
@@ -389,7 +392,7 @@ impl<E: Environment> Command<E> {
         }
     }
 
-    /// Sends each step to its node until the node takes it or refuses it, or patience runs out.
+    /// Sends each step to its node, retrying until the node accepts or refuses the step, or the timeout passes.
     async fn take_steps(&mut self, steps: Vec<(u32, (u32, Term, Step))>) -> Outcomes {
         let (mut left, mut outcomes) = (BTreeMap::<u32, Vec<_>>::new(), Outcomes::new());
         steps.into_iter().for_each(|(node, step)| left.entry(node).or_default().push(step));
@@ -427,7 +430,8 @@ impl Attempt<'_> {
         self.asked.iter().map(move |&node| (node, (self.planned.group, self.generation, step.clone())))
     }
 
-    /// The node on which to begin the history, if enough are fenced and the operator was shown the truth.
+    /// Chooses the node that begins the history. Fails if too few nodes are fenced, or the best log is not the one that
+    /// the operator was shown.
     fn choose_source(&self, view: &View) -> Result<u32, Problem> {
         let group = self.planned.group;
         let (needed, found) = (view.needed(group), view.holders_among(group, &self.fenced));
@@ -440,7 +444,7 @@ impl Attempt<'_> {
             Source::Replica => fenced
                 .filter(|(_, replica)| recency(replica) == self.planned.recency())
                 .max_by_key(|&(node, replica)| (is_member(node), replica.is_home)),
-            // The one with the least to set aside.
+            // Prefer the replica with the least data to set aside.
             _ => fenced.min_by_key(|&(node, replica)| (!is_member(node), recency(replica), !replica.is_home)),
         };
         let is_as_shown = view.best_recency(group) == self.planned.recency();
@@ -448,7 +452,7 @@ impl Attempt<'_> {
     }
 }
 
-/// The nodes that took the step for `group`.
+/// The nodes that accepted the step for `group`.
 fn succeeded(outcomes: &Outcomes, group: u32) -> BTreeSet<u32> {
     let of_group = outcomes.iter().filter(|&(&(_, of), &outcome)| of == group && outcome == Some(Ok(())));
     of_group.map(|(&(node, _), _)| node).collect()

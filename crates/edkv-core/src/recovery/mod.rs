@@ -1,5 +1,5 @@
-//! `edkv recover`: starting a group that has no quorum from its best replica, from a backup, or from nothing. Both the
-//! command's steps and the nodes' answers are here. Neither does any I/O, so the simulator runs both.
+//! `edkv recover`: restarting a group that has no quorum from its best replica, from a backup, or empty. This module
+//! has both the command's side and the node's side. Neither does I/O, so the simulator runs both.
 //!
 //! ```text
 //!  describe ──▶ plan ──▶ the operator ──▶ fence a ──▶ describe ──▶ one replica begins ──▶ wait until
@@ -8,7 +8,7 @@
 //!                                            └─ failure ─┴─▶ lift the fences └─ no way back from here
 //! ```
 //!
-//! The meta group goes first, since only the meta group knows for certain which nodes a shard is on.
+//! The meta group is recovered first, because only the meta group knows for certain which nodes hold a shard.
 
 mod command;
 mod plan;
@@ -26,25 +26,25 @@ pub use self::quorum_status::{QuorumStatus, is_pending};
 use crate::rebalance::Host;
 use crate::replica::{Now, Shard, StepError};
 
-/// What the command sends to a node.
+/// A request from the command to a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
-    /// The cluster and the node that it is meant for. Another may have taken over the address.
+    /// The intended cluster and node. Another node may have taken over the address.
     to: (ClusterId, u32),
     body: Body,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Body {
-    /// With the version of the placement that the command has.
+    /// Asks for a [`Description`]. Holds the command's version of the placement.
     Describe(u64),
-    /// A later placement than the node's.
+    /// Gives the node a later placement.
     Learn(Box<Placement>),
-    /// Each for a group, in the recovery of a generation.
+    /// Steps to take, each with its group and its recovery's generation.
     Steps(Vec<(u32, Term, Step)>),
 }
 
-/// One step at one replica. Any may be repeated, or arrive late.
+/// One step at one replica. Duplicate and late steps are safe.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Step {
     Fence(HistoryId),
@@ -61,7 +61,7 @@ enum Step {
     },
 }
 
-/// What a node answers.
+/// A node's reply to a [`Request`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply(Answer);
 
@@ -75,17 +75,17 @@ enum Answer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Description {
     version: u64,
-    /// If it is later than the command's.
+    /// The node's placement, if it is later than the command's.
     placement: Option<Box<Placement>>,
     replicas: Vec<ReplicaStatus>,
-    /// For each group, the latest epoch that gossip has told of.
+    /// For each group, the latest epoch known from gossip.
     epochs: Vec<Term>,
-    /// The version of the placement on its disk.
+    /// The version of the placement on the node's disk.
     saved: u64,
 }
 
 impl Request {
-    /// What it changes and in which group, for a node's log. Chunks of keys and questions are left out.
+    /// The changes that the request makes, each with its group, for the node's log. Omits chunks of keys and queries.
     pub fn actions(&self) -> impl Iterator<Item = (u32, &'static str)> {
         let steps = if let Body::Steps(steps) = &self.body { &steps[..] } else { &[] };
         steps.iter().filter_map(|(group, _, step)| match step {
@@ -98,7 +98,7 @@ impl Request {
         })
     }
 
-    /// Has `host` carry it out. `saved` is the version of the placement on its disk.
+    /// Carries out the request on `host`. `saved` is the version of the placement on the host's disk.
     pub fn handle(&self, host: &impl Host, saved: u64) -> Reply {
         let placement = host.placement();
         Reply(match &self.body {
@@ -109,7 +109,7 @@ impl Request {
                 Answer::Steps(Vec::new())
             }
             Body::Steps(steps) => {
-                // A node that has just learnt of a group starts its replica in a moment.
+                // A node that has just learnt of a group will start its replica shortly.
                 let take = |(group, generation, step): &(u32, Term, Step)| {
                     let outcome = host.with_shard(*group, |shard| step.take(shard, host.now(), *generation));
                     outcome.unwrap_or(Err(StepError::Busy))
@@ -121,13 +121,13 @@ impl Request {
 }
 
 impl Reply {
-    /// Whether it reports steps, all of which were taken.
+    /// Whether this is a reply to steps, all of which succeeded.
     pub fn is_success(&self) -> bool {
         matches!(&self.0, Answer::Steps(outcomes) if outcomes.iter().all(Result::is_ok))
     }
 }
 
-/// No group gets this far by elections. The bound leaves room for a generation in a placement's version.
+/// An upper bound on generations, so that one fits in a placement's version. Elections never reach it.
 const UNREACHABLE_GENERATION: Term = Term(Placement::GENERATIONS);
 
 impl Step {

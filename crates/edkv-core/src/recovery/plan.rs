@@ -1,4 +1,4 @@
-//! Which groups a recovery is for, what each goes on from, and what the operator must be told that this may lose.
+//! The recovery plan: which groups to recover, from which source, and what the operator must be told may be lost.
 
 use std::collections::BTreeSet;
 
@@ -11,38 +11,38 @@ use crate::replica::StepError;
 /// What the operator asked for.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// Without any, the recovery is for every shard that has no quorum.
+    /// The shards to recover. Empty means every shard that has no quorum.
     pub shards: BTreeSet<u32>,
-    /// For the shards that are named. If none is, it is only for those with no copy, and the others keep their own.
+    /// The source for the named shards. If `shards` is empty, it applies only to shards with no surviving copy.
     pub source: Source,
 }
 
 /// Where a new history's keys come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Source {
-    /// The replica whose log goes furthest.
+    /// The replica with the most recent log.
     #[default]
     Replica,
     /// The operator's backup.
     Backup,
-    /// Nowhere.
+    /// The history starts with no keys.
     Empty,
 }
 
-/// The recovery of one group, as the operator is shown it.
+/// The planned recovery of one group, as shown to the operator.
 #[derive(Clone, Debug)]
 pub struct Planned {
     /// The group.
     pub group: u32,
-    /// What it will hold. Everything else is lost.
+    /// Where the keys come from. All other data is lost.
     pub source: Source,
-    /// The replica whose log goes furthest, and its node's id, if any replica holds anything.
+    /// The replica with the most recent log, and its node's id. `None` if every replica is empty.
     pub best: Option<(String, ReplicaStatus)>,
-    /// The ids of the nodes that may have held more, each with the reason.
+    /// The nodes that may have held later writes, each with the reason.
     pub doubts: Vec<(String, &'static str)>,
 }
 
-/// Why a recovery, or its cancellation, did not go on.
+/// Why a recovery, or its cancellation, stopped.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Problem {
     /// No node of the cluster answers.
@@ -51,32 +51,32 @@ pub enum Problem {
     NoSuchShard(u32),
     /// Every group has a quorum.
     NothingToRecover,
-    /// This group has one, or has a leader that has not stepped down.
+    /// This group has a quorum, or a leader that has not stepped down.
     HasQuorum(u32),
     /// The meta group has a quorum but does not serve, so the shards' nodes are not known for certain.
     MetaGroupUnsettled,
-    /// Too few of a group's nodes answer, or would be fenced.
+    /// Too few of a group's nodes reply, or accept a fence.
     TooFewNodes {
         /// The group.
         group: u32,
-        /// How many it takes.
+        /// The number of nodes required.
         needed: usize,
-        /// How many there are.
+        /// The number of nodes available.
         found: usize,
     },
-    /// No copy of these shards is in reach, and the operator has not said what they should hold.
+    /// These shards have no reachable copy, and the operator gave no other source.
     NoCopy(Vec<u32>),
-    /// The operator gave a backup, or asked for empty shards, but named no shard, and each has a copy.
+    /// The operator gave a source but named no shard, and every shard has a copy.
     SourceUnused,
     /// The backup cannot be read, or lacks a shard.
     Backup(String),
     /// The operator did not agree.
     NotConfirmed,
-    /// The empty node with this id was sent the cluster's id, and has not started.
+    /// This empty node was sent the cluster id, but has not started.
     NotStarted(String),
-    /// The group's replicas are no longer as the operator was shown.
+    /// The group's replicas have changed since the operator confirmed the plan.
     Changed(u32),
-    /// The node with this id refused a step for a group, or did not answer.
+    /// This node refused a step for a group, or did not reply.
     Step(u32, String, Option<StepError>),
     /// The group's new history does not serve yet.
     NotServing(u32),
@@ -91,7 +91,7 @@ impl Planned {
 }
 
 impl Options {
-    /// Whether the operator means `group`. A shard cannot be recovered without the meta group.
+    /// Whether the options include `group`. They always include the meta group, which any shard's recovery needs.
     pub(super) fn covers(&self, view: &View, group: u32) -> bool {
         self.shards.is_empty() || self.shards.contains(&group) || group == view.placement.meta_group_number()
     }
@@ -101,7 +101,7 @@ impl Options {
         if let Some(&shard) = self.shards.last().filter(|&&shard| shard > meta_group) {
             return Err(Problem::NoSuchShard(shard));
         }
-        // A run that was interrupted may have recovered some of the shards that it named, and must be able to go on.
+        // An interrupted run may have recovered some of the named shards, and a rerun must be able to continue.
         let (stuck, sound): (Vec<u32>, _) =
             self.shards.iter().partition(|&&shard| view.quorum_status(shard).is_stuck());
         let was_recovered = |shard| view.replicas(shard).any(|(_, replica)| replica.recovery_generation.is_some());
@@ -111,12 +111,12 @@ impl Options {
         let groups = (0..=meta_group).filter(|&group| self.covers(view, group) && view.quorum_status(group).is_stuck());
         let plan: Vec<Planned> = groups.map(|group| self.plan_group(view, group)).collect::<Result<_, _>>()?;
 
-        // Every node has a copy of the placement, so the meta group needs no other.
+        // Every node has a copy of the placement, so the meta group needs no surviving replica.
         let is_lost = |it: &&Planned| it.group != meta_group && it.source == Source::Replica && it.best.is_none();
         let lost: Vec<u32> = plan.iter().filter(is_lost).map(|planned| planned.group).collect();
         let is_source_used = |it: &Planned| it.source == self.source || it.best.iter().any(|(_, it)| it.recovering);
         if plan.is_empty() {
-            // Too few members may be left to admit the empty nodes, though every group has a quorum without them.
+            // Every group may have a quorum while too few members are left to admit the empty nodes.
             let is_admitting = !view.empty.is_empty() && self.source == Source::Replica;
             if is_admitting { Ok(plan) } else { Err(Problem::NothingToRecover) }
         } else if !lost.is_empty() {

@@ -1,31 +1,32 @@
-//! Whether a group can go on without an operator, judging by what its replicas say. `edkv status` advises a recovery
-//! for just the groups that `edkv recover` would accept.
+//! Whether a group can serve without an operator, judging by its replicas' status. `edkv status` and `edkv recover`
+//! share this code, so a recovery is advised exactly when it would be accepted.
 
 use std::collections::BTreeSet;
 
 use edkv_wire::status::ReplicaStatus;
 
-/// How a group stands, from best to worst.
+/// A group's condition, from best to worst.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum QuorumStatus {
-    /// It has a leader.
+    /// The group has a leader.
     Led,
-    /// The replicas that answered make a quorum.
+    /// The replicas that replied are a quorum, so an election should succeed.
     Electing,
-    /// It has a leader, but the replicas that answered make no quorum. Unless others answer it, the leader will step down.
+    /// The group has a leader, but the replicas that replied are no quorum. The leader will step down unless it reaches
+    /// others.
     Lapsing,
     /// A recovery has begun, and has neither finished nor been cancelled.
     Recovering,
-    /// The replicas that answered make no quorum. These voters are missing.
+    /// The replicas that replied are no quorum. Holds the missing voters.
     Waiting(Vec<String>),
-    /// Half or more of its disks are known to have lost data.
+    /// Half or more of the group's disks are known to have lost data.
     DisksLost,
-    /// No replica that answered holds anything.
+    /// Every replica that replied is empty.
     NoCopy,
 }
 
 impl QuorumStatus {
-    /// `replicas` are those of one group that answered, each with its node's id.
+    /// `replicas` are one group's replicas that replied, each with its node's id.
     pub fn of(replicas: &[(&str, &ReplicaStatus)]) -> Self {
         let histories: BTreeSet<_> = replicas.iter().filter_map(|(_, replica)| replica.history.as_ref()).collect();
         let usable = || replicas.iter().copied().filter(|(_, replica)| !is_pending(replica));
@@ -39,7 +40,7 @@ impl QuorumStatus {
         histories.into_iter().filter_map(of_history).chain(pending).min().unwrap_or(Self::NoCopy)
     }
 
-    /// Whether it will not serve until nodes come back or an operator recovers it.
+    /// Whether the group cannot serve until nodes return or an operator recovers it.
     pub fn is_stuck(&self) -> bool {
         *self > Self::Lapsing
     }
@@ -63,13 +64,14 @@ impl QuorumStatus {
     }
 }
 
-/// Whether a recovery that has not finished has reached this replica.
+/// Whether this replica is part of an unfinished recovery.
 pub fn is_pending(replica: &ReplicaStatus) -> bool {
     replica.fenced || replica.recovering
 }
 
-/// Orders replicas by how far their logs go, as an election does. That holds across histories too, since each begins in
-/// a later term than its source had seen. A history that has never served has gone no further than its beginning.
+/// A key that orders replicas by last term and index, as an election does. The order also holds across histories,
+/// because a new history begins in a later term than its source had seen. A history that has never served ranks at its
+/// start.
 pub(super) fn recency(replica: &ReplicaStatus) -> (u64, u64) {
     match replica.recovery_generation {
         Some(generation) if replica.recovering => (generation, 0),

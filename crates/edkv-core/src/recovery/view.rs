@@ -1,4 +1,4 @@
-//! What the nodes that answered said of themselves, each at a slightly different moment.
+//! The command's view of the cluster: each node's last reply. The replies are from slightly different moments.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,16 +11,16 @@ use super::{Description, QuorumStatus};
 use crate::bootstrap::Stage;
 
 pub(super) struct View {
-    /// The latest that any of them had.
+    /// The latest placement that any node had.
     pub(super) placement: Placement,
     /// By node number.
     pub(super) nodes: BTreeMap<u32, Description>,
-    /// The nodes that wait with an empty disk, and would belong to the cluster if they were told to.
+    /// The unsealed nodes that would join the cluster on request.
     pub(super) empty: BTreeMap<u32, Stage>,
 }
 
 impl View {
-    /// The replicas of `group`, each with its node's number. One that has moved away may be among them.
+    /// The replicas of `group`, each with its node's number. May include a replica that has moved away.
     pub(super) fn replicas(&self, group: u32) -> impl Iterator<Item = (u32, &ReplicaStatus)> {
         self.nodes.iter().filter_map(move |(&number, node)| {
             let place = node.replicas.binary_search_by_key(&group, |replica| replica.shard).ok()?;
@@ -44,19 +44,19 @@ impl View {
         self.replicas(group).map(|(_, replica)| replica).filter(|it| it.serving).max_by_key(|it| it.epoch)
     }
 
-    /// How far the best log of `group` goes.
+    /// The highest [`recency`] among the replicas of `group`.
     pub(super) fn best_recency(&self, group: u32) -> (u64, u64) {
         self.replicas(group).map(|(_, replica)| recency(replica)).max().unwrap_or_default()
     }
 
-    /// The nodes that answered and have a replica of `group`, or should.
+    /// The nodes that replied and that have, or should have, a replica of `group`.
     pub(super) fn nodes_of(&self, group: u32) -> BTreeSet<u32> {
         let holders = self.placement.group(group).holders().filter(|&node| self.has_answered(node));
         holders.chain(self.replicas(group).map(|(node, _)| node)).collect()
     }
 
-    /// How many of the nodes that hold `group` must be fenced, so that the rest are no majority. During a move, either
-    /// end may be a voter.
+    /// The number of holders of `group` to fence, so that the rest are no majority. During a move, both the old and the
+    /// new node may be voters.
     pub(super) fn needed(&self, group: u32) -> usize {
         let placed = self.placement.group(group);
         placed.holders().count() - placed.replicas.len() / 2
@@ -67,8 +67,9 @@ impl View {
         self.placement.group(group).holders().filter(|node| nodes.contains(node)).count()
     }
 
-    /// Whether a majority of the meta group's nodes have saved a placement of its leader's generation. Until then, a node
-    /// that returns with a later placement of the old history can make them take that one, and shut each other out.
+    /// Whether a majority of the meta group's nodes have saved a placement of the new generation. Until then, a node
+    /// that returns with a later placement of the old history could make them adopt that placement and refuse each
+    /// other.
     pub(super) fn is_generation_saved(&self) -> bool {
         let meta_group = self.placement.meta_group_number();
         let Some(generation) = self.leader(meta_group).and_then(|leader| leader.recovery_generation) else {
@@ -84,7 +85,7 @@ impl View {
         Term(self.replicas(group).map(|(_, replica)| replica.fence_generation).max().unwrap_or(0))
     }
 
-    /// A term after every term, epoch and generation of `group` that any of the nodes knows.
+    /// A term later than every term, epoch and generation of `group` that any node reported.
     pub(super) fn next_generation(&self, group: u32) -> Term {
         let terms = self.replicas(group).map(|(_, replica)| Term(replica.term));
         let epochs = self.nodes.values().filter_map(|node| node.epochs.get(group as usize).copied());

@@ -1,28 +1,29 @@
-//! Keeping the store in step with the log: undoing the speculation of a term that has ended, and applying what commits.
+//! Keeping the store consistent with the log: undoing the speculative writes of an ended term, and applying committed
+//! entries.
 //!
-//! Both are done a slice at a time. One small entry can be much work, and a follower may learn of thousands of commits
-//! at once, while the thread that applies them has other shards to replicate.
+//! Both are done in slices of bounded work. One small entry can be expensive, and a follower may learn of thousands of
+//! commits at once, while the same thread has other shards to replicate.
 
 use ed_raft::{Body, Index, Message};
 use edkv_store::Work;
 
 use super::Shard;
 
-/// The work in a slice for each byte of `Config::batch_bytes`. By default a slice is one command's limit, and is enough
-/// for any message of plain puts.
+/// The work in a slice, per byte of `Config::batch_bytes`. By default a slice equals one command's work limit, which is
+/// enough for any message of plain puts.
 const WORK_PER_BATCH_BYTE: usize = 256;
-/// The thread that renews leases does so many times less.
+/// The control thread's slice is this many times smaller, because that thread must renew leases promptly.
 const CONTROL_DIVISOR: usize = 64;
 
 impl Shard {
-    /// How much may be done after one message, or in one collection.
+    /// The most work to do after one message, or in one poll.
     pub(super) fn slice(&self, is_control: bool) -> Work {
         let work = self.replica.config().batch_bytes as usize * WORK_PER_BATCH_BYTE;
         Work::new(if is_control { work / CONTROL_DIVISOR } else { work })
     }
 
-    /// Brings the keys level with the protocol, as far as `work` goes. It must follow every step, before any client is
-    /// served. Until the keys are [level](Self::is_store_current), none is.
+    /// Undoes and applies entries, up to `work`. Call this after every step of the protocol. No client is served until
+    /// the store [is current](Self::is_store_current).
     pub(super) fn update_store(&mut self, mut work: Work) {
         let leading = self.replica.leading();
         let has_stepped_down = std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading);
@@ -38,12 +39,12 @@ impl Shard {
         self.review_clocks();
     }
 
-    /// Whether the store holds the committed state, and no speculation but that of the current term.
+    /// Whether every committed entry is applied, and only the current term's speculative writes remain.
     pub(super) fn is_store_current(&self) -> bool {
         !self.is_undoing && self.replica.is_applied()
     }
 
-    /// Turns an append into a heartbeat, if entries arrive faster than they are applied. The leader sends them again.
+    /// Drops an append's entries if entries arrive faster than they are applied. The leader resends them.
     pub(super) fn limit_backlog(&self, message: &mut Message) {
         let config = self.replica.config();
         if let Body::AppendEntries(append) = &mut message.body

@@ -1,49 +1,48 @@
-//! What a replica takes of its node's memory, and what it does when the node has none to spare.
+//! A replica's memory use, and its limits when the node is short of memory.
 //!
-//! The host adds up the [`Usage`] of all its replicas, and gives each a [`Budget`]. A replica whose host gives none
-//! has no limits but its window.
+//! The host sums the [`Usage`] of its replicas, and gives each replica a [`Budget`]. Without a budget, only the window
+//! limits a replica.
 
 use ed_raft::{AppendEntries, Body, Entry, Message, Payload};
 use edkv_store::{Growth, OUT_OF_MEMORY};
 
 use super::{DISK_FULL, Now, Shard};
 
-/// For how many leases a member's report holds. A member that went down while it was full must not stop writes for good.
+/// A member's report expires after this many leases. A member that crashed while full must not block writes for ever.
 pub(super) const REPORT_LEASES: u32 = 5;
 const FOLLOWER_OUT_OF_MEMORY: &str = "OOM command not allowed when a follower's used memory > 'maxmemory'.";
 
-/// The bytes that a replica holds. Entries can share memory with keys, and then count twice.
+/// A replica's memory use, in bytes. Memory that entries share with keys counts twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// Its keys.
+    /// The keys and values.
     pub keys: u64,
-    /// As a leader, the entries that are speculative or not yet on its disk, and their undo records.
+    /// On a leader, the entries that are speculative or unflushed, and their undo records.
     pub window: u64,
-    /// In any role, the entries that are not yet on its disk.
+    /// In any role, the entries that are not on disk yet.
     pub unflushed: u64,
-    /// The entries that it keeps for followers that lag.
+    /// The entries kept for lagging followers.
     pub retained: u64,
-    /// The keys so far of a snapshot that is arriving.
+    /// The keys received so far of an incoming snapshot.
     pub incoming: u64,
 }
 
-/// The limits on one replica, for now. Each `Option` is `None` while the node has plenty. Most are then the replica's
-/// equal part, so that a shard that takes little is never held up by one that takes much.
+/// The current memory limits of one replica. Each `Option` is `None` while the node has enough memory. Otherwise most
+/// limits are an equal share for each replica, so that a busy shard never blocks a quiet one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
-    /// By how much the node's keys may still grow.
+    /// How many more bytes the node's keys may take.
     pub free_for_keys: u64,
-    /// A write that would take [`Usage::window`] past this is blocked.
+    /// A write that would raise [`Usage::window`] above this is blocked.
     pub window: Option<u64>,
-    /// Entries that would take [`Usage::unflushed`] past this are dropped, as a network might drop them. The leader
-    /// sends them again.
+    /// Incoming entries that would raise [`Usage::unflushed`] above this are dropped. The leader resends them.
     pub unflushed: Option<u64>,
     /// [`Usage::retained`] is reduced to this.
     pub retained: Option<u64>,
-    /// While a snapshot of more keys than this is being read, writes are blocked. It is set when the process holds more
-    /// than all its shares should, for which the usual reason is the old versions that snapshots keep alive.
+    /// Writes are blocked while a snapshot of a shard larger than this is being read. The host sets this when the
+    /// process exceeds its total budget, usually because snapshots keep old values alive.
     pub snapshot: Option<u64>,
-    /// Whether a snapshot may begin to arrive in place of keys that the replica has.
+    /// Whether a replica that already has keys may start to receive a snapshot.
     pub may_receive_snapshot: bool,
 }
 
@@ -55,7 +54,7 @@ impl Default for Budget {
 }
 
 impl Shard {
-    /// The memory that it holds.
+    /// The replica's current memory use.
     pub fn usage(&self) -> Usage {
         let retained = self.replica.retained_bytes();
         Usage {
@@ -67,7 +66,7 @@ impl Shard {
         }
     }
 
-    /// Sets the limits that hold until the next call.
+    /// Sets the memory limits, which apply until the next call.
     pub fn set_budget(&mut self, budget: Budget) {
         self.budget = budget;
         if let Some(bytes) = budget.retained {
@@ -75,7 +74,8 @@ impl Shard {
         }
     }
 
-    /// By how much a write may make the keys grow. A follower must apply whatever commits, so its leader refuses for it.
+    /// How much a write may grow the keys. A follower must apply every committed entry, so the leader also enforces the
+    /// followers' limits.
     pub(super) fn growth(&self, now: Now) -> Growth {
         if self.is_short_of_disk(now) {
             return Growth::MustShrink(DISK_FULL);
@@ -90,8 +90,8 @@ impl Shard {
         }
     }
 
-    /// The most that a write may allocate. While a snapshot is read, a write frees nothing. So if the budget is
-    /// exceeded, writes go at the pace at which the snapshot lets go of old versions.
+    /// The most bytes that a write may allocate. While a snapshot is being read, a write frees nothing. So over budget,
+    /// writes proceed only as fast as the snapshot releases old values.
     pub(super) fn memory_room(&self) -> usize {
         if self.budget.snapshot.is_some_and(|limit| self.store.memory() as u64 > limit) && self.store.has_snapshot() {
             return 0;
@@ -99,13 +99,13 @@ impl Shard {
         self.budget.window.map_or(usize::MAX, |limit| limit.saturating_sub(self.usage().window) as usize)
     }
 
-    /// Turns an append into a heartbeat, if the disk or the store is so far behind that there is no memory for the
-    /// entries, or if the log is paused.
+    /// Drops an append's entries if the log is paused, or if the unflushed or unapplied backlog leaves no memory for
+    /// them.
     pub(super) fn drop_excess_entries(&self, message: &mut Message) {
         let Body::AppendEntries(AppendEntries { entries, .. }) = &mut message.body else { return };
         let would_pass = |held: u64, limit: u64| held + entries.iter().map(Entry::size).sum::<u64>() > limit;
         let has_data = || entries.iter().any(|entry| matches!(entry.payload, Payload::Data(_)));
-        // Entries that are not yet applied count as retained, but cannot be given up.
+        // Unapplied entries count as retained, but cannot be freed.
         let retained = self.budget.retained.filter(|_| !self.is_store_current());
         if self.budget.unflushed.is_some_and(|limit| would_pass(self.replica.unflushed_bytes(), limit))
             || retained.is_some_and(|limit| would_pass(self.replica.retained_bytes(), limit))

@@ -1,7 +1,7 @@
-//! Taking a checkpoint, so that the log can let go of a shard's earlier [records](super::records).
+//! Checkpoints, which let the log reclaim a shard's earlier [records](super::records).
 //!
-//! It begins and finishes under the shard's lock, each time with a note in the log. In between, its file is written away
-//! from the lock, while the shard goes on.
+//! A checkpoint begins and finishes under the shard's lock, and writes a marker to the log each time. In between, the
+//! host writes the file without the lock, while the shard keeps serving.
 
 use std::borrow::Cow;
 
@@ -14,9 +14,9 @@ use super::records::Record;
 use super::{Fence, Shard, Urgency};
 
 impl Shard {
-    /// Notes in the log that a checkpoint begins, and takes the shard's state, at almost no cost. It cannot while a
-    /// snapshot is arriving, since the checkpoint would replace the records of its first parts. Nor can it while
-    /// committed entries wait to be applied.
+    /// Logs the start of a checkpoint, and takes a cheap snapshot of the shard. Returns `None` while committed entries
+    /// are unapplied, or while a snapshot is arriving, because the checkpoint would replace that snapshot's first
+    /// records.
     pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
         if self.incoming.is_some() || self.is_halted() || !self.is_store_current() {
             return None;
@@ -29,8 +29,8 @@ impl Shard {
         Some(Checkpoint { shard: self.number, instance: self.instance, id, image, fence: self.fence, keys, size: None })
     }
 
-    /// Lets a checkpoint that has been [written](Checkpoint::write) take the place of the records before its beginning.
-    /// One that could not be written is given up.
+    /// Logs that a [written](Checkpoint::write) checkpoint replaces the records before its start. If the write failed,
+    /// logs that the checkpoint is abandoned.
     pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) {
         let Checkpoint { id, size, instance, .. } = *checkpoint;
         if instance == self.instance {
@@ -42,7 +42,7 @@ impl Shard {
     }
 }
 
-/// A shard's whole state at one moment, to be written out away from its lock.
+/// A snapshot of a shard's whole state, to be written without the shard's lock.
 pub struct Checkpoint {
     shard: u32,
     instance: u64,
@@ -64,12 +64,12 @@ impl Checkpoint {
         put(Record::Begin)?;
         while self.keys.next_chunk(&mut chunk) {
             put(Record::Keys(Cow::Borrowed(&chunk)))?;
-            // A thread with a put to answer may have been woken on this core.
+            // A client thread may be waiting for this core.
             std::thread::yield_now();
         }
         let Stored { hard, committed_meta, entries, commit } = std::mem::take(&mut self.image);
         put(Record::Write(Write { hard, snapshot: Some(committed_meta), after: commit, entries: Vec::new(), commit }))?;
-        // The uncommitted tail goes an entry at a time, because a full window need not fit in one record.
+        // One record for each uncommitted entry, because a full window may not fit in one record.
         for (before, entry) in (0..).zip(entries) {
             put(Record::Write(Write {
                 hard: None,

@@ -1,7 +1,7 @@
-//! What a replica does when its node's disk, or another member's, is short of space.
+//! A replica's behaviour when its own node, or another member's, is short of disk space.
 //!
-//! The node decides, with [`edkv_log::Log::review_space`]. A disk that is *short* is reported to the leader, which then
-//! takes only writes that shrink the data. A log that is *paused* takes no data at all while checkpoints free it.
+//! The node decides, with [`edkv_log::Log::review_space`]. A *short* disk is reported to the leader, which then accepts
+//! only writes that shrink the data. A *paused* log accepts no data until checkpoints have freed space.
 
 use std::time::Duration;
 
@@ -13,19 +13,20 @@ use super::{Now, Shard, Shortage};
 /// The error for a write that some replica has no disk space for.
 pub const DISK_FULL: &str = "DISKFULL a replica of this shard is short of disk space, so only writes that delete are \
                              taken; `edkv status` names the node";
-/// A checkpoint takes no more than this for its headers and the membership, and this for each epoch.
+/// Upper bounds on a checkpoint's size: for its headers and membership, and (below) for each epoch.
 const CHECKPOINT_OVERHEAD_BYTES: u64 = 512;
 const EPOCH_BYTES: u64 = 32;
 
-/// What a node's disk allows.
+/// The limits that the node's disk space imposes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskLimits {
     /// There is no room for more data.
     pub is_short: bool,
-    /// There is no room for more log, until some has been flushed or reclaimed. It holds the age of the node's oldest
-    /// unflushed write, or zero.
+    /// Set while the log has no room until a flush or a reclamation. Holds the age of the node's oldest unflushed
+    /// write, or zero.
     pub pause: Option<Duration>,
-    /// The most that a leader elsewhere should keep uncommitted. A follower cannot refuse what is needed for a commit.
+    /// The most bytes that a remote leader should keep uncommitted. A follower cannot refuse entries that a commit
+    /// needs.
     pub window: u64,
 }
 
@@ -36,12 +37,12 @@ impl Default for DiskLimits {
 }
 
 impl Shard {
-    /// Sets the limits that hold until the next call.
+    /// Sets the disk limits, which apply until the next call.
     pub fn set_disk_limits(&mut self, limits: DiskLimits) {
         self.disk_limits = limits;
     }
 
-    /// Keys take less on disk than in memory.
+    /// An upper bound on the size of the committed state on disk. Keys take less space on disk than in memory.
     pub(super) fn data_bytes(&self) -> u64 {
         let incoming = self.incoming.as_ref().map_or(0, |incoming| incoming.store.memory());
         let committed_meta =
@@ -49,8 +50,8 @@ impl Shard {
         self.store.memory().max(incoming) as u64 + committed_meta
     }
 
-    /// How large a checkpoint would be. Nothing counts as to come at a learner: if the shard does not fit, only its
-    /// move is held up.
+    /// The size that a checkpoint would have. A learner reserves nothing for data still to come: if the shard does not
+    /// fit, only the move is delayed.
     pub fn state_size(&self) -> StateSize {
         let (data, replica) = (self.data_bytes(), &self.replica);
         let leader = replica.leader().filter(|_| replica.membership().is_voter(replica.id()));
@@ -62,7 +63,7 @@ impl Shard {
         }
     }
 
-    /// Drops the snapshot that is arriving. The leader sends another once it has noticed.
+    /// Drops the incoming snapshot. The leader sends another after its timeout.
     pub fn abandon_incoming_snapshot(&mut self) {
         self.output.garbage.extend(self.incoming.take().map(|incoming| Box::new(incoming) as _));
     }
@@ -72,13 +73,14 @@ impl Shard {
         self.disk_limits.is_short || self.any_voter(now, |shortage| shortage.disk)
     }
 
-    /// Whether a write must wait for this node's log, or until less is on its way to a voter with a small disk.
+    /// Whether a write must wait, because the local log is paused or the tail exceeds a voter's disk window.
     pub(super) fn must_wait_for_disk(&self, now: Now) -> bool {
         let is_beyond = |window| self.replica.uncommitted_bytes() > window;
         self.disk_limits.pause.is_some() || self.any_voter(now, |shortage| shortage.disk_window.is_some_and(is_beyond))
     }
 
-    /// A learner that is short of disk holds up only its own move.
+    /// Whether any voter recently reported such a shortage. Learners are ignored: a full learner delays only its own
+    /// move.
     fn any_voter(&self, now: Now, has: impl Fn(Shortage) -> bool) -> bool {
         let is_voter = |id| self.replica.membership().member(id).is_some_and(|member| member.voter);
         let is_recent = |age| age < self.replica.config().lease * REPORT_LEASES;

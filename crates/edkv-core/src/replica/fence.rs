@@ -1,8 +1,9 @@
-//! The promise that a replica makes before an operator's [recovery](crate::recovery) replaces its shard's history.
+//! Fences, which stop a shard's old history before a [recovery](crate::recovery) replaces it.
 //!
-//! A replica that knows of no leader can be **fenced** for one new history. It then takes no part in any other, across
-//! restarts, until it has joined that history or the fence is lifted. Each fence has a **generation**, which is a term
-//! later than any that the replica has seen. A later generation replaces an earlier one, as a ballot does in Paxos.
+//! A replica that knows no leader can be **fenced** for one new history. The replica then takes part in no other
+//! history, even after a restart, until it joins the new history or the fence is lifted. Each fence has a
+//! **generation**: a term later than any that the replica has seen. A later generation replaces an earlier one, like a
+//! ballot in Paxos.
 
 use ed_raft::{HistoryId, Term};
 use edkv_store::Work;
@@ -12,19 +13,19 @@ use super::output::LogEntry;
 use super::records::Record;
 use super::{Now, Shard, Urgency};
 
-/// The latest promise, as it is stored.
+/// The replica's latest fence, as stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Fence {
-    /// No recovery of this generation or an earlier one is accepted, except that of `history`.
+    /// Recoveries of this generation or earlier are refused, except the one for `history`.
     pub(super) generation: Term,
-    /// `None` once the fence is lifted.
+    /// The history to wait for. `None` once the fence is lifted.
     pub(super) history: Option<HistoryId>,
 }
 
-/// Why a step of a recovery was not taken.
+/// Why a replica refused a step of a recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum StepError {
-    /// Take the same step again in a moment.
+    /// Retry the same step shortly.
     #[error("the replica is not ready")]
     Busy,
     /// The shard may have a quorum.
@@ -39,7 +40,7 @@ pub enum StepError {
 }
 
 impl Shard {
-    /// Promises to take part in no history but `history`. Succeeds only once the promise is on disk.
+    /// Fences the replica for `history`. Returns [`StepError::Busy`] until the fence is on disk.
     pub fn fence(&mut self, now: Now, generation: Term, history: HistoryId) -> Result<(), StepError> {
         let fence = Fence { generation, history: Some(history) };
         if self.fence != fence {
@@ -49,7 +50,8 @@ impl Shard {
             if self.has_leader() {
                 return Err(StepError::HasLeader);
             }
-            // A replica that has just started has had no time to hear its leader, who may still rely on its lease.
+            // A replica that has just started may not have heard its leader yet, and that leader may still hold a
+            // lease.
             let is_leased = self.replica.is_vote_blocked(now.time) && !self.is_fenced() && !self.is_recovering();
             if is_leased || self.is_halted() {
                 return Err(StepError::Busy);
@@ -60,8 +62,8 @@ impl Shard {
         self.fence_flushed()
     }
 
-    /// Withdraws from every recovery up to `generation`, even one whose request is still on its way. Succeeds only once
-    /// that is on disk.
+    /// Cancels every recovery up to `generation`, even one whose request is still in flight. Returns
+    /// [`StepError::Busy`] until the cancellation is on disk.
     pub fn lift_fence(&mut self, now: Now, generation: Term) -> Result<(), StepError> {
         if generation < self.fence.generation {
             return Err(StepError::Outdated);
@@ -79,7 +81,7 @@ impl Shard {
         self.fence_flushed()
     }
 
-    /// Whether it has promised itself to a history that it does not hold yet.
+    /// Whether the replica is fenced for a history that it has not joined yet.
     pub fn is_fenced(&self) -> bool {
         self.awaited_history().is_some()
     }
@@ -93,7 +95,7 @@ impl Shard {
         self.awaited_history().filter(|_| self.fence.generation == generation).ok_or(StepError::Outdated)
     }
 
-    /// Whether it follows or is a leader that could have a quorum of the shard's nodes.
+    /// Whether this replica is, or follows, a leader that could have a quorum of the shard's nodes.
     pub(super) fn has_leader(&self) -> bool {
         self.replica.leader().is_some() && !self.is_fenced() && !self.is_recovering()
     }

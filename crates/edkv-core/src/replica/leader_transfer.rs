@@ -1,26 +1,27 @@
-//! Who should lead. Leadership goes home when it safely can, and leaves a node that is stopping or that the
-//! shard is [moving](super::moving) from.
+//! When to transfer leadership, and to whom. Leadership returns to the home node when that is safe. It also leaves a
+//! node that is stopping, or that the shard is [moving](super::moving) from.
 
 use ed_raft::{Config, Fate, Index, NodeId, Receipt, Refusal, Release, Term, Time};
 
 use super::{Now, Shard, Urgency};
 
-/// A handover that fails pauses the shard for nothing, so attempts to go home are this many leases apart.
+/// The leases between attempts to hand over to the home node. A failed handover pauses the shard for no gain.
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
-/// A leader that the shard is moving from waits this many leases for its home node, before it settles for another.
+/// A leader that must leave for a move waits this many leases for the home node, and then accepts any successor.
 const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
-/// A retiring replica waits this many leases for others to become fit to take its place. A replica that has just started
-/// is no use for one lease, and may have to catch up.
+/// A retiring leader waits this many leases for a successor. A replica that has just started cannot vote for one lease,
+/// and may need to catch up.
 const LEASES_TO_FIND_A_SUCCESSOR: u32 = 8;
 
-/// How far a [retiring](Shard::retire) replica has got.
+/// The progress of a [retiring](Shard::retire) replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StopStatus {
-    /// Whether the group no longer needs the replica, and the fate of all that it acknowledged is known.
+    /// Whether the group no longer needs the replica, and the fate of every write that the replica acknowledged is
+    /// known.
     pub has_retired: bool,
     /// See [`Replica::progress`](ed_raft::Replica::progress).
     pub progress: u64,
-    /// How many of the writes that it acknowledged are not known to have committed, or were lost since it retired.
+    /// The number of acknowledged writes that are not known to have committed, or were lost since the shutdown began.
     pub unconfirmed: u64,
 }
 
@@ -28,17 +29,17 @@ pub struct StopStatus {
 pub(super) struct LeaderTransfer {
     home: Option<NodeId>,
     next_handover: Time,
-    /// An entry that the home node has yet to flush, and a time by which it had committed.
+    /// An index that the home node has not flushed, and a time by which that index had committed.
     home_owes: Option<(Index, Time)>,
-    /// Since when a move has waited for nothing but this leader to hand over.
+    /// Since when a move has been waiting only for this leader to hand over.
     blocks_move_since: Option<Time>,
     stage: Stage,
     retiring_since: Option<Time>,
-    /// Whether it leads a group that is being stopped. It then does as if it were closed.
+    /// Whether this replica leads a group that is shutting down. The replica then behaves as in [`Stage::Closed`].
     is_quorum_leaving: bool,
     /// The last term that this replica handed over.
     handed_over: Option<Term>,
-    /// The last write that it acknowledged.
+    /// The last write that this replica acknowledged.
     pub(super) last_write: Option<Receipt>,
 }
 
@@ -46,21 +47,21 @@ pub(super) struct LeaderTransfer {
 enum Stage {
     #[default]
     Running,
-    /// It serves until it finds a successor.
+    /// The leader serves until it finds a successor.
     Retiring,
-    /// It found none. It serves nobody, and abdicates once all that it acknowledged has committed.
+    /// No successor was found. The leader serves no client, and steps down once its tail has committed.
     Closed,
 }
 
 impl Shard {
-    /// Takes up the timings and the window of `config`, which may have changed since the start.
+    /// Updates the timeouts and the window from `config`.
     pub fn configure(&mut self, Config { lease, heartbeat, stagger, window, .. }: Config) {
         self.replica.configure(Config { lease, heartbeat, stagger, window, ..self.replica.config().clone() });
     }
 
-    /// Names the node that should lead.
+    /// Sets the preferred leader.
     pub fn set_home(&mut self, home: NodeId) {
-        // A restart cures no disk or link, and the process has forgotten if it lost the lead to one.
+        // Before a restart, this replica may have lost the lead to a bad disk or link. The fault survives the restart.
         if self.leader_transfer.home.replace(home).is_none()
             && home == self.replica.id()
             && self.replica.term() > Term(0)
@@ -70,18 +71,18 @@ impl Shard {
         self.replica.configure(Config { preferred: home == self.replica.id(), ..self.replica.config().clone() });
     }
 
-    /// Prepares to stop: hands over as soon as another replica is fit, and takes no leadership back. A leader that finds
-    /// no successor soon is [closed](Self::close).
+    /// Begins a shutdown: hands over as soon as a successor is fit, and accepts no leadership back. A leader that finds
+    /// no successor in time is [closed](Self::close).
     pub fn retire(&mut self) {
         self.advance(Stage::Retiring);
     }
 
-    /// Stops serving, and ends the term once all that it acknowledged has committed.
+    /// Stops serving, and ends the term once every acknowledged write has committed.
     pub fn close(&mut self) {
         self.advance(Stage::Closed);
     }
 
-    /// How far it has got with retiring.
+    /// The progress of the shutdown.
     pub fn stop_status(&self) -> StopStatus {
         let committed_meta = self.replica.committed_meta();
         let (unconfirmed, is_open) =
@@ -89,14 +90,14 @@ impl Shard {
                 _ if committed_meta.history() != Some(write.history) => (0, false),
                 Fate::Durable => (0, false),
                 Fate::Lost(cut) => (write.index.since(cut.last), false),
-                // A halted replica will never learn the fate, so the stop reports the writes and does not wait.
+                // A halted replica will never learn the fate, so the shutdown reports these writes instead of waiting.
                 Fate::Open => (write.index.since(committed_meta.last().index), !self.is_halted()),
             });
         StopStatus { has_retired: self.has_retired() && !is_open, progress: self.replica.progress(), unconfirmed }
     }
 
-    /// Whether its group no longer needs it. Until it is closed, it also waits to spare the group a pause: for a farewell,
-    /// and for any successor that it named to settle.
+    /// Whether the group no longer needs this replica. Until it is closed, the replica also waits for a `ShutdownAck`,
+    /// and for its successor to settle, so that the group does not pause.
     fn has_retired(&self) -> bool {
         let (committed, released) =
             (self.replica.committed_meta().last(), self.replica.release().map(|Release(end)| end));
@@ -106,7 +107,7 @@ impl Shard {
         self.is_halted() || is_replaced || (has_waited && (self.replica.may_stop() || self.replica.is_plain_follower()))
     }
 
-    /// Forgets what it knew of a replica that has been replaced by a blank one. A stop that is under way goes on.
+    /// Resets the state after the replica was replaced by an empty one. A shutdown in progress continues.
     pub(super) fn reset_leader_transfer(&mut self) {
         let LeaderTransfer { home, stage, retiring_since, .. } = self.leader_transfer;
         self.leader_transfer = LeaderTransfer { home, retiring_since, ..LeaderTransfer::default() };
@@ -115,7 +116,7 @@ impl Shard {
 
     fn advance(&mut self, stage: Stage) {
         if self.leader_transfer.stage == Stage::Running {
-            // An earlier loss is no fault of this stop's.
+            // This shutdown does not report losses from before it began.
             let is_halted = self.is_halted();
             self.leader_transfer
                 .last_write
@@ -164,7 +165,7 @@ impl Shard {
         {
             self.close();
         }
-        // When the whole cluster is stopping, the followers must hear the release before they go.
+        // When the whole cluster is stopping, the followers must receive the release before they exit.
         self.leader_transfer.is_quorum_leaving = self.replica.is_quorum_leaving(now.time);
         let blocks_move = self.leading.is_some() && self.transfer_candidates().is_some();
         self.leader_transfer.blocks_move_since =
@@ -182,13 +183,13 @@ impl Shard {
         })
     }
 
-    /// Whether `home` is still busy with other shards' backlog, behind which every step of a handover would wait.
+    /// Whether `home` is still catching up other shards. Every step of a handover would queue behind that backlog.
     fn is_catching_up(&self, now: Now, home: NodeId) -> bool {
         self.shortages(now).any(|(node, shortage, _)| node == home && shortage.is_catching_up)
     }
 
-    /// The home node if it is fit. Failing that, any that is: at once for a node that is stopping, and after a while for
-    /// one that a move waits for.
+    /// The home node, if it is fit. Otherwise any fit voter: at once during a shutdown, and after a delay during a
+    /// move.
     fn successor(&self, now: Now) -> Option<NodeId> {
         let LeaderTransfer { home, stage, blocks_move_since, .. } = self.leader_transfer;
         let fit = self.replica.successors(now.time);
@@ -199,8 +200,8 @@ impl Shard {
         home.filter(|home| fit.contains(home)).or(anyone)
     }
 
-    /// Whether `home` has just flushed what was committed less than half a lease ago. A successor must flush its own vote
-    /// in about that time, or the old leader is elected again, and the shard has paused for nothing.
+    /// Whether `home` has just flushed an entry within half a lease of its commit. A successor must flush its own vote
+    /// about that fast. Otherwise the old leader is elected again, and the shard has paused for no gain.
     fn flushes_promptly(&mut self, now: Now, home: NodeId) -> bool {
         let commit = self.replica.committed_meta().last().index;
         let (owed, since) = *self.leader_transfer.home_owes.get_or_insert((commit, now.time));

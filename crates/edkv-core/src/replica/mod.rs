@@ -1,9 +1,9 @@
-//! One replica of one shard: the protocol, the keys, and what they store and send. There is no I/O here, so the
+//! One replica of one shard: the protocol, the keys, and what they store and send. This module does no I/O, so the
 //! simulator runs all of it.
 //!
-//! A host calls in with a client's command ([`Shard::execute`], [`Shard::ask`]), a peer's [`PeerMessage`]
-//! ([`Shard::receive`]) or news from the log ([`Shard::flushed`]). None of these waits for anything. Some time later it
-//! calls [`Shard::poll_ready`], and then, with the shard's lock let go, [`Output::deliver`].
+//! The host passes in a client's command ([`Shard::execute`], [`Shard::ask`]), a [`PeerMessage`] ([`Shard::receive`])
+//! or a completed flush ([`Shard::flushed`]). None of these calls blocks. Later the host calls [`Shard::poll_ready`],
+//! like etcd's `Ready`, releases the shard's lock, and calls [`Output::deliver`].
 
 mod admission;
 mod applying;
@@ -60,9 +60,10 @@ use crate::flow::Limits;
 /// Both of the host's clocks, read together.
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
-    /// For leases and timeouts. It runs through a suspend, and goes back only as far as one thread is behind another.
+    /// The monotonic clock, for leases and timeouts. It runs through a suspend. Readings from different threads may
+    /// arrive out of order.
     pub time: Time,
-    /// The node's wall clock. It may be wrong or jump, so keys expire by [`Shard::wall_time`].
+    /// The node's wall clock. It may be wrong or jump, so keys expire by [`Shard::wall_time`] instead.
     pub unix_ms: u64,
 }
 
@@ -72,75 +73,76 @@ impl Now {
     }
 }
 
-/// What one replica of a shard says to another. Any peer message may be lost, repeated or overtaken.
+/// A message between replicas of one shard. Any message may be lost, duplicated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
-    /// The protocol's own, with a report on the sender's node unless that node is dead.
+    /// A message of `ed-raft`, with a report on the sender's node. A death notice has no report.
     Raft(Message, Option<Report>),
-    /// A piece of a snapshot.
+    /// One chunk of a snapshot.
     SnapshotChunk {
-        /// The snapshot's transfer.
+        /// The transfer that the chunk belongs to.
         transfer: TransferId,
-        /// How many parts came before this one.
+        /// The chunk's sequence number, from zero.
         number: u64,
-        /// The piece.
+        /// The chunk.
         chunk: SnapshotChunk,
     },
-    /// Says how many parts of a snapshot are on the receiver's disk.
+    /// Acknowledges the snapshot chunks that are on the follower's disk.
     ChunksStored {
-        /// The snapshot's transfer.
+        /// The transfer that the chunks belong to.
         transfer: TransferId,
-        /// The count.
+        /// The number of chunks flushed so far.
         chunks: u64,
     },
-    /// From a replica that the placement has no use for: may it be deleted?
+    /// From a replica that is no longer in the placement: asks the leader for permission to be deleted.
     GcRequest,
-    /// The leader's answer, if it may.
+    /// The leader's permission. Refusals are not sent.
     GcAck(GcAck),
-    /// The protocol's own, from a recovery's history that does not serve yet. Only a replica fenced for it may join it.
+    /// A message of `ed-raft` from a new history that does not serve yet. Only a replica fenced for that history may
+    /// join it.
     UnderReplicated(Message),
-    /// From a replica of this history that has no leader: does the receiver hold another?
+    /// From a leaderless replica with this history: asks whether the receiver has a different history.
     HistoryQuery(Option<HistoryId>),
-    /// The answer, if it does.
+    /// The response to a `HistoryQuery`, sent only if the histories differ.
     HistoryInfo(HistoryInfo),
 }
 
 impl PeerMessage {
-    /// Whether it should pass any entries and snapshots that are on their way. See [`Body::is_control`].
+    /// Whether the message should overtake queued entries and snapshots. See [`Body::is_control`].
     pub fn is_control(&self) -> bool {
         matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message) if message.body.is_control())
     }
 
-    /// Whether the host must pad it. See [`Body::HealthProbe`].
+    /// Whether the host must pad the message. See [`Body::HealthProbe`].
     pub fn is_health_probe(&self) -> bool {
         matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message) if matches!(message.body, Body::HealthProbe(_)))
     }
 }
 
-/// Stands for all that a shard had given to the log at some moment. It comes back through [`Shard::flushed`].
+/// Identifies everything that a shard had given to the log at one moment. The host returns it to [`Shard::flushed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FlushToken {
-    /// Tells this replica from one that the node held earlier.
+    /// Distinguishes this replica from an earlier replica of the same shard on this node.
     instance: u64,
     write: WriteId,
     chunks: Option<(TransferId, u64)>,
     /// See [`ChunkCounts::logged`].
     chunks_logged: u64,
-    /// How many fences it had stored.
+    /// The number of fence records written.
     fences: u32,
 }
 
-/// How soon a shard should be collected from.
+/// How soon the host should call [`Shard::poll_ready`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
-    /// By its deadline.
+    /// By the deadline that the last call returned.
     #[default]
     Idle,
-    /// It may have writes to replicate, which nobody is waiting for.
+    /// There may be writes to replicate, but no client is waiting for them.
     Writes,
     /// A client is waiting for a round trip to a majority.
     Awaited,
-    /// Another replica is waiting for it.
+    /// Another replica is waiting for a response.
     Immediate,
 }
 
@@ -149,45 +151,45 @@ pub struct Shard {
     number: u32,
     instance: u64,
     replica: Replica,
-    /// Committed state up to the replica's commit index, and the speculation of the term in `leading`.
+    /// The committed state, plus the speculative writes of the term in `leading`.
     store: Store,
     leading: Option<Term>,
-    /// Whether the store still holds speculation of a term that has ended.
+    /// Whether the store still holds speculative writes of an ended term.
     is_undoing: bool,
     leader_transfer: LeaderTransfer,
     moving: Moving,
     reports: Reports,
-    /// What the log found out about the disk at the start.
+    /// The log's finding about the disk at startup.
     boot: Boot,
     fence: Fence,
-    /// How many fences it has given to the log, and how many of those are on disk.
+    /// The number of fence records given to the log, and (below) how many of them are on disk.
     fences_stored: u32,
     fences_flushed: u32,
     search: HistorySearch,
-    /// While set, the replica stores and sends nothing.
+    /// While set, another history has replaced this replica's, and the replica stores and sends nothing.
     is_superseded: bool,
     flow: Flow,
-    /// Why it serves nobody, even when the protocol would let it.
+    /// Why the shard refuses clients even when the protocol would allow serving.
     paused: Option<Refusal>,
-    /// The snapshot being sent to a follower. One at a time is enough.
+    /// The snapshot being sent to a follower. A shard sends one at a time.
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
     chunk_counts: ChunkCounts,
-    /// The clients to wake, each with what it waits for and when it gives up.
+    /// The blocked clients.
     waiters: Vec<Waiter>,
-    /// What has piled up since the last collection.
+    /// The output gathered since the last poll.
     output: Output,
     last_write: WriteId,
     urgency: Urgency,
-    /// How many times a write has met a full window.
+    /// The number of writes that met a full window.
     backpressure: u64,
-    /// How many times flow control has made a write wait.
+    /// The number of writes that flow control delayed.
     throttled: u64,
-    /// A write was too large for the room that was left. The window counts as full until it has emptied, or smaller
-    /// writes could keep that one out for ever.
+    /// Set when a write did not fit the remaining window. The window then counts as full until it empties, or smaller
+    /// writes could starve the large one.
     is_making_room: bool,
     budget: Budget,
-    /// The memory that there was room for when a write was last blocked. Blocked writes are woken once there is more.
+    /// The memory room when a write was last blocked for memory. Blocked writes are woken once the room is larger.
     refused_memory_room: Option<usize>,
     disk_limits: DiskLimits,
     rng: fastrand::Rng,
@@ -199,23 +201,23 @@ impl Shard {
         self.number
     }
 
-    /// The protocol's state, to look at.
+    /// The protocol's state, read-only.
     pub fn replica(&self) -> &Replica {
         &self.replica
     }
 
-    /// The keys, to look at. On a leader they include speculation, which no client may see unless it is
+    /// The keys, read-only. On a leader they include speculative writes, which a client may see only while the shard is
     /// [serving](Self::serving).
     pub fn store(&self) -> &Store {
         &self.store
     }
 
-    /// How soon it should be collected from.
+    /// How soon the host should call [`Self::poll_ready`].
     pub fn urgency(&self) -> Urgency {
         self.urgency
     }
 
-    /// Takes in a peer message from the replica on node `from`.
+    /// Handles a message from the replica on node `from`.
     pub fn receive(&mut self, now: Now, from: NodeId, peer_message: PeerMessage) {
         self.reports.note_time(now);
         let is_routine = matches!(peer_message, PeerMessage::Raft(Message { body: Body::AppendResponse(_), .. }, _))
@@ -254,7 +256,8 @@ impl Shard {
         }
     }
 
-    /// The [control](PeerMessage::is_control) peer messages, for a host that will send them before the next collection would.
+    /// Returns the pending [control](PeerMessage::is_control) messages, for a host that sends them before the next
+    /// poll.
     pub fn take_control(&mut self) -> Vec<(NodeId, PeerMessage)> {
         let mut messages = Vec::new();
         if !self.is_halted() {
@@ -271,7 +274,7 @@ impl Shard {
         }
     }
 
-    /// The same, with lease probes if it leads and a collection is overdue.
+    /// Returns the pending control messages. A leader whose heartbeat is overdue adds lease probes.
     pub fn send_lease_probes(&mut self, now: Now) -> Vec<(NodeId, PeerMessage)> {
         self.reports.note_time(now);
         if !self.is_halted() {
@@ -280,7 +283,7 @@ impl Shard {
         self.take_control()
     }
 
-    /// Learns that everything up to `token` is on disk. Tokens may come back in any order.
+    /// Reports that everything up to `token` is on disk. Tokens may come back in any order.
     pub fn flushed(&mut self, now: Now, token: FlushToken) {
         if token.instance == self.instance && !self.is_halted() {
             let is_routine = self.is_serving(now);
@@ -291,18 +294,19 @@ impl Shard {
         }
     }
 
-    /// See [`Replica::note_received`]. Call it before receiving a control peer message.
+    /// See [`Replica::note_received`]. Call this before passing a control message to [`Self::receive`].
     pub fn note_received(&mut self, bytes: u64) {
         self.replica.note_received(bytes);
     }
 
-    /// The clients whose wait is over, for a host that will wake them before the next collection would.
+    /// Returns the wakers of clients whose wait is over, for a host that wakes them before the next poll.
     pub fn take_woken(&mut self) -> Vec<Waker> {
         take(&mut self.output.woken)
     }
 
-    /// Follows news from a peer or the log. A leader that is serving need not hurry to reply to routine news. If it
-    /// did, each answer would set off an append and each append an answer, however little there was to send.
+    /// Follow-up work after a message or a flush. A serving leader does not ask for an immediate poll after a routine
+    /// input. Otherwise each response would trigger an append, and each append a response, however little there was to
+    /// send.
     fn after_step(&mut self, now: Now, is_routine: bool, slice: Work) {
         self.update_store(slice);
         self.wake_waiters(now);
@@ -313,8 +317,8 @@ impl Shard {
         }
     }
 
-    /// Does what is due, and swaps `output`, which must have been delivered, for all that there is to store and send.
-    /// Returns the time by which to call again. It starts to send a snapshot only if `may_transfer`.
+    /// Runs the timers, and swaps `output` for everything that there is to store and send. `output` must have been
+    /// delivered. Starts a snapshot transfer only if `may_transfer`. Returns the deadline for the next call.
     pub fn poll_ready(&mut self, now: Now, may_transfer: bool, limits: &mut Limits, output: &mut Output) -> Time {
         self.reports.note_time(now);
         self.advance_move(now);
@@ -335,9 +339,9 @@ impl Shard {
         due.min(wake_at)
     }
 
-    /// Returns when more will be due.
+    /// Runs the timers and gathers the output. Returns the next deadline.
     fn work(&mut self, now: Now, may_transfer: bool, limits: &mut Limits) -> Time {
-        // A fenced replica stands for no election.
+        // A fenced replica never campaigns.
         if !self.is_fenced() {
             self.replica.note_disk_wait(self.disk_limits.pause.unwrap_or_default());
             self.replica.tick(now.time);
@@ -356,7 +360,7 @@ impl Shard {
         tick_at.min(update_at).min(expire_at).min(next_chunk_at).min(self.query_histories(now))
     }
 
-    /// Whether it only waits to be dropped or made blank, and stores and sends nothing meanwhile.
+    /// Whether the replica is waiting to be removed or reset, and so stores and sends nothing.
     fn is_halted(&self) -> bool {
         self.moving.is_deleted || self.is_superseded
     }
@@ -373,8 +377,8 @@ impl Shard {
     }
 }
 
-/// Whether the store can read every effect in `message`. One that it cannot must be kept out of the log: once that had
-/// committed, the node could neither go on nor start again.
+/// Whether the store can decode every effect in `message`. A malformed effect must stay out of the log: once committed,
+/// it would crash the node at once and at every restart.
 fn can_apply(message: &Message) -> bool {
     let Body::AppendEntries(append) = &message.body else { return true };
     let is_malformed = |entry: &Entry| matches!(&entry.payload, Payload::Data(effect) if validate(effect).is_err());

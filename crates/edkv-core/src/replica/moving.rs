@@ -1,11 +1,12 @@
-//! Moving a shard from node to node.
+//! Moving a shard between nodes.
 //!
-//! Its leader takes the membership towards a [`Target`] one committed step at a time: add a learner, promote it once it
-//! has caught up, hand over if need be, and remove whoever is left over. Each step follows from the membership and the
-//! target alone, so the next leader goes on from wherever this one got to, and a target that changes back undoes them.
+//! The leader changes the membership towards a [`Target`], one committed step at a time: add a learner, promote the
+//! learner once it has caught up, hand over if needed, and remove the old member. Each step depends only on the
+//! membership and the target. So a new leader continues the move, and a reverted target undoes the move.
 //!
-//! A target is only a wish, and may be out of date. So it is never enough to delete a replica. That takes the word of
-//! the shard's leader that a membership without the replica has *committed*, and that every voter has flushed it.
+//! A target may be out of date, so a target alone never deletes a replica. Deletion needs a [`GcAck`], in which the
+//! leader confirms that a membership without the replica has *committed*, and that every voter has flushed that
+//! membership.
 
 use ed_raft::{Change, ChangeError, HistoryId, Index, Member, NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
@@ -13,16 +14,17 @@ use serde::{Deserialize, Serialize};
 use super::output::LogEntry;
 use super::{Now, PeerMessage, Shard, Urgency};
 
-/// Where a shard should be.
+/// The desired membership of a shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Target {
-    /// Its voters.
+    /// The desired voters.
     pub members: Vec<NodeId>,
-    /// The nodes that it is moving from. They keep their replicas until the move is over, in case it turns back.
+    /// The nodes that the shard is moving from. They keep their replicas until the move ends, in case the move is
+    /// reversed.
     pub leaving: Vec<NodeId>,
-    /// Names this target in [`Shard::finished_move`].
+    /// Identifies this target in [`Shard::finished_move`].
     pub revision: u64,
-    /// The bytes a second at which a new member is sent its snapshot, if there is a limit.
+    /// The limit on a new member's snapshot transfer, in bytes a second.
     pub rate: Option<u64>,
 }
 
@@ -32,7 +34,7 @@ impl Target {
     }
 }
 
-/// A leader's word that the addressee is not in the membership that stood committed at `commit`.
+/// The leader's confirmation that the receiver is not in the membership committed at `commit`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GcAck {
     history: HistoryId,
@@ -42,18 +44,18 @@ pub struct GcAck {
 #[derive(Default)]
 pub(super) struct Moving {
     target: Option<Target>,
-    /// How many snapshots it has begun to send to new members, since it was given this target.
+    /// The number of snapshot transfers to new members since the target was set.
     copies_begun: u32,
-    /// When a replica that is not wanted may next ask to go.
+    /// When an unwanted replica may send its next `GcRequest`.
     next_request: Time,
-    /// A term that this replica led, and an index by which the last change of members had committed.
+    /// A term that this replica led, and an index by which the last membership change had committed.
     changed_by: Option<(Term, Index)>,
     /// Once set, the replica stores and sends nothing more.
     pub(super) is_deleted: bool,
 }
 
 impl Shard {
-    /// Says where the shard should be. Until this is first called, its members are left as they are.
+    /// Sets the desired membership. Before the first call, the membership is left unchanged.
     pub fn set_target(&mut self, target: Target) {
         if self.moving.target.as_ref() != Some(&target) {
             (self.moving.target, self.moving.copies_begun) = (Some(target), 0);
@@ -61,13 +63,13 @@ impl Shard {
         }
     }
 
-    /// Begins one change of members, for a host that gives no target and chooses each step itself.
+    /// Begins one membership change, for a host that sets no target and chooses each step itself.
     pub fn change(&mut self, now: Now, change: Change) -> Result<(), ChangeError> {
         self.schedule(Urgency::Immediate);
         self.replica.change(now.time, change)
     }
 
-    /// The revision of the target, if that is a move and this replica, as leader, has finished it.
+    /// The target's revision, if the target is a move and this replica, as leader, has finished the move.
     pub fn finished_move(&self) -> Option<u64> {
         let target = self.moving.target.as_ref().filter(|target| !target.leaving.is_empty())?;
         let is_move_done =
@@ -75,30 +77,31 @@ impl Shard {
         (self.leading.is_some() && self.is_membership_committed() && is_move_done).then_some(target.revision)
     }
 
-    /// Whether this replica only waits for leave to go.
+    /// Whether the target excludes this replica, which is then only waiting for permission to be deleted.
     pub fn is_unwanted(&self) -> bool {
         self.moving.target.as_ref().is_some_and(|target| target.holders().all(|id| id != self.replica.id()))
     }
 
-    /// Whether it has been dismissed, and the order to forget its records has been collected. The host should drop it.
+    /// Whether the replica is deleted and its last output has been polled. The host should then drop the replica.
     pub fn is_gone(&self) -> bool {
         self.moving.is_deleted && self.output.log.is_empty()
     }
 
-    /// The nodes that should hold the shard, or that it is moving from.
+    /// The target's members, and the nodes that the shard is moving from.
     pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.moving.target.iter().flat_map(Target::holders)
     }
 
-    /// How many voters the target has.
+    /// The number of voters in the target.
     pub(super) fn members_wanted(&self) -> usize {
         self.moving.target.as_ref().map_or(0, |target| target.members.len())
     }
 
-    /// The bytes a second at which to send `to` the snapshot that is about to begin. A voter has no limit, since the shard
-    /// is a copy short until it has caught up, and nor has any member of a shard that a recovery is waiting for.
-    /// Each new attempt goes twice as fast: a copy that the shard's writes
-    /// outrun would otherwise begin again for ever.
+    /// The rate limit for a snapshot transfer to `to` that is about to begin, in bytes a second.
+    ///
+    /// A voter has no limit, because the shard lacks a copy until that voter catches up. An under-replicated shard has
+    /// no limit either. Each retry doubles the rate: a copy that is slower than the shard's writes would otherwise
+    /// restart for ever.
     pub(super) fn next_copy_rate(&mut self, to: NodeId) -> Option<u64> {
         let rate = self
             .moving
@@ -110,15 +113,15 @@ impl Shard {
         rate.checked_mul(1u64.checked_shl(self.moving.copies_begun - 1)?)
     }
 
-    /// The target's members, if all of them vote and this replica is not one: it must hand over to be removed.
+    /// The target's members, if they all vote and exclude this replica. A leader must then hand over to be removed.
     pub(super) fn transfer_candidates(&self) -> Option<&[NodeId]> {
         let target = self.moving.target.as_ref()?;
         (!target.members.contains(&self.replica.id()) && self.has_all_voters(target)).then_some(&target.members)
     }
 
-    /// As a leader, takes the next step towards the target. As a replica that is not wanted, asks to go.
+    /// On a leader, takes the next step towards the target. On an unwanted replica, requests deletion.
     pub(super) fn advance_move(&mut self, now: Now) {
-        // The protocol refuses a step for as long as it would be unsafe, or would stop the shard.
+        // The protocol refuses any step that would be unsafe or would stop the shard.
         if self.leading.is_some() && self.steps(now).into_iter().any(|step| self.replica.change(now.time, step).is_ok())
         {
             self.moving.changed_by = None;
@@ -130,7 +133,7 @@ impl Shard {
 
     fn request_gc(&mut self, now: Now) {
         if self.replica.last().index == Index(0) {
-            // It has nothing to lose.
+            // An empty replica needs no permission.
             self.delete();
         } else if now.time >= self.moving.next_request {
             self.moving.next_request = now.time + self.replica.config().lease;
@@ -139,7 +142,8 @@ impl Shard {
         }
     }
 
-    /// The changes that would bring the membership nearer to the target. No voter goes before all the new ones vote.
+    /// The changes that would bring the membership closer to the target. No voter is removed until all the new members
+    /// vote.
     fn steps(&self, now: Now) -> Vec<Change> {
         let Some(target) = &self.moving.target else { return Vec::new() };
         let membership = self.replica.membership();
@@ -153,7 +157,8 @@ impl Shard {
         let is_spare =
             |member: &Member| if member.voter { self.has_all_voters(target) } else { !self.is_under_replicated() };
         let may_go = |member: &&Member| !target.members.contains(&member.id) && is_spare(member);
-        // Three of five would commit on two copies, so a recovery that lacks two nodes counts one of them all the same.
+        // Three voters would commit on two copies instead of three. So a recovery of five that lacks two nodes promotes
+        // one of the missing nodes anyway.
         let absent = target.members.iter().filter(|_| self.is_under_replicated()).map(|&id| Change::PromoteUnfit(id));
         coming
             .chain(absent)
@@ -161,9 +166,9 @@ impl Shard {
             .collect()
     }
 
-    /// Whether this history is new, and the nodes that have not joined it could be a quorum of the old one, should their
-    /// fences be lifted or lost. Either end of a move may vote in that.
-    /// So all are added as learners, and none is promoted, which keeps the shard from serving.
+    /// Whether this is a new history, and the nodes that have not joined could be a quorum of the old history if their
+    /// fences were lifted or lost. Both nodes of a move count. While this holds, nodes are added only as learners, so
+    /// the shard cannot serve.
     fn has_room_for_a_rival(&self, now: Now, target: &Target) -> bool {
         let absent = target.holders().filter(|&id| !self.replica.is_fit(now.time, id));
         self.is_under_replicated() && 2 * absent.count() > target.members.len()
@@ -180,8 +185,9 @@ impl Shard {
         }
     }
 
-    /// A deleted replica may be started again, empty. A voter whose membership still had it would count that as a vote
-    /// with no veto, and then a single old disk could make an election unanimous that should have failed.
+    /// Whether every voter has flushed the last membership change. A deleted replica may be started again, empty. A
+    /// voter that still listed that replica would count a vote that can refuse no log, and one old disk could then win
+    /// a unanimous election.
     fn have_all_voters_heard(&mut self, term: Term, commit: Index) -> bool {
         self.moving.changed_by.take_if(|(led, _)| *led != term);
         let (_, changed_by) = *self.moving.changed_by.get_or_insert((term, commit));
@@ -191,11 +197,12 @@ impl Shard {
 
     pub(super) fn on_gc_ack(&mut self, now: Now, GcAck { history, commit }: GcAck) {
         let committed_meta = self.replica.committed_meta();
-        // A peer message can be late. To vote again this replica would have had to learn of a later commit: its admission.
+        // The ack may be stale. To become a voter again, this replica would have had to learn of a later commit: its
+        // admission.
         let is_current = committed_meta.last().index <= commit && self.leading.is_none();
         match committed_meta.history() {
             _ if !self.is_unwanted() => {}
-            // The shard's members never held this data, so it must be set aside. A recovery may still need it.
+            // The shard's members never held this history's data. Save the data, since a recovery may still need it.
             Some(own) if own != history && !self.is_fenced() && !self.is_recovering() => self.supersede(now),
             Some(own) if own != history => {}
             _ if is_current => self.delete(),

@@ -1,12 +1,13 @@
-//! Giving a shard a new history, in an operator's [recovery](crate::recovery).
+//! Starting a new history for a shard, in an operator's [recovery](crate::recovery).
 //!
-//! Once a majority is [fenced](super::fence), one of them begins the history. In a single write it becomes the only
-//! member, and keeps its own keys or takes a backup's. No receipt of the old history means anything in the new one. It
-//! then leads, and [moves](super::moving) the shard onto the other nodes. Until a commit makes as many copies as it
-//! always did, the history is **under-replicated**: it serves nobody, and only the replicas fenced for it will join it.
+//! Once a majority is [fenced](super::fence), one replica begins the history. In a single write, that replica becomes
+//! the only member, with its own keys or a backup's. Receipts of the old history become invalid. The replica then
+//! leads, and [adds](super::moving) the other nodes. Until a commit makes the usual number of copies, the history is
+//! **under-replicated**: it serves no client, and only replicas fenced for it may join.
 //!
-//! A replica is **superseded** when the history that it is fenced for reaches it, or when a majority of the shard's
-//! nodes report another history. Its host saves its [remains](Shard::orphaned_data), and only then lets it start again blank.
+//! A replica is **superseded** when it receives a message from the history that it is fenced for, or when a majority of
+//! the shard's nodes report another history. The host then saves the replica's [orphaned data](Shard::orphaned_data),
+//! and afterwards resets the replica to empty.
 
 use std::collections::BTreeMap;
 
@@ -21,40 +22,40 @@ use super::output::LogEntry;
 use super::records::Record;
 use super::{Now, PeerMessage, Shard, StepError, Urgency};
 
-/// The answer to a [`PeerMessage::HistoryQuery`] from a replica of another history.
+/// The response to a [`PeerMessage::HistoryQuery`], from a replica with a different history.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HistoryInfo {
-    /// The history that the query named. A late answer must not count against one that began afterwards.
+    /// The history named in the query. A late response must not supersede a history that began after the query.
     asked_by: Option<HistoryId>,
     history: HistoryId,
     generation: Term,
     has_leader: bool,
 }
 
-/// The search of a replica with no leader for a history that has replaced its own.
+/// The state of a leaderless replica's search for a history that has replaced its own.
 #[derive(Default)]
 pub(super) struct HistorySearch {
     next_query: Time,
     answers: BTreeMap<NodeId, HistoryInfo>,
 }
 
-/// A shard's keys at one moment, to be read away from its lock.
+/// A snapshot of a shard's keys, to be read without the shard's lock.
 pub struct Export {
-    /// The last entry that they reflect.
+    /// The last entry that the keys reflect.
     pub as_of: Receipt,
     /// The keys.
     pub keys: Snapshot,
 }
 
 impl Shard {
-    /// Its durable state, if it has a history.
+    /// A snapshot of the durable keys, if the replica has a history.
     pub fn export(&mut self) -> Option<Export> {
         self.update_store(Work::UNLIMITED);
         let receipt = self.replica.committed_meta().receipt().filter(|_| !self.is_halted())?;
         Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot() })
     }
 
-    /// Begins the history that it is fenced for, with all that it holds.
+    /// Begins the history that this replica is fenced for, from all its data, including the uncommitted tail.
     pub fn force_new_history(&mut self, now: Now, generation: Term) -> Result<(), StepError> {
         if !self.has_begun(generation) {
             let history = self.fenced_for(generation).ok().filter(|_| !self.is_halted()).ok_or(StepError::Outdated)?;
@@ -64,12 +65,13 @@ impl Shard {
         Ok(())
     }
 
-    /// Whether it waits for its host to save its remains.
+    /// Whether the replica is waiting for the host to save its [orphaned data](Self::orphaned_data).
     pub fn is_superseded(&self) -> bool {
         self.is_superseded && !self.moving.is_deleted
     }
 
-    /// All that this replica holds, durable or not, if it has a history. It is of no further use afterwards.
+    /// A snapshot of all the replica's data, durable or not, if the replica has a history. The replica is halted
+    /// afterwards.
     pub fn orphaned_data(&mut self) -> Option<Export> {
         let (history, last) = (self.replica.committed_meta().history()?, self.replica.last());
         self.is_superseded = true;
@@ -78,7 +80,7 @@ impl Shard {
         Some(Export { as_of, keys: self.store.snapshot() })
     }
 
-    /// Makes a superseded replica blank, once its remains are safe. Only its fence is kept.
+    /// Empties a superseded replica, keeping only its fence. Call this after saving the orphaned data.
     pub fn reset_to_empty(&mut self, now: Now) {
         if !self.is_superseded() {
             return;
@@ -95,12 +97,13 @@ impl Shard {
         self.update_store(Work::UNLIMITED);
     }
 
-    /// Whether it holds a recovery's history, and has never heard that this has enough voters to serve.
+    /// Whether the replica has a recovery's history, and its latest membership has too few voters to serve.
     pub fn is_recovering(&self) -> bool {
         self.has_too_few_voters(self.replica.membership())
     }
 
-    /// Whether a recovery began its history, and a commit would still make fewer copies than the placement asks for.
+    /// Whether the replica has a recovery's history, and a commit would still make fewer copies than the placement
+    /// requires.
     pub(super) fn is_under_replicated(&self) -> bool {
         self.has_too_few_voters(self.replica.committed_meta().membership())
     }
@@ -114,7 +117,7 @@ impl Shard {
         self.fence.generation == generation && self.fence.history.is_some() && !self.is_fenced()
     }
 
-    /// Takes a new history for the keys that the store holds. `record` must tell a replay where to find those.
+    /// Starts `history` from the keys in the store. The `record` variant tells a replay where to find those keys.
     pub(super) fn begin_history(
         &mut self,
         now: Now,
@@ -130,8 +133,8 @@ impl Shard {
         self.schedule(Urgency::Immediate);
     }
 
-    /// Whether the protocol may see a message. One from the history that a replica is fenced for supersedes the replica:
-    /// only a leader sends the first, so that history is on disk.
+    /// Whether to pass a message to the protocol. A message from the awaited history supersedes a fenced replica that
+    /// has data. Only a leader sends the first such message, so the new history is already on disk.
     pub(super) fn admits(&mut self, now: Now, sender: Header, is_under_replicated: bool) -> bool {
         let ours = self.replica.committed_meta().history();
         match self.awaited_history() {
@@ -145,7 +148,8 @@ impl Shard {
         }
     }
 
-    /// Asks the shard's other nodes for their histories, once in every lease without a leader. Returns when it next will.
+    /// While there is no leader, asks the shard's other nodes for their histories once a lease. Returns the next
+    /// query's time.
     pub(super) fn query_histories(&mut self, now: Now) -> Time {
         let (ours, next_query) = (self.replica.committed_meta().history(), now.time + self.replica.config().lease);
         if self.has_leader() || (ours.is_none() && !self.is_fenced()) {
@@ -170,8 +174,9 @@ impl Shard {
         }
     }
 
-    /// A later generation is not enough to supersede a replica. Nodes that lost their disks forgot their fences, so a
-    /// history that is dead may have a later generation than the one that serves. It takes a majority of the nodes.
+    /// Supersedes this replica if a majority of the shard's nodes report another history that outranks this one. A
+    /// later generation alone is not enough: nodes that lose their disks forget their fences, so a dead history may
+    /// have a later generation than the serving history.
     pub(super) fn hear_history(&mut self, now: Now, from: NodeId, info: HistoryInfo) {
         let committed_meta = self.replica.committed_meta();
         let (ours, generation) = (committed_meta.history(), committed_meta.recovery_generation().unwrap_or_default());
@@ -194,8 +199,9 @@ impl Shard {
         }
     }
 
-    /// Gossip says that `leader` leads `epoch`. If this replica serves all the same, that was a history which a recovery
-    /// did not know of. Gossip believes only later epochs, so the shard must go on to one.
+    /// Handles gossip that `leader` leads `epoch`. If this replica is serving an earlier or equal epoch, the gossip is
+    /// from a history that a recovery missed. Gossip accepts only later epochs, so this leader steps down and the shard
+    /// elects in a later term.
     pub fn on_gossiped_leader(&mut self, now: Now, epoch: Term, leader: NodeId) {
         let term = self.replica.term();
         let is_rival = epoch > term || (epoch == term && leader != self.replica.id());
@@ -206,13 +212,14 @@ impl Shard {
         }
     }
 
-    /// Halts a replica that holds anything, until its host has saved that.
+    /// Halts a replica that has data, until the host has saved that data.
     pub(super) fn supersede(&mut self, now: Now) {
         self.replica.become_follower(now.time, self.replica.term());
         self.is_superseded = self.replica.committed_meta().history().is_some();
     }
 
-    /// A replica learns of a commit late, so its tail may hold puts that were confirmed as durable.
+    /// Applies the uncommitted tail. A replica learns of commits late, so the tail may hold puts that were confirmed as
+    /// durable.
     fn keep_tail(&mut self) {
         self.update_store(Work::UNLIMITED);
         self.gather_writes();

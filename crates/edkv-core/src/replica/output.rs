@@ -1,5 +1,5 @@
-//! What a shard wants done. It is gathered under the shard's lock, by reference where it can be, and the copying and
-//! encoding happen afterwards, off every put's path.
+//! A shard's output. It is gathered under the shard's lock, by reference where possible. Copying and encoding happen
+//! after the lock is released, so they delay no put.
 
 use std::task::Waker;
 
@@ -11,7 +11,7 @@ use super::records::Record;
 use super::snapshot_transfer::Source;
 use super::{FlushToken, PeerMessage};
 
-/// One collection from a shard. Keep it and use it again.
+/// The result of one [`Shard::poll_ready`](super::Shard::poll_ready). Reuse it, to keep its buffers.
 #[derive(Default)]
 pub struct Output {
     pub(super) log: Vec<LogEntry>,
@@ -19,10 +19,10 @@ pub struct Output {
     /// Empty between calls. Kept for its capacity.
     pub(super) messages: Vec<Message>,
     pub(super) peer_messages: Vec<(NodeId, PeerMessage)>,
-    /// Each stands for the next part of a snapshot.
+    /// Each item produces the next chunk of a snapshot.
     pub(super) chunks: Vec<Source>,
     pub(super) woken: Vec<Waker>,
-    /// What committed writes had displaced. Freeing it is most of the cost of a commit.
+    /// The old values that committed writes replaced. Freeing them is most of the cost of a commit.
     pub(super) displaced: Vec<Garbage>,
     pub(super) garbage: Vec<Box<dyn Send>>,
 }
@@ -37,8 +37,8 @@ pub(super) enum LogEntry {
 }
 
 impl Output {
-    /// Wakes the clients whose wait is over, gives `send` the peer messages, and adds to `batch` what must be stored. If it
-    /// added anything, it returns the token to give back once the batch is flushed.
+    /// Wakes the clients whose wait is over, passes the messages to `send`, and adds the log records to `batch`. If
+    /// there were records, returns the token to give back after the batch is flushed.
     pub fn deliver(
         &mut self,
         shard: u32,
@@ -61,7 +61,8 @@ impl Output {
         self.token.take()
     }
 
-    /// What may take long to free, such as a store that a snapshot has replaced. Drop it where there is time.
+    /// Returns values that are slow to free, such as a store that a snapshot replaced. Drop them on a background
+    /// thread.
     pub fn take_garbage(&mut self) -> Vec<Box<dyn Send>> {
         std::mem::take(&mut self.garbage)
     }

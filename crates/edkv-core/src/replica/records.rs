@@ -1,7 +1,7 @@
-//! What a shard keeps in the log, and how it is rebuilt from that.
+//! A shard's log records, and rebuilding the shard from them at startup.
 //!
-//! A snapshot from the leader is stored as records like any others: `Begin`, its `Keys`, and then the `Write` that
-//! installs it. A [checkpoint](super::checkpoint) is that same sequence in a file of its own. So one loop replays both.
+//! A snapshot from the leader is stored as ordinary records: `Begin`, then `Keys`, then the `Write` that installs the
+//! snapshot. A [checkpoint](super::checkpoint) is the same sequence in its own file, so one loop replays both.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -14,16 +14,17 @@ use serde::{Deserialize, Serialize};
 use super::new_history::apply_all;
 use super::{Budget, DiskLimits, Fence, HistorySearch, LeaderTransfer, Moving, Now, Output, Reports, Shard, Urgency};
 
-/// The variants' order is the format on disk: add new ones at the end, and never change an old one.
+/// The variants' order is the format on disk: add new variants at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record<'a> {
-    /// A change to the protocol's state. If it has a snapshot, the keys since the last `Begin` take effect with it.
+    /// A change to the protocol's state. If the write has a snapshot, the keys since the last `Begin` replace the
+    /// store.
     Write(Write),
-    /// A snapshot starts, and any that was unfinished is void.
+    /// Starts a snapshot, and discards any unfinished snapshot.
     Begin,
-    /// One chunk of its keys.
+    /// One chunk of the snapshot's keys.
     Keys(#[serde(with = "serde_bytes", borrow)] Cow<'a, [u8]>),
-    /// A write that begins a new history, with the keys that all the entries before it add up to.
+    /// A write that begins a new history. The keys are the result of all earlier entries, committed or not.
     NewHistory(Write),
     /// Replaces the replica's fence.
     Fence(Fence),
@@ -35,21 +36,21 @@ impl Record<'_> {
     }
 }
 
-/// How much of the first replicas is written at a time.
+/// The batch size for writing the first replicas.
 const CREATE_BATCH_BYTES: usize = 1 << 20;
 
-/// One of a shard's first replicas. Every one of its voters must be given the same.
+/// The initial state of a shard's replica. Every voter must be given the same state.
 pub struct FirstReplica {
     /// The shard's number.
     pub shard: u32,
-    /// Its first members.
+    /// The initial members.
     pub voters: Vec<NodeId>,
-    /// Its first keys, as a snapshot gives them.
+    /// The initial keys, as snapshot chunks.
     pub chunks: Vec<Vec<u8>>,
 }
 
-/// Writes replicas that [`Shard::recover`] can start from, each as a committed snapshot of `history`. A replica must never
-/// be created again once its shard may have served.
+/// Writes replicas for [`Shard::recover`] to start from, each as a committed snapshot of `history`. Never create a
+/// replica again once its shard may have served.
 pub fn create_replicas(
     log: &mut Log,
     history: HistoryId,
@@ -71,7 +72,7 @@ pub fn create_replicas(
     log.write([&batch])
 }
 
-/// What a replica must be told to start.
+/// The parameters for starting a replica.
 #[derive(Clone, Debug)]
 pub struct Start {
     /// The shard's number.
@@ -80,11 +81,11 @@ pub struct Start {
     pub node: NodeId,
     /// The protocol's settings.
     pub config: Config,
-    /// What the log found out about its disk, and a fresh seed.
+    /// The log's finding about the disk, and a fresh seed.
     pub boot: Boot,
 }
 
-/// What is on disk passed its checksums, and yet makes no sense.
+/// Why a replica cannot be rebuilt from its records.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     /// The checkpoint or the log could not be read.
@@ -96,19 +97,19 @@ pub enum RecoveryError {
     /// A snapshot's keys cannot be read.
     #[error(transparent)]
     Keys(#[from] Malformed),
-    /// The records do not fit together.
+    /// A write does not continue the previous one.
     #[error(transparent)]
     Gap(#[from] Gap),
-    /// A snapshot lacks its start.
+    /// A snapshot has no `Begin` record.
     #[error("a snapshot has no beginning")]
     Headless,
 }
 
-/// A snapshot whose end has not been read yet, and which may have none.
+/// A snapshot whose installing write has not been read yet, and may not exist.
 enum Unfinished {
     Loading(Box<Store>),
-    /// The replica has other keys, and there may be no memory for both. So the snapshot's records, which follow the one
-    /// of this number, are read again once it is known to replace them.
+    /// The replica already has keys, and memory may not fit both sets. So the snapshot's records, which follow the
+    /// record with this number, are read again once the installing write is found.
     Deferred(usize),
 }
 
@@ -118,9 +119,9 @@ struct Replay {
     unfinished: Option<Unfinished>,
     fence: Fence,
     seed: u64,
-    /// How much of what is committed stays in the log in memory. The rest is applied as it is read.
+    /// The committed bytes to keep in the in-memory log. Older entries are applied during the replay.
     kept_bytes: u64,
-    /// The size of the entries read since some were last applied.
+    /// The size of the entries read since entries were last applied.
     recent_bytes: u64,
 }
 
@@ -139,11 +140,11 @@ impl Replay {
             }
             self.take(number, record)?;
         }
-        // Only the last record shows whether those before it were read correctly.
+        // Finish the second pass: only its last record shows whether the earlier records were read correctly.
         Ok(again.into_iter().flatten().try_for_each(|(_, record)| record.map(drop))?)
     }
 
-    /// Replaces the keys with those in the records of these `numbers`.
+    /// Replaces the store with the keys in the records with these `numbers`.
     fn reload(
         &mut self,
         numbers: Range<usize>,
@@ -193,8 +194,8 @@ impl Replay {
 }
 
 impl Shard {
-    /// Starts a replica from whatever the log holds for it, which may be nothing. `now` is read once that is done,
-    /// because the replica's timers start then.
+    /// Starts a replica from its records in `log`, if any. `now` is called after the replay, because the timers start
+    /// then.
     pub fn recover(start: Start, log: Option<&Recovered>, now: impl FnOnce() -> Now) -> Result<Self, RecoveryError> {
         let mut rng = fastrand::Rng::with_seed(start.boot.seed);
         let seed = rng.u64(..);
@@ -246,7 +247,8 @@ impl Shard {
             disk_limits: DiskLimits::default(),
             rng,
         };
-        // An old copy of a disk may bring back a fence that was lifted long ago. A wiped disk would have none either.
+        // An old copy of a disk may restore a fence that was lifted long ago. Dropping the fence is as safe as a wiped
+        // disk.
         if is_new_loss && shard.is_fenced() {
             shard.store_fence(Fence { history: None, ..shard.fence });
         }

@@ -1,7 +1,8 @@
-//! What each replica tells the others about its node.
+//! Reports on each replica's node: its shortages, load and clocks.
 //!
-//! A [`Report`] rides on every Raft message, so it costs no packet. A leader therefore hears from each follower that
-//! it can reach once in a heartbeat, and has heard from a quorum before it serves. A follower hears from its leader.
+//! Every Raft message carries a [`Report`], so reports need no extra packets. A leader gets a report from each
+//! reachable follower every heartbeat, and has a quorum's reports before it serves. A follower gets only its leader's
+//! reports.
 
 use std::time::Duration;
 
@@ -12,20 +13,20 @@ use super::wall_clock::{ClockBounds, MajorityClock};
 use super::{DiskLimits, Now, PeerMessage, Shard};
 use crate::flow::Load;
 
-/// What a node is short of. Its host tells each replica, with [`Shard::set_shortage`].
+/// The resources that a node is short of. The host passes this to [`Shard::set_shortage`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shortage {
-    /// By how many bytes the node's keys may still grow, if it has said.
+    /// How many more bytes the node's keys may take, if there is a limit.
     pub free_for_keys: Option<u64>,
     /// The node has no disk space for more data.
     pub disk: bool,
-    /// The node has so little that its leader should keep no more than these bytes uncommitted.
+    /// Set if disk space is so low that the leader should keep at most these bytes uncommitted.
     pub disk_window: Option<u64>,
-    /// The node has just started, and its links, threads and disk are busy with replicas that are behind.
+    /// The node has just started, and its links, threads and disk are busy catching up replicas.
     pub is_catching_up: bool,
 }
 
-/// The state of a message's sender.
+/// The state of the node that sent a message.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Report {
     shortage: Shortage,
@@ -36,15 +37,15 @@ pub struct Report {
     unix_ms: u64,
     /// The sender's monotonic clock, for the receiver to echo.
     sent_ms: u64,
-    /// The `sent_ms` of the last report from the receiver. The sender read its wall clock later than that.
+    /// The `sent_ms` of the receiver's last report. The sender read its wall clock after that time.
     echo_ms: Option<u64>,
 }
 
-/// The last word of another replica.
+/// The last report from another replica.
 struct Heard {
     from: NodeId,
     at: Time,
-    /// The last bounds on its wall clock, and when they were measured.
+    /// The last bounds on that node's wall clock, and when they were measured.
     clock: Option<(ClockBounds, Time)>,
     report: Report,
 }
@@ -53,7 +54,7 @@ pub(super) struct Reports {
     shortage: Shortage,
     load: Load,
     data_bytes: u64,
-    /// The latest clock reading that the replica has been given. Readings may be given out of order.
+    /// The latest clock reading passed to the replica. Readings may arrive out of order.
     latest: Now,
     /// At most one for each member.
     heard: Vec<Heard>,
@@ -105,8 +106,7 @@ impl Reports {
 }
 
 impl Shard {
-    /// Sets what this replica reports about its node from now on, together with what its
-    /// [disk limits](Shard::set_disk_limits) say.
+    /// Sets the shortage that this replica reports, combined with its [disk limits](Shard::set_disk_limits).
     pub fn set_shortage(&mut self, shortage: Shortage) {
         let DiskLimits { is_short, window, .. } = self.disk_limits;
         let disk_window = (window < self.replica.config().window.bytes).then_some(window);
@@ -114,17 +114,17 @@ impl Shard {
         self.reports.data_bytes = self.data_bytes();
     }
 
-    /// Sets the load that this replica reports, and that its flow control goes by. Call it before collecting.
+    /// Sets the load that this replica reports and that flow control uses. Call this before [`Self::poll_ready`].
     pub fn set_load(&mut self, load: Load) {
         self.reports.load = load;
     }
 
-    /// What each other member last reported, learners too, and how long ago. A member that is down stays listed.
+    /// Each other member's last reported shortage, and the report's age. Includes learners, and members that are down.
     pub fn shortages(&self, now: Now) -> impl Iterator<Item = (NodeId, Shortage, Duration)> {
         self.reports.heard.iter().map(move |heard| (heard.from, heard.report.shortage, now.time - heard.at))
     }
 
-    /// Records the report that came with a message, after the protocol has taken the message.
+    /// Records a message's report. Call this after the protocol has handled the message.
     pub(super) fn hear_report(&mut self, now: Now, sender: NodeId, report: Report) {
         let (replica, heard) = (&self.replica, &mut self.reports.heard);
         let lease = replica.config().lease;
@@ -132,7 +132,7 @@ impl Shard {
         let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
         let clock = measured.map(|bounds| (bounds, now.time)).or(earlier);
 
-        // A follower hears only its leader, so what it once heard from the others can only grow stale.
+        // A follower gets reports only from its leader, so its reports from other members are stale.
         let is_following = replica.leader() == Some(sender);
         heard
             .retain(|it| replica.membership().member(it.from).is_some() && !(is_following && now.time - it.at > lease));

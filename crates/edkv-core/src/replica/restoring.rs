@@ -1,6 +1,7 @@
-//! A recovery from a backup, or from nothing: a [transfer](super::snapshot_transfer) from the replica's own node, which ends by
-//! [beginning a history](super::new_history). Every step may be repeated, and needs the replica to be
-//! [fenced](super::fence) for `generation`.
+//! Recovery from a backup, or to an empty shard. The keys arrive as a [snapshot transfer](super::snapshot_transfer)
+//! from the replica's own node, and the last step [begins a history](super::new_history).
+//!
+//! Every step is idempotent, and requires the replica to be [fenced](super::fence) for `generation`.
 
 use ed_raft::Term;
 
@@ -9,7 +10,7 @@ use super::snapshot_transfer::CHUNKS_IN_FLIGHT;
 use super::{Now, Shard, SnapshotChunk, StepError, TransferId, Urgency};
 
 impl Shard {
-    /// The first step. A replica that holds anything is superseded, and is busy until its host has saved its keys.
+    /// The first step. A replica that has data is superseded, and returns `Busy` until the host has saved that data.
     pub fn begin_restore(&mut self, now: Now, generation: Term) -> Result<(), StepError> {
         self.fenced_for(generation)?;
         if self.replica.committed_meta().history().is_some() || self.is_halted() {
@@ -25,7 +26,7 @@ impl Shard {
         Ok(())
     }
 
-    /// Takes the chunk of keys that follows `before` others, if the disk has kept up.
+    /// Adds the chunk of keys that follows `before` earlier chunks. Returns `Busy` if the disk is behind.
     pub fn restore_keys(&mut self, now: Now, generation: Term, before: u64, keys: &[u8]) -> Result<(), StepError> {
         let number = before.saturating_add(1);
         if self.chunks_restored(generation)? == number {
@@ -46,7 +47,7 @@ impl Shard {
         if self.chunks_restored(generation)? > number { Ok(()) } else { Err(StepError::Interrupted) }
     }
 
-    /// Begins the history with those keys, if it has all of the `chunks`.
+    /// Begins the history with the restored keys, if all the `chunks` have arrived.
     pub fn finish_restore(&mut self, now: Now, generation: Term, chunks: u64) -> Result<(), StepError> {
         if !self.has_begun(generation) {
             if self.chunks_restored(generation)? - 1 != chunks {

@@ -1,4 +1,4 @@
-//! A command's way through a shard: check the lease, change the keys, append the effect, return a receipt.
+//! Running a command on a shard: check the lease, change the keys, append the effect, and return a receipt.
 
 use std::time::Duration;
 
@@ -9,32 +9,33 @@ use edkv_wire::resp::Writer;
 
 use super::{Now, Shard, WallTime};
 
-/// The most keys that one collection expires, so that it never holds up a put for long.
+/// The most keys to expire in one poll, so that expiry never delays a put for long.
 const EXPIRE_AT_ONCE: usize = 128;
-/// How soon it goes on, if there were more.
+/// The pause before expiring more keys.
 const EXPIRE_PAUSE: Duration = Duration::from_millis(1);
 
 impl Shard {
-    /// Whether clients may be answered at `now`, which must have been read after their requests were. If so, a receipt
-    /// for the committed state.
+    /// Whether the shard may answer clients. Read `now` after reading the request. Returns a receipt for the committed
+    /// state.
     pub fn serving(&self, now: Now) -> Result<Receipt, Refusal> {
-        // The protocol's refusal comes first. A sync meets only those, and waits here for the one that it met to end.
+        // Check the protocol first. A sync gets only the protocol's refusals, and waits until this result differs from
+        // its refusal.
         let receipt = self.replica.serving(now.time)?;
         self.paused.map_or(Ok(self.for_client(receipt)), Err)
     }
 
-    /// Whether it leads, has settled, and holds a lease.
+    /// Whether [`Self::serving`] succeeds.
     pub fn is_serving(&self, now: Now) -> bool {
         self.serving(now).is_ok()
     }
 
-    /// A receipt for all that the shard has acknowledged so far.
+    /// A receipt that covers every write that the shard has acknowledged so far.
     pub fn mark(&self, now: Now) -> Result<Receipt, Refusal> {
         Ok(Receipt { index: self.replica.last().index.0, ..self.serving(now)? })
     }
 
-    /// Runs `commands` as one log entry, and returns the receipt for their replies, which are in `out` and may be sent
-    /// at once. On a refusal nothing was changed or written.
+    /// Runs `commands` as one log entry, and returns the receipt for their replies. The replies are in `out`, and may
+    /// be sent at once. After a refusal, neither the keys nor `out` have changed.
     pub fn execute(
         &mut self,
         now: Now,
@@ -50,7 +51,7 @@ impl Shard {
         })
     }
 
-    /// One step of a scan. Returns the next cursor, and a receipt that covers all that the step saw or missed.
+    /// One step of a scan. Returns the next cursor, and a receipt that covers every key that the step saw or skipped.
     pub fn scan(
         &self,
         now: Now,
@@ -63,12 +64,12 @@ impl Shard {
         Ok((self.store.scan(cursor, scan, work, found), receipt))
     }
 
-    /// How many keys there are.
+    /// The number of keys.
     pub fn count(&self, now: Now) -> Result<usize, Refusal> {
         self.serving(now).map(|_| self.store.len())
     }
 
-    /// Whether a write would be taken at `now`.
+    /// Whether the shard would accept a write at `now`.
     pub fn writable(&self, now: Now) -> Result<(), Refusal> {
         self.serving(now)?;
         if self.room(now) > 0 { Ok(()) } else { Err(Refusal::WindowFull) }
@@ -96,7 +97,7 @@ impl Shard {
         self.store.unwatch(watch);
     }
 
-    /// Logs the deletion of some keys that have expired. Returns when to come back for more, if that is soon.
+    /// Logs the deletion of some expired keys. Returns when to continue, or `NEVER` if no more can be deleted now.
     pub(super) fn expire(&mut self, now: Now) -> Time {
         let now_ms = self.wall_time(now).earliest_ms;
         let is_due = |shard: &Self| shard.store.next_expiry().is_some_and(|expiry| expiry <= now_ms);
@@ -109,19 +110,19 @@ impl Shard {
         if is_due(self) { now.time + EXPIRE_PAUSE } else { Time::NEVER }
     }
 
-    /// The largest effect that would be taken at `now`.
+    /// The size of the largest effect that the shard would accept at `now`.
     pub(super) fn room(&self, now: Now) -> usize {
         if self.is_making_room || self.must_wait_for_disk(now) { 0 } else { self.replica.room(now.time) }
     }
 
-    /// Whether a write that was blocked may be taken now.
+    /// Whether a blocked write may fit now.
     pub(super) fn has_new_room(&self, now: Now) -> bool {
         self.room(now) > 0 && Some(self.memory_room()) > self.refused_memory_room
     }
 
     fn push_back(&mut self, refused: Context) -> Refusal {
         self.backpressure += 1;
-        // Memory comes from other shards too, so it would not help to empty this window.
+        // Other shards use the same memory, so emptying this window would not help a write that was refused for memory.
         self.refused_memory_room = Some(refused.memory_room).filter(|&room| room < usize::MAX && refused.room > 0);
         self.is_making_room |= refused.room > 0 && self.refused_memory_room.is_none();
         Refusal::WindowFull
@@ -148,13 +149,13 @@ impl Shard {
         self.for_client(receipt)
     }
 
-    /// The protocol's receipt, as clients see it.
+    /// Converts the protocol's receipt to a client's.
     pub(super) fn for_client(&self, receipt: ed_raft::Receipt) -> Receipt {
         Receipt { history: receipt.history.0, shard: self.number, epoch: receipt.epoch.0, index: receipt.index.0 }
     }
 }
 
-/// A client's receipt, as the protocol sees it.
+/// Converts a client's receipt to the protocol's.
 pub(super) fn for_protocol(receipt: Receipt) -> ed_raft::Receipt {
     ed_raft::Receipt { history: HistoryId(receipt.history), epoch: Term(receipt.epoch), index: Index(receipt.index) }
 }

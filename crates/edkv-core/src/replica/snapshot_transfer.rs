@@ -1,14 +1,15 @@
-//! Bringing a snapshot to a follower that is too far behind for the log.
+//! Sending a snapshot to a follower that is too far behind for the log: Raft's `InstallSnapshot`.
 //!
-//! The leader reads it from its keys in memory. The follower adds each part to a second store and to its log, and says
-//! when the part is flushed, so a transfer goes at the pace of the follower's disk and takes bounded memory. Parts are cut
-//! to fit [flow control](crate::flow)'s limit for catching up. Nothing is sent twice: a transfer that stalls is given up,
-//! and the protocol asks for a new one. A transfer for a [move](super::moving) is in no hurry, and also keeps to a rate.
+//! The leader reads chunks from its keys in memory. The follower adds each chunk to a second store and to its log, and
+//! acknowledges after the flush. So a transfer runs at the speed of the follower's disk and takes bounded memory. [Flow
+//! control](crate::flow)'s catch-up limit sets the chunk size. No chunk is resent: a stalled transfer is abandoned, and
+//! the protocol asks for a new one. A transfer for a [move](super::moving) also has a rate limit.
 //!
-//! The leader takes the snapshot only once the follower has flushed the first part, which holds no keys. A snapshot keeps
-//! old versions alive, and writes wait when those fill the memory, so none is kept for a disk that has hung. A shard sends
-//! one snapshot at a time. So the first part goes to every follower that needs a snapshot, and the rest to whichever
-//! flushes the first part first: a hung disk delays no other follower.
+//! The first chunk holds no keys, and the leader takes the snapshot only after the follower has flushed that chunk. A
+//! snapshot keeps old values alive and can block writes, so none is taken for a follower whose disk has hung.
+//!
+//! A shard sends one snapshot at a time. The first chunk goes to every follower that needs a snapshot, and the rest go
+//! to the first follower to acknowledge. So a hung disk delays no other follower.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,57 +24,57 @@ use super::records::Record;
 use super::{FlushToken, Now, PeerMessage, Shard};
 use crate::flow::{Limits, Sample, Traffic};
 
-/// How many parts may be sent that the follower has not yet flushed.
+/// The most chunks that may be sent and not yet flushed by the follower.
 pub(super) const CHUNKS_IN_FLIGHT: u64 = 4;
-/// Either end gives up after this many leases without progress.
+/// Either side abandons a transfer after this many leases without progress.
 const PATIENCE_IN_LEASES: u32 = 10;
 
-/// Names one transfer.
+/// Identifies one transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransferId(pub(super) u64);
 
-/// A piece of a snapshot.
+/// One chunk of a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotChunk {
-    /// The first.
+    /// The first chunk, which is empty.
     Begin,
-    /// A keys of keys.
+    /// Encoded keys.
     Keys(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// The last.
+    /// The last chunk, with the protocol's part of the snapshot.
     End(Box<SnapshotMeta>),
 }
 
 pub(super) struct Outgoing {
     source: Source,
-    /// The other followers that have been sent the first part.
+    /// The other followers that were sent the first chunk.
     others: Vec<NodeId>,
     has_snapshot: bool,
     requested: u64,
     stored: u64,
     progressed_at: Time,
-    /// In bytes a second.
+    /// The rate limit, in bytes a second.
     rate: Option<u64>,
-    /// When the rate allows another part.
+    /// When the rate limit allows another chunk.
     next_chunk_at: Time,
-    /// The part whose round trip is being timed, as a count of the parts up to it.
+    /// The round trip being timed, and the count of stored chunks that ends it.
     timed: Option<(u64, Sample)>,
 }
 
-/// Makes a snapshot's parts, in order. Reading keys takes a while, so it is done away from the shard's lock.
+/// Produces a snapshot's chunks, in order. Reading keys is slow, so this runs without the shard's lock.
 #[derive(Clone)]
 pub(super) struct Source {
     to: NodeId,
     transfer: TransferId,
-    /// The size to aim for.
+    /// The target size of a chunk.
     chunk_bytes: u64,
     rest: Arc<Mutex<Rest>>,
 }
 
 struct Rest {
     made: u64,
-    /// The size of the last part that was made.
+    /// The size of the last chunk produced.
     last_bytes: u64,
-    /// From when the first part is flushed until the last is made.
+    /// Set from the flush of the first chunk until the last chunk is produced.
     snapshot: Option<(Snapshot, SnapshotMeta)>,
 }
 
@@ -86,10 +87,10 @@ pub(super) struct Incoming {
     pub(super) progressed_at: Time,
 }
 
-/// Counts the parts of all the snapshots that a replica has received.
+/// Counts the chunks of all the snapshots that a replica has received.
 #[derive(Default)]
 pub(super) struct ChunkCounts {
-    /// How many it has given to the log.
+    /// The number of chunks given to the log.
     pub(super) logged: u64,
     flushed: u64,
 }
@@ -111,7 +112,7 @@ impl Source {
 }
 
 impl Outgoing {
-    /// Orders the parts that are due, and returns when the next will be.
+    /// Adds the chunks that are due to the output. Returns when the next chunk is due.
     fn request_chunks(&mut self, now: Time, chunks: &mut Vec<Source>) -> Time {
         while self.requested < if self.has_snapshot { self.stored + CHUNKS_IN_FLIGHT } else { 1 } {
             if now < self.next_chunk_at {
@@ -121,8 +122,8 @@ impl Outgoing {
             chunks.push(self.source.clone());
             let in_flight = CHUNKS_IN_FLIGHT * self.source.chunk_bytes;
             self.timed.get_or_insert((self.requested, Sample::begin(now, Traffic::CatchUp, in_flight)));
-            // A part's size is known only once it is made, so each waits for the one before. The least pause makes sure
-            // that it has been.
+            // A chunk's size is known only after it is produced, so each pause is for the previous chunk. The minimum
+            // pause ensures that the previous chunk has been produced.
             if let Some(rate) = self.rate {
                 let nanos = self.source.rest.lock().last_bytes * 1_000_000_000 / rate;
                 self.next_chunk_at = now + Duration::from_nanos(nanos.max(1));
@@ -139,13 +140,13 @@ impl Incoming {
 }
 
 impl Shard {
-    /// Whether it is sending a snapshot.
+    /// Whether the shard is sending a snapshot.
     pub fn is_transferring(&self) -> bool {
         self.outgoing.is_some()
     }
 
-    /// Ends the transfers that are finished or have stalled, starts one if it may, and orders the parts that are due.
-    /// Returns when more will be.
+    /// Ends finished and stalled transfers, starts a transfer if `may_start`, and requests the chunks that are due.
+    /// Returns when the next chunk is due.
     pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &Limits) -> Time {
         let patience: Duration = self.replica.config().lease * PATIENCE_IN_LEASES;
         if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > patience) {
@@ -188,7 +189,8 @@ impl Shard {
 
     fn start_transfer(&mut self, now: Now) -> Option<Outgoing> {
         let to = self.replica.snapshot_wanted(now.time)?;
-        // This offer only tells the protocol of the transfer. The one that is sent is made with the snapshot.
+        // This call only registers the transfer with the protocol. The metadata to send is taken later, with the
+        // snapshot.
         self.replica.begin_snapshot(to, 0)?;
         let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, snapshot: None }));
         let source = Source { to, transfer: TransferId(self.rng.u64(..)), chunk_bytes: 0, rest };
@@ -218,7 +220,7 @@ impl Shard {
         };
         let Some(mut outgoing) = self.outgoing.take_if(is_new) else { return };
         if outgoing.stored == 0 {
-            // The first to answer gets the rest.
+            // The first follower to acknowledge gets the remaining chunks.
             outgoing.timed.take_if(|_| outgoing.source.to != from);
             outgoing.others.push(std::mem::replace(&mut outgoing.source.to, from));
             outgoing.others.drain(..).filter(|&other| other != from).for_each(|other| self.abandon_transfer(other));
@@ -241,8 +243,8 @@ impl Shard {
     ) {
         let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
         let has_room = self.budget.may_receive_snapshot || self.store.is_empty();
-        // Each transfer is paced by this disk, but one after another would not be, and would queue without limit.
-        // The last parts of one may overlap the next, since a refusal costs the leader all of its patience.
+        // The disk paces each transfer, but a series of restarted transfers could queue chunks without limit. A few
+        // unflushed chunks are allowed, because a refusal costs the leader a whole timeout.
         let has_flushed = self.chunk_counts.logged - self.chunk_counts.flushed < CHUNKS_IN_FLIGHT;
         if number == 0 && !is_known && has_room && has_flushed && self.replica.leader() == Some(from) {
             self.expect_chunks(now, from, transfer);

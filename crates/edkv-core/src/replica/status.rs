@@ -1,4 +1,4 @@
-//! A replica's account of itself, for operators.
+//! A replica's status, for operators.
 
 use ed_raft::{Ending, Member, NodeId, Refusal, RoleName, Status, Tail, Window};
 use edkv_wire::status::{ReplicaStatus, Role};
@@ -6,7 +6,7 @@ use edkv_wire::status::{ReplicaStatus, Role};
 use super::{Now, Shard};
 
 impl Shard {
-    /// Its state, and what is wrong if anything is. `name_of` gives a node's id.
+    /// The replica's state, and its problem if it has one. `name_of` gives a node's id.
     pub fn status(&self, now: Now, name_of: impl Fn(NodeId) -> Option<String>) -> ReplicaStatus {
         let (replica, committed_meta) = (&self.replica, self.replica.committed_meta());
         let tail = replica.tail(now.time).unwrap_or_default();
@@ -51,7 +51,8 @@ impl Shard {
         }
     }
 
-    /// Whether its group could do without another member. The sole voter of a recovery's history is caught up, too.
+    /// Whether another member of the group can be restarted. Never true in an under-replicated history, although its
+    /// voters are caught up.
     pub fn is_ready(&self, now: Now) -> bool {
         self.replica.is_ready(now.time) && !self.is_under_replicated()
     }
@@ -76,7 +77,7 @@ impl Shard {
             Err(Refusal::Campaigning) => "it is electing a leader; this should pass at once",
             Err(Refusal::Settling) => "its new leader is waiting for a majority to flush; this should pass at once",
             Err(Refusal::HandingOver) => "its leader is handing over; this should pass at once",
-            // A member that is removed is not told. It just hears no more.
+            // A removed member is not notified, so having no leader is normal here.
             Err(Refusal::NotLeader(None)) if self.is_unwanted() => return None,
             Err(Refusal::NotLeader(None)) if replica.last().index.0 == 0 => {
                 "it has no leader, and this replica is empty, so it must be filled from another: \

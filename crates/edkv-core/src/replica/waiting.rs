@@ -1,7 +1,7 @@
-//! Questions about durability, and clients that wait.
+//! Durability queries (sync and fate), and blocked clients.
 //!
-//! The client keeps its own [`Wait`] and [asks](Shard::ask) again when woken. The shard keeps nothing but a waker, so a
-//! client that goes away, or a term that ends, leaves nothing behind that could be answered wrongly.
+//! The client keeps its own [`Wait`], and calls [`Shard::ask`] again when woken. The shard keeps only a waker, so a
+//! closed connection or an ended term leaves no state that could get a wrong answer.
 
 use std::task::Waker;
 
@@ -11,47 +11,48 @@ use edkv_wire::{Loss, Receipt};
 use super::serving::for_protocol;
 use super::{Now, Shard, Urgency};
 
-/// What a client wants to know. Any receipt in it must be of this shard.
+/// A client's query. Any receipt in the query must be from this shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DurabilityQuery {
-    /// Is everything durable that was acknowledged from this receipt's epoch on, or without one, ever?
+    /// Asks whether every write acknowledged from this receipt's epoch onwards is durable. `None` covers the whole
+    /// history.
     Sync(Option<Receipt>),
-    /// Is this receipt durable?
+    /// Asks whether this receipt is durable.
     Fate(Receipt),
-    /// The same, for a receipt that this replica has just issued. Any role can answer that, so it is never refused.
+    /// Like `Fate`, for a receipt that this replica has just issued. Needs no barrier, so it is never refused.
     Durable(Receipt),
 }
 
 /// The answer to a [`DurabilityQuery`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DurabilityResult {
-    /// Yes. After a sync, this is the receipt to sync from next time.
+    /// The writes are durable. After a sync, holds the receipt to sync from next time.
     Durable(Receipt),
-    /// No: a cut is in the way.
+    /// The query covers a cut.
     Lost(Loss),
-    /// The receipt is not one of this shard's.
+    /// The receipt is not from this shard.
     NeverIssued,
 }
 
-/// A query, and how far it has got.
+/// A query in progress.
 #[derive(Clone, Copy, Debug)]
 pub struct Wait {
     query: DurabilityQuery,
     barrier: Option<Barrier>,
 }
 
-/// Something to be woken for.
+/// The condition that a blocked client waits for.
 #[derive(Clone, Copy, Debug)]
 pub enum Awaited {
-    /// Asking again would get further.
+    /// [`Shard::ask`] would make progress.
     Durability(Wait),
     /// The shard no longer refuses for this reason.
     EndOf(Refusal),
-    /// The shard is no longer at the limit that made a write [wait](super::Throttled).
+    /// The shard no longer [throttles](super::Throttled) writes.
     Admission,
 }
 
-/// A command that is to be woken.
+/// A blocked client.
 pub(super) struct Waiter {
     client: u64,
     awaited: Awaited,
@@ -60,26 +61,27 @@ pub(super) struct Waiter {
 }
 
 impl Wait {
-    /// A query that has not been asked yet.
+    /// Starts a query.
     pub fn new(query: DurabilityQuery) -> Self {
         Self { query, barrier: None }
     }
 }
 
 impl Shard {
-    /// The verdict, or `None` if the client should wait and ask again. After a refusal it may ask here or elsewhere.
+    /// Returns the result, or `None` if the client should wait and ask again. After a refusal, the client may retry on
+    /// any node.
     pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<DurabilityResult>, Refusal> {
         let barrier_state = wait.barrier.map_or(BarrierState::Void, |barrier| self.replica.barrier_state(barrier));
         match (wait.query, self.known(now, wait.query), barrier_state) {
             (_, Some(verdict), _) => return Ok(Some(verdict)),
             (DurabilityQuery::Sync(from), _, BarrierState::Passed) => return Ok(Some(self.synced(from))),
-            // All that was ever issued before the barrier has a fate by now.
+            // Every receipt issued before the barrier has a fate by now.
             (DurabilityQuery::Fate(receipt), _, BarrierState::Passed) => {
                 return Ok(Some(self.recorded(receipt).unwrap_or(DurabilityResult::NeverIssued)));
             }
             (DurabilityQuery::Durable(_), _, _) => {}
             (_, _, BarrierState::Waiting) => return Ok(None),
-            // So few members could pass a barrier while another history serves.
+            // An under-replicated history could pass a barrier while another history is serving.
             (_, _, BarrierState::Void) if self.is_under_replicated() => {
                 return self.serving(now).and(Err(Refusal::Settling));
             }
@@ -89,18 +91,18 @@ impl Shard {
         Ok(None)
     }
 
-    /// Has `waker` woken when `awaited` comes about, or at `until`.
+    /// Wakes `waker` when `awaited` holds, or at `until`.
     pub fn wake_for(&mut self, client: u64, awaited: Awaited, until: Time, waker: Waker) {
         self.waiters.push(Waiter { client, awaited, until, waker });
         self.schedule(Urgency::Awaited);
     }
 
-    /// Drops the wakers of a client that has gone.
+    /// Drops the wakers of a disconnected client.
     pub fn cancel_waits(&mut self, client: u64) {
         self.waiters.retain(|waiter| waiter.client != client);
     }
 
-    /// Wakes the clients whose wait is over. Returns when the next of those that remain gives up.
+    /// Wakes the clients whose wait is over. Returns the earliest deadline of the remaining clients.
     pub(super) fn wake_waiters(&mut self, now: Now) -> Time {
         let (mut waiters, mut woken) = (std::mem::take(&mut self.waiters), std::mem::take(&mut self.output.woken));
         let over = waiters.extract_if(.., |it| now.time >= it.until || self.is_wait_over(now, it.awaited));
@@ -121,17 +123,17 @@ impl Shard {
         }
     }
 
-    /// The verdict, if it needs no barrier.
+    /// The result, if it needs no barrier.
     fn known(&self, now: Now, query: DurabilityQuery) -> Option<DurabilityResult> {
         match query {
-            // Without a lease, this may be a replica of a history that has been superseded, verdicts and all.
+            // Without a lease, this replica's history may have been superseded, and its recorded fates too.
             DurabilityQuery::Fate(receipt) if self.is_serving(now) => self.recorded(receipt),
             DurabilityQuery::Durable(receipt) => self.recorded(receipt),
             DurabilityQuery::Fate(_) | DurabilityQuery::Sync(_) => None,
         }
     }
 
-    /// The verdict on one receipt, if the table of epochs has it already.
+    /// The result for one receipt, if the table of epochs already has it.
     fn recorded(&self, receipt: Receipt) -> Option<DurabilityResult> {
         match self.replica.committed_meta().fate(for_protocol(receipt)) {
             Fate::Durable => Some(DurabilityResult::Durable(receipt)),

@@ -1,11 +1,11 @@
-//! The time by which keys expire: that of a majority of the voters' wall clocks.
+//! The clock for key expiry, which follows a majority of the voters' wall clocks.
 //!
-//! Each [report](super::reports) bounds its sender's clock, as NTP does: the clock was read between an echoed time and
-//! now. Within those bounds a clock is taken to agree with this node's. So while a majority of clocks are right, their
-//! time *is* this node's, and otherwise it is their median, to within those bounds.
+//! Each [report](super::reports) gives bounds on the sender's clock, as in NTP: the clock was read between the echoed
+//! time and now. A clock whose bounds include this node's time counts as agreeing. So while this node and a majority
+//! are right, the shard uses exactly this node's time. Otherwise the shard uses the median clock, to within the bounds.
 //!
-//! A leader that has not heard from every voter may be unable to tell which clock is wrong. It then keeps both ends of
-//! the range: deadlines are counted from the later end, and keys expire by the earlier one.
+//! A leader that lacks some voters' reports may be unable to tell which clock is wrong. The leader then keeps a range:
+//! new deadlines count from the later end, and keys expire by the earlier end.
 
 use std::time::Duration;
 
@@ -13,42 +13,42 @@ use smallvec::SmallVec;
 
 use super::{Now, Shard};
 
-/// The range that the true Unix time is in, unless a majority of the clocks are wrong. Usually its ends are equal.
+/// A range that contains the true Unix time, unless a majority of the clocks are wrong. The ends are usually equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WallTime {
-    /// A majority of the clocks have reached this.
+    /// A majority of the clocks have reached this time.
     pub earliest_ms: u64,
-    /// A majority have not passed this.
+    /// A majority of the clocks have not passed this time.
     pub latest_ms: u64,
 }
 
-/// Bounds on another node's wall clock, as milliseconds to add to this node's monotonic clock. They stay true when
-/// this node's own wall clock jumps.
+/// Bounds on another node's wall clock, as milliseconds to add to this node's monotonic clock. A jump of this node's
+/// wall clock does not affect them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ClockBounds {
     low: i64,
     high: i64,
 }
 
-/// A leader's bounds on both ends of its [`WallTime`]. They are worked out as reports arrive, and not for each command.
+/// A leader's bounds on both ends of its [`WallTime`]. Computed when reports arrive, so that commands need not.
 #[derive(Clone, Copy)]
 pub(super) struct MajorityClock {
     earliest: ClockBounds,
     latest: ClockBounds,
     /// The width of the widest bounds on another voter's clock.
     widest_ms: u64,
-    /// How far the oldest of those bounds may have drifted, beyond what their slack allows for.
+    /// How far the oldest bounds may have drifted, beyond their built-in slack.
     drift_ms: u64,
 }
 
 impl ClockBounds {
-    /// This node's own clock, whatever that reads.
+    /// Unbounded, so that reading gives this node's own clock.
     const OWN: Self = Self { low: i64::MIN, high: i64::MAX };
-    /// A clock that has reached no deadline.
+    /// A clock so early that no key expires.
     const UNKNOWN: Self = Self { low: i64::MIN, high: i64::MIN };
 
-    /// The bounds on a clock that read `unix_ms` at some moment between `since_ms` and `now`, unless that span is over
-    /// a lease. They have slack for rounding, and for a monotonic clock that drifts for a lease as fast as a lease allows.
+    /// The bounds on a clock that read `unix_ms` between `since_ms` and `now`. `None` if that interval exceeds a lease.
+    /// The slack covers rounding, and one lease of the largest allowed drift.
     pub(super) fn measure(unix_ms: u64, since_ms: u64, now: Now, lease: Duration) -> Option<Self> {
         let lease_ms = lease.as_millis() as u64;
         let span = now.monotonic_ms().checked_sub(since_ms).filter(|&span| span <= lease_ms)?;
@@ -67,8 +67,8 @@ impl MajorityClock {
     pub(super) const OWN: Self =
         Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0, drift_ms: 0 };
 
-    /// `own` says whether this node is a voter. Reading a clock preserves order, so the nth reading of the voters'
-    /// clocks is the reading of their nth bounds.
+    /// `own` says whether this node is a voter. `read` is monotonic in the bounds, so the nth lowest clock is given by
+    /// the nth lowest bounds.
     fn of(own: bool, others: impl Iterator<Item = ClockBounds> + Clone, voters: usize) -> Self {
         let widest_ms = others.clone().map(|it| it.high.abs_diff(it.low)).max().unwrap_or(0);
         let known = others.chain(own.then_some(ClockBounds::OWN));
@@ -85,7 +85,7 @@ impl MajorityClock {
         }
     }
 
-    /// Where another node's clock overrules this one's, the far side of its bounds counts, so no error is early.
+    /// When other clocks overrule this node's, the range is widened by their uncertainty, so that no key expires early.
     fn read(self, now: Now) -> WallTime {
         let (earliest, latest) = (self.earliest.read(now), self.latest.read(now));
         let (own, margin) = (now.unix_ms, self.widest_ms + self.drift_ms);
@@ -101,19 +101,20 @@ impl MajorityClock {
         }
     }
 
-    /// The wall clock that a replica reports. A leader corrects its own, so that followers can tell who is wrong.
+    /// The wall clock to report. A leader reports the majority's time, so that a follower can detect its own wrong
+    /// clock.
     pub(super) fn corrected(self, now: Now) -> u64 {
         now.unix_ms.max(self.earliest.read(now)).min(self.latest.read(now))
     }
 }
 
 impl Shard {
-    /// The time by which this replica expires keys, if it leads.
+    /// The time by which this replica expires keys while it leads.
     pub fn wall_time(&self, now: Now) -> WallTime {
         self.reports.majority_clock.read(now)
     }
 
-    /// The time from which the shard counts new deadlines, if this replica leads or has heard that from its leader.
+    /// The time from which the shard counts new deadlines. `None` on a follower that has no report from its leader.
     pub fn shard_time(&self, now: Now) -> Option<u64> {
         match self.replica.leader()? {
             leader if leader == self.replica.id() => Some(self.wall_time(now).latest_ms),
@@ -121,13 +122,14 @@ impl Shard {
         }
     }
 
-    /// Must follow every change of role, of members, or of their reports.
+    /// Recomputes the majority clock. Call this after every change of role, membership or reports.
     pub(super) fn review_clocks(&mut self) {
         let (membership, me) = (self.replica.membership(), self.replica.id());
         let others = membership.members().iter().filter(|it| it.id != me && membership.is_voter(it.id));
         let known = others.filter_map(|voter| self.reports.clock_of(voter.id));
         let (clocks, oldest) = (known.clone().map(|(bounds, _)| bounds), known.map(|(_, age)| age).max());
-        // Clocks whose rates differ by under a tenth, as a lease assumes, are each within a sixteenth of the true rate.
+        // A lease assumes that clock rates differ by under a tenth, so each clock is within a sixteenth of the true
+        // rate.
         let drift_ms = oldest.unwrap_or_default().saturating_sub(self.replica.config().lease).as_millis() as u64 / 16;
         self.reports.majority_clock = match self.replica.leading() {
             Some(_) => MajorityClock {
@@ -147,7 +149,7 @@ mod tests {
 
     const TRUE_MS: u64 = 1_000_000;
 
-    /// Every way for a minority to be wrong, and for the leader to lack any of the other clocks.
+    /// Tries every minority of wrong clocks, and every set of reports that the leader may lack.
     #[test]
     fn the_true_time_is_in_the_range_and_is_all_of_it_once_the_right_clocks_are_known() {
         for (voters, case) in (1..=6).flat_map(|voters| (0..6u32.pow(voters)).map(move |case| (voters, case))) {

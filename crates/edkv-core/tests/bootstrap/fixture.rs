@@ -18,7 +18,7 @@ pub(crate) fn file(shards: u32, replicas: usize, nodes: &[&str]) -> ClusterFile 
     format!("name = 'test'\nshards = {shards}\nreplicas = {replicas}\n{nodes}").parse().unwrap()
 }
 
-/// A backup of so many keys, ten to a chunk.
+/// A backup with this many keys, ten to a chunk.
 pub(crate) fn backup(keys: usize) -> Vec<Vec<u8>> {
     let chunk = |numbers: &[usize]| {
         let mut bytes = Vec::new();
@@ -79,7 +79,7 @@ impl Machine {
         Answer { node: self.id.clone(), placement: self.placement() }
     }
 
-    /// The replicas that it would start with, of those that have a history.
+    /// The replicas that the node would start with, omitting empty ones.
     pub(crate) fn replicas(&self) -> Vec<Shard> {
         let placement = self.placement();
         let node = placement.node_named(&self.id).unwrap().number;
@@ -149,7 +149,7 @@ impl Run {
         self
     }
 
-    /// `None` if it would wait for ever.
+    /// Runs to the end. Returns `None` if the run would wait for ever.
     pub(crate) fn finish(self, machines: &mut Machines) -> Option<Outcome> {
         self.advance_by(1_000, machines).outcome
     }

@@ -16,7 +16,7 @@ fn three() -> ClusterFile {
     file(2, 3, &["a0", "b0", "c0"])
 }
 
-/// Every node is sealed in one cluster, and every replica holds its shard's part of `keys`, and has lost nothing.
+/// Asserts that every node is sealed in one cluster, and that every replica holds its shard's part of `keys`.
 fn assert_whole(machines: &Machines, keys: usize) -> ClusterId {
     let placement = machines["a0"].placement();
     let mut sizes = BTreeMap::<u32, Vec<usize>>::new();
@@ -120,7 +120,7 @@ fn an_init_that_stalled_at_any_step_creates_nothing_on_a_node_that_was_wiped_sin
     }
 }
 
-/// The second run adopts the first one's id, and some of what it saw may be from before the seal and some from after.
+/// The second run adopts the first run's id, and may have read some stages before the seal and some after.
 #[test]
 fn a_run_that_cannot_reach_the_first_node_again_claims_no_other() {
     for steps in 0..STEPS {

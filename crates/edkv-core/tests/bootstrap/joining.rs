@@ -1,4 +1,4 @@
-//! Whose word a node takes.
+//! When an empty node joins a cluster, and which callers a sealed node admits.
 
 use edkv_cluster::{AdminOp, ClusterId, Placement};
 use edkv_core::bootstrap::{Admission, Answer, Error, Stage, admit, is_in_touch};
@@ -27,7 +27,7 @@ fn joined(me: &str, answers: &[Answer]) -> Result<Option<u64>, Error> {
 #[test]
 fn an_empty_node_needs_a_majority_of_the_other_members_of_one_cluster() {
     let nodes = ["a0", "a1", "b0", "b1", "c0", "c1"];
-    // With one shard, b0 and c0 are enough to rebuild a0, so only the majority is in question.
+    // With one shard, b0 and c0 are enough to rebuild a0, so this tests only the majority rule.
     let [old, live] =
         [1, 2].map(|id| Placement { cluster_id: ClusterId(id), ..Placement::initial(&file(1, 3, &nodes)) });
     assert_eq!(live.peers_of(0), [2, 4]);
@@ -80,7 +80,7 @@ fn one_survivor_cannot_tell_an_empty_node_that_it_was_removed() {
     assert_eq!(admit(&placement, ClusterId(2), "a0", 0), Admission::OtherCluster);
 }
 
-/// An old copy of its disk may say so, long after the cluster has served.
+/// An old copy of a disk may be in the claimed stage, long after the cluster has served.
 #[test]
 fn a_node_that_was_claimed_but_not_created_joins_with_nothing() {
     let file = file(2, 3, &["a0", "b0", "c0"]);

@@ -1,4 +1,4 @@
-//! A replica with much to apply or to undo does it a slice at a time, and serves nobody meanwhile.
+//! A replica applies or undoes a large backlog in slices, and serves no client meanwhile.
 
 use edkv_wire::resp::Writer;
 
@@ -18,7 +18,7 @@ impl Group {
         assert_eq!(self.shards[0].store().len(), KEYS);
     }
 
-    /// Ticks until `node` has so many keys. Returns whether it was seen part of the way there.
+    /// Ticks until `node` has this many keys. Returns whether an intermediate count was seen.
     fn changes_by_steps(&mut self, node: usize, keys: usize) -> bool {
         let mut was_seen = false;
         for _ in 0..2000 {

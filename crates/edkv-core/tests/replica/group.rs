@@ -10,14 +10,14 @@ use edkv_core::replica::{FirstReplica, FlushToken, Now, Output, PeerMessage, Sha
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner, Recovered};
 use edkv_wire::resp::Writer;
 
-/// Nodes 0 to 2 are the first members of a shard, which 0 leads, and 3 waits to be added. Networks take no time, and nor do disks
-/// unless they are made slow.
+/// Nodes 0 to 2 are a shard's first members, node 0 leads, and node 3 waits to be added. The network takes no time, and
+/// disks take none unless they are made slow.
 pub(crate) struct Group {
     pub(crate) shards: Vec<Shard>,
     pub(crate) limits: [Limits; 4],
     pub(crate) now: Now,
     pub(crate) cut_off: BTreeSet<u32>,
-    /// If set, dismissals are kept here instead of being delivered.
+    /// If set, `GcAck` messages are kept here instead of being delivered.
     pub(crate) held: Option<Vec<PeerMessage>>,
     /// How many milliseconds ahead a wall clock is, on the nodes where it is wrong.
     pub(crate) skews: BTreeMap<u32, i64>,
@@ -112,7 +112,7 @@ impl Group {
         }
     }
 
-    /// Writes so many values of 1 MiB.
+    /// Writes this many values of 1 MiB.
     pub(crate) fn fill(&mut self, mib: u32) {
         let value = vec![0; 1 << 20];
         (0..mib).for_each(|key| self.set(0, &key.to_le_bytes(), &value).unwrap());

@@ -5,7 +5,7 @@ use edkv_core::replica::PeerMessage;
 
 use crate::group::Group;
 
-/// What `from` would send `to` if it led, and had appended and committed `entry`.
+/// The append that `from` would send to `to` if `from` led and had committed `entry`.
 fn append(group: &Group, from: usize, to: u32, entry: Entry) -> PeerMessage {
     let sender = group.shards[from].replica();
     let (term, disk_state, history) = (sender.term(), sender.disk_state(), sender.committed_meta().history());
@@ -15,7 +15,7 @@ fn append(group: &Group, from: usize, to: u32, entry: Entry) -> PeerMessage {
     PeerMessage::Raft(Message { to: NodeId(to), header, body: Body::AppendEntries(append) }, None)
 }
 
-/// Whether the addressee takes the entry that `make` makes of the current term.
+/// Whether the receiver accepts the entry that `make` builds from the current term.
 fn is_taken(from: usize, to: u32, make: impl FnOnce(Term) -> Entry) -> bool {
     let mut group = Group::new();
     let before = group.shards[0].replica().last();

@@ -1,4 +1,5 @@
-//! A worker reads the clock, and may then wait long for a core. Meanwhile the control thread tells its shards later times.
+//! A worker may wait long for a core after reading the clock. Meanwhile the control thread passes later times to the
+//! same shards.
 
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ impl Group {
         assert!(self.serves(0));
     }
 
-    /// What the worker of `node` would send, if it took the time to be `now`.
+    /// The messages that the worker of `node` would send with the clock reading `now`.
     fn collect(&mut self, node: u32, now: Now) -> Vec<(NodeId, PeerMessage)> {
         let (mut output, mut peer_messages) = (Output::default(), Vec::new());
         self.shards[node as usize].poll_ready(now, true, &mut Limits::default(), &mut output);
@@ -41,7 +42,7 @@ impl Group {
         self.shards[node].serving(self.now).is_ok()
     }
 
-    /// Lets time pass, with nobody running, until the leader owes a heartbeat.
+    /// Advances time, running no node, until the leader's heartbeat is due.
     fn await_heartbeat(&mut self) -> Now {
         self.now.time = self.shards[0].replica().deadline();
         self.now

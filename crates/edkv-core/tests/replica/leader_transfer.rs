@@ -1,4 +1,4 @@
-//! Leadership goes home, but does not pause a shard for a handover that will fail.
+//! Leadership returns to the home node, but never by a handover that would fail.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ fn with_a_new_home(flush: Duration) -> Group {
     group
 }
 
-/// Offers every replica a put each millisecond, and returns how many of those nobody took.
+/// Sends every replica a put each millisecond. Returns the number of milliseconds in which no replica accepted one.
 fn write_for(group: &mut Group, millis: usize) -> usize {
     let is_refused = |_: &usize| {
         group.tick();

@@ -1,5 +1,4 @@
-//! How fast a move copies, and when a replica may be deleted. The simulator tries moves at random; these are the cases
-//! that it seldom reaches.
+//! How fast a move copies, and when a replica may be deleted. These are the cases that the simulator seldom reaches.
 
 use ed_raft::NodeId;
 use edkv_core::replica::Target;
@@ -15,7 +14,7 @@ fn a_move_keeps_to_its_rate() {
     }
 }
 
-/// At this rate the pause between two parts is longer than either end will wait.
+/// At this rate, the pause between two chunks exceeds the transfer's timeout.
 #[test]
 fn a_move_that_cannot_finish_at_its_rate_goes_faster() {
     let mut group = Group { rate: Some(256 << 10), ..Group::new() };
@@ -43,7 +42,7 @@ fn a_placement_alone_deletes_nothing() {
     assert!(!group.shards[2].is_gone());
 }
 
-/// Node 1 still has a membership with 2 in it. If 2 forgot, it would take only one old disk to outvote all that is newer.
+/// Node 1's membership still includes node 2. If node 2 were emptied, one old disk could win a unanimous election.
 #[test]
 fn a_replica_is_kept_while_a_voter_has_not_heard_of_its_removal() {
     let mut group = Group::new();
@@ -64,7 +63,7 @@ fn a_late_dismissal_does_not_delete_a_replica_that_votes_again() {
     group.set_target(&[0, 1, 3], &[]);
     let late = group.held.take().unwrap().pop().unwrap();
 
-    // The leader takes it back, on news that node 2 itself has not had.
+    // The leader adds node 2 again, from a target that node 2 has not received.
     group.shards[0].set_target(Target { members: ids(&[0, 1, 2]), leaving: ids(&[3]), revision: 2, rate: None });
     group.wait();
     group.shards[2].receive(group.now, NodeId(0), late);
@@ -72,7 +71,7 @@ fn a_late_dismissal_does_not_delete_a_replica_that_votes_again() {
     assert_eq!((group.voters(), group.shards[2].is_gone()), (vec![0, 1, 2], false));
 }
 
-/// Node 0 has founded the shard again, on an empty disk, and now hears where it really is.
+/// Node 0 has created the shard again on an empty disk, and now learns the real placement.
 #[test]
 fn a_second_history_stops_serving_and_is_kept() {
     let (mut real, mut second) = (Group::new(), Group::with_seed(100));

@@ -1,4 +1,4 @@
-//! What a fence forbids, which of two histories stands, and when a new one may serve.
+//! What a fence forbids, which of two histories survives, and when a new history may serve.
 
 use ed_raft::{HistoryId, Refusal, Term};
 use edkv_core::replica::StepError;
@@ -6,7 +6,7 @@ use edkv_core::replica::StepError;
 use crate::group::Group;
 
 impl Group {
-    /// Nobody reaches anybody, so nobody knows of a leader.
+    /// Every node is partitioned, so no replica knows a leader.
     fn leaderless(members: &[u32], leaving: &[u32]) -> Self {
         let mut group = Self::new();
         group.set(0, b"old", b"synced").unwrap();
@@ -31,7 +31,7 @@ impl Group {
         nodes.iter().for_each(|&node| _ = self.shards[node as usize].lift_fence(self.now, Term(generation)));
     }
 
-    /// Reconnects `nodes`, and waits. Returns those that were superseded, which have then given way.
+    /// Reconnects `nodes`, and waits. Returns the nodes that were superseded and then reset.
     fn reconnect(&mut self, nodes: &[u32]) -> Vec<usize> {
         self.cut_off.retain(|node| !nodes.contains(node));
         self.wait();
@@ -161,7 +161,7 @@ fn a_stop_reports_the_unconfirmed_writes_of_a_replica_that_is_superseded_or_dele
     }
 }
 
-/// `edkv recover` waits until no replica names a leader, and takes that to mean that the leases have run out.
+/// `edkv recover` waits until no replica names a leader, and then assumes that the leases have ended.
 #[test]
 fn a_follower_names_its_leader_for_as_long_as_that_leader_may_serve() {
     let mut group = Group::new();

@@ -30,7 +30,7 @@ fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
         output.deliver(0, &mut Batch::new(), |_, _| {})
     };
 
-    // Its vote is flushed, and its settle entry never is.
+    // The leader's vote is flushed, but its settle entry never is.
     now.time = shard.replica().deadline();
     let vote = collect(&mut shard, now).unwrap();
     shard.flushed(now, vote);

@@ -1,7 +1,8 @@
-//! Tries every story that fits a small budget on three real replicas, and checks the promises after every move.
+//! Model checking: tries every sequence of moves within a small budget on three real replicas, and checks the promises
+//! after every move.
 //!
-//! A search must find exactly the facts that its test names. So it fails on a broken promise, printing the moves that
-//! break it, and also if it is too small to reach anything of interest. The larger ones run on request:
+//! A search must find exactly the facts that its test names. So a search fails if a promise is broken, printing the
+//! moves, and also if the budget is too small to reach those facts. The larger searches run on request:
 //! `cargo xtask exhaustive -- --nocapture`.
 
 mod record;
@@ -16,7 +17,7 @@ use self::record::Fact::{
 };
 use self::world::{Budget, MEMBERS, Move, Neglect, World};
 
-/// Each search runs beside the others.
+/// Threads for each search. Several searches run in parallel.
 const THREADS: usize = 4;
 
 const NOTHING: Budget =
@@ -25,7 +26,7 @@ const NOTHING: Budget =
 const ELECTION: Budget = Budget { puts: 1, lapses: 1, ticks: 1, ..NOTHING };
 const HANDOVER: Budget = Budget { puts: 1, handovers: 1, ..NOTHING };
 
-/// What the stories of a failover should come to.
+/// The facts that a search with a failover must find.
 const A_LOSS: &[Fact] = &[Served, LaterEpochServed, PutLost];
 const A_LOSS_AND_BOTH_VERDICTS: &[Fact] = &[Served, LaterEpochServed, PutLost, SyncSucceeded, SyncFailed];
 
@@ -112,12 +113,12 @@ struct Search {
 }
 
 impl Search {
-    /// From a group that has yet to elect its first leader.
+    /// Starts from a group that has not elected a leader yet.
     fn created(budget: Budget) -> Self {
         Self { start: World::new(budget, |group| group.create(&MEMBERS)), neglect: None }
     }
 
-    /// From a group whose first member serves.
+    /// Starts from a group whose first member is serving.
     fn established(budget: Budget) -> Self {
         Self { start: World::new(budget, |group| group.establish(&MEMBERS)), neglect: None }
     }
@@ -126,7 +127,7 @@ impl Search {
         Self { neglect: Some(neglect), ..Self::established(budget) }
     }
 
-    /// Tries every story. Some story must show each of these facts, and none any other.
+    /// Runs the search. Each `expected` fact must occur in some run, and no other fact in any run.
     fn finds(self, expected: &[Fact]) {
         let expected: BTreeSet<_> = expected.iter().map(|fact| fact.name()).collect();
         let others = self.properties().iter().map(|fact| fact.name).filter(|name| !expected.contains(name)).collect();
@@ -140,7 +141,7 @@ impl Search {
         println!("{test}: {} states, {} moves deep", checker.unique_state_count(), checker.max_depth());
     }
 
-    /// Some story must show this fact.
+    /// Runs the search. `fact` must occur in some run.
     fn catches(self, fact: Fact) {
         let fact = fact.name();
         let checker = self.checker().finish_when(HasDiscoveries::AnyOf([fact].into())).spawn_bfs().join();

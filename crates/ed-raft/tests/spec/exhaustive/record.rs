@@ -1,5 +1,5 @@
-//! What an observer who sees everything has seen so far. It asks every replica for a get and for every fate after
-//! each move, so neither needs to be a move.
+//! The observer's record of one run. After each move, the observer sends every replica a get and every fate query, so
+//! those need not be moves.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,10 +10,10 @@ use super::Search;
 use super::world::World;
 use crate::host::{Host, Process};
 
-/// The checker wants a name and a plain function for each thing that it is to look for.
+/// The model checker needs a name and a plain function for each property.
 macro_rules! facts {
     ($($(#[$doc:meta])* $fact:ident,)*) => {
-        /// Something that has happened in a story. The first five must never.
+        /// An event that can occur in a run. The first five are violations.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub(super) enum Fact {
             $($(#[$doc])* $fact,)*
@@ -36,7 +36,7 @@ macro_rules! facts {
 facts! {
     TwoLeadersInATerm,
     DurablePutReplaced,
-    /// Gets showed other than one history, which grows within an epoch and loses at most a suffix between two.
+    /// Gets were inconsistent with one history that grows within an epoch and loses at most a suffix between epochs.
     WrongGet,
     WrongFate,
     FalseSync,
@@ -53,7 +53,7 @@ pub(super) struct Record {
     leaders: BTreeMap<Term, NodeId>,
     puts: Vec<Put>,
     syncs: Vec<WaitingSync>,
-    /// The most that any replica has applied.
+    /// The longest prefix that any replica has applied.
     durable: Vec<Data>,
     /// The latest get, and the epoch that answered it.
     shown: Option<(Term, Vec<Data>)>,
@@ -63,11 +63,11 @@ pub(super) struct Record {
 struct Put {
     value: Data,
     receipt: Receipt,
-    /// The first verdict that any replica gave.
+    /// The first final fate that any replica gave.
     fate: Fate,
 }
 
-/// It has no starting receipt, so it covers every earlier put.
+/// A sync with no starting receipt, which covers every earlier put.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct WaitingSync {
     at: NodeId,

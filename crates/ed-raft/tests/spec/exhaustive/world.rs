@@ -1,8 +1,8 @@
-//! Three real replicas, and every move that the world can make against them.
+//! The model: three real replicas, and every move that the search can make.
 //!
-//! Each link is a queue. Its packets arrive together, are lost together, or wait for as long as the search likes, so
-//! partitions and pauses need no moves of their own. Time passes a lease at a time, and a timer may fire late or never.
-//! Every move but a delivery or a flush spends from a [`Budget`], which is what makes the search end.
+//! Each link is a queue, whose packets arrive together, are lost together, or wait indefinitely. So partitions and
+//! pauses need no moves of their own. Time advances one lease at a time, and a timer may fire late or never. Every move
+//! except a delivery or a flush is limited by a [`Budget`], which makes the search finite.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use crate::host::{Disk, Host, Packet};
 
 pub(super) const MEMBERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
-/// How many moves of each kind a story may hold.
+/// The most moves of each kind in one run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Budget {
     pub(super) puts: u8,
@@ -27,11 +27,11 @@ pub(super) struct Budget {
     pub(super) losses: u8,
     pub(super) stalls: u8,
     pub(super) restarts: u8,
-    /// Reboots with an empty disk, or with the disk as it was at the start. More than one could defeat a majority.
+    /// Reboots with an empty disk, or with the initial disk. More than one could exceed the fault model.
     pub(super) bad_disks: u8,
 }
 
-/// A duty that the hosts neglect.
+/// A rule that the hosts break on purpose, to show that the search catches the result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Neglect {
     /// The first leader's clock stands still.
@@ -44,7 +44,7 @@ pub(super) enum Neglect {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Move {
-    /// A lease goes by.
+    /// One lease passes.
     Lapse,
     Deliver(NodeId, NodeId),
     Lose(NodeId, NodeId),
@@ -66,7 +66,7 @@ pub(super) enum Event {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct World {
-    /// Shared with the worlds that they have not changed since.
+    /// Shared between states until a move changes the host.
     hosts: Vec<Arc<Host>>,
     links: BTreeMap<(NodeId, NodeId), Vec<Packet>>,
     left: Budget,
@@ -76,7 +76,7 @@ pub(super) struct World {
 impl World {
     pub(super) fn new(left: Budget, start: impl FnOnce(&mut Group)) -> Self {
         let mut group = Group::default();
-        // The search picks the moments, so the replicas need not.
+        // The search chooses the timing, so the replicas need no random delay.
         group.config.stagger = Duration::ZERO;
         start(&mut group);
         let hosts = group.hosts.into_values().map(Arc::new).collect();
@@ -108,7 +108,7 @@ impl World {
         }
     }
 
-    /// Makes a move. Old disks come from the world as it was at the `start`.
+    /// Makes a move. An old disk is copied from the `start` state.
     pub(super) fn make(&mut self, next: Move, start: &Self, neglect: Option<Neglect>) {
         match next {
             Move::Lapse => {
