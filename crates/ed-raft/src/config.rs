@@ -41,7 +41,7 @@ impl Config {
 
     /// How long lease probes may replace heartbeats, and how long a leader that cannot be replaced waits for a quorum.
     /// The limit ensures that a hung leader eventually steps down.
-    pub(crate) fn longest_lapse(&self) -> Duration {
+    pub(crate) fn grace_period(&self) -> Duration {
         self.lease * 10
     }
 
@@ -51,7 +51,7 @@ impl Config {
     }
 
     /// The fewest bytes that count as progress during a shutdown. Heartbeats alone add up to less.
-    pub(crate) fn trickle_bytes(&self) -> u64 {
+    pub(crate) fn min_progress_bytes(&self) -> u64 {
         self.probe_bytes() / 64 + 1
     }
 
@@ -61,7 +61,7 @@ impl Config {
     }
 
     /// How long a replaceable leader waits for a quorum's response, and how long any leader waits for its successor.
-    pub(crate) fn patience(&self) -> Duration {
+    pub(crate) fn step_down_timeout(&self) -> Duration {
         self.lease + self.lease / 2
     }
 }

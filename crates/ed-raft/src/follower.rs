@@ -12,7 +12,7 @@ use crate::{
 pub(crate) struct Follower {
     pub(crate) leader: Option<NodeId>,
     /// The candidate that this replica voted for, until it leads or times out. Clients are redirected there to wait.
-    pub(crate) leader_to_be: Option<NodeId>,
+    pub(crate) likely_leader: Option<NodeId>,
     /// The leader's history. Two histories may have leaders in the same term, and an empty replica accepts both.
     history: Option<HistoryId>,
     /// The log matches the leader's up to here. Later entries may be from another term.
@@ -33,11 +33,11 @@ pub(crate) struct Follower {
 
 impl Follower {
     /// Accepts `leader` for this term.
-    pub(crate) fn hear(&mut self, leader: Header) {
+    pub(crate) fn set_leader(&mut self, leader: Header) {
         if self.history != leader.history {
             *self = Self { history: leader.history, ..Self::default() };
         }
-        (self.leader, self.leader_to_be) = (Some(leader.from), None);
+        (self.leader, self.likely_leader) = (Some(leader.from), None);
     }
 
     pub(crate) fn on_append(&mut self, core: &mut RaftCore, now: Time, leader: NodeId, append: AppendEntries) {

@@ -129,7 +129,7 @@ pub struct Release(pub Position);
 impl Release {
     /// The release in a [death notice](crate::Replica::death_notice), which is prepared before the end of `term` is
     /// known. No log holds index 0, so the epoch ends cut, and any real release of the term sorts higher.
-    pub(crate) fn posthumous(term: Term) -> Self {
+    pub(crate) fn for_death_notice(term: Term) -> Self {
         Self(Position { term, index: Index(0) })
     }
 }

@@ -70,7 +70,7 @@ impl RaftCore {
     /// Whether this replica should leave campaigning to the others for now.
     pub(crate) fn yields_election(&self, now: Time) -> bool {
         match self.prober.probation {
-            Some(Probation::Yields(since)) => now < since.max(self.follower_lease_end()) + self.config.longest_lapse(),
+            Some(Probation::Yields(since)) => now < since.max(self.follower_lease_end()) + self.config.grace_period(),
             _ => now < self.prober.yields_until,
         }
     }
@@ -98,7 +98,7 @@ impl RaftCore {
         if let Some(recovery) = self.prober.recovery.as_mut().filter(|_| failures > 0) {
             recovery.passes = 0;
         }
-        let failures = if now - next_at > self.config.longest_lapse() { 0 } else { failures };
+        let failures = if now - next_at > self.config.grace_period() { 0 } else { failures };
         let pause = self.config.probe_limit() * (1 << failures.min(MAX_BACKOFF));
         // Rounding makes groups on one clock probe together, so that they share the padding.
         self.prober.next_at = (now + pause).next_multiple_of(pause * 2);

@@ -54,7 +54,7 @@ pub(crate) struct RaftCore {
     /// The term that the follower lease was granted to, and when the lease ends.
     follower_lease: (Term, Time),
     /// The last leader that this replica followed.
-    pub(crate) followed: Option<NodeId>,
+    pub(crate) last_leader: Option<NodeId>,
     /// The start of the follower lease's last quarter. A pre-vote binds no voter, so it may run from then on.
     pre_vote_from: Time,
     /// Each voter's latest message that must wait for the follower lease to end. Hearing the leader clears these.
@@ -111,7 +111,7 @@ impl RaftCore {
             quickest_message: Default::default(),
             death_notices_used: 0,
             follower_lease: (Term(0), Time::ZERO),
-            followed: None,
+            last_leader: None,
             pre_vote_from: Time::ZERO,
             deferred: BTreeMap::new(),
             starting_until: now + hard.lease,
@@ -198,7 +198,7 @@ impl RaftCore {
         if self.stepped_down != Some(self.term()) {
             self.campaign_after(self.pre_vote_from.max(self.starting_until));
         }
-        if self.hard.release == Some(Release::posthumous(self.term())) {
+        if self.hard.release == Some(Release::for_death_notice(self.term())) {
             self.campaign_at = now;
         }
         lease
@@ -293,7 +293,7 @@ impl RaftCore {
     /// Whether the follower lease would still be in force without the leader's death notice.
     pub(crate) fn is_freed_by_death_notice(&self, now: Time) -> bool {
         let (term, until) = self.follower_lease;
-        now < until && self.hard.release == Some(Release::posthumous(term))
+        now < until && self.hard.release == Some(Release::for_death_notice(term))
     }
 
     pub(crate) fn is_released_from(&self, term: Term) -> bool {

@@ -438,7 +438,7 @@ impl Replica {
     /// Like [`leader`](Self::leader), but also returns a leader that may still hold a lease from this replica. A
     /// pre-vote forgets the leader before that lease ends.
     pub fn possible_leader(&self, now: Time) -> Option<NodeId> {
-        self.leader().or(self.core.followed.filter(|_| self.is_vote_blocked(now)))
+        self.leader().or(self.core.last_leader.filter(|_| self.is_vote_blocked(now)))
     }
 
     /// What to tell a client that cannot search for the leader, after this replica has stepped down for lack of a

@@ -139,7 +139,7 @@ impl Role {
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(core) => {
                 // A follower would redirect clients back here until its follower lease ends and it campaigns.
-                let forgotten_at = now + core.config.patience();
+                let forgotten_at = now + core.config.step_down_timeout();
                 core.election.guess = leader.missing_for_quorum(core).map(|id| (core.term(), id, forgotten_at));
                 self.step_down(core, now)
             }
@@ -175,7 +175,7 @@ impl Role {
     /// The refusal that a follower or a candidate gives to clients.
     pub(crate) fn refusal(&self) -> Refusal {
         match self {
-            Self::Follower(follower) => Refusal::NotLeader(follower.leader.or(follower.leader_to_be)),
+            Self::Follower(follower) => Refusal::NotLeader(follower.leader.or(follower.likely_leader)),
             Self::Candidate(candidate) if !candidate.pre => Refusal::Campaigning,
             _ => Refusal::NotLeader(None),
         }
@@ -225,8 +225,8 @@ impl Role {
             self.become_follower(core, now);
         }
         let Self::Follower(follower) = self else { unreachable!("a leader follows nobody in its own term") };
-        follower.hear(leader);
-        core.followed = Some(leader.from);
+        follower.set_leader(leader);
+        core.last_leader = Some(leader.from);
         follower
     }
 
@@ -241,7 +241,7 @@ impl Role {
         let has_better_claim = (request.last, core.id) < (core.log.last(), from.from);
         match self {
             Self::Follower(follower) => {
-                follower.leader_to_be = (!request.pre).then_some(from.from);
+                follower.likely_leader = (!request.pre).then_some(from.from);
                 core.await_campaign(now);
             }
             Self::Candidate(own) if own.pre && !(request.pre && has_better_claim) => {
@@ -258,8 +258,8 @@ impl Role {
             Some(id) if id == core.id && release == Release(core.log.last()) => self.campaign(core, now, false),
             Some(_) => {}
             // The leader is dead and the longest log is unknown, so every follower starts a pre-vote at once.
-            None if release == Release::posthumous(core.term()) && core.election.has_yielded => {}
-            None if release == Release::posthumous(core.term()) => core.campaign_at = now,
+            None if release == Release::for_death_notice(core.term()) && core.election.has_yielded => {}
+            None if release == Release::for_death_notice(core.term()) => core.campaign_at = now,
             None => {
                 core.stepped_down = Some(core.term());
                 core.campaign_after(now);

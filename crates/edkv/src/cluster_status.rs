@@ -209,7 +209,7 @@ impl ClusterStatus {
 /// Advice for a group that no replica serves.
 fn advice(quorum_status: QuorumStatus) -> String {
     match quorum_status {
-        QuorumStatus::Led | QuorumStatus::Lapsing => {
+        QuorumStatus::Led | QuorumStatus::LosingQuorum => {
             "its leader is not serving at the moment; see what its replicas say.".into()
         }
         QuorumStatus::Electing => {

@@ -72,7 +72,7 @@ impl Leader {
             self.round_wanted = true;
             core.learn(Some(Release(core.log.last())));
             core.vote_early(draining.successor, disk_state.incarnation);
-        } else if disk_state.is_none() || now >= draining.waiting_since + core.config.patience() {
+        } else if disk_state.is_none() || now >= draining.waiting_since + core.config.step_down_timeout() {
             self.draining = None;
         }
     }
@@ -115,7 +115,8 @@ impl Leader {
     /// A counter that changes as entries reach followers and disks. It stops changing once the tail is fully
     /// replicated.
     pub(crate) fn progress(&self, core: &RaftCore) -> u64 {
-        let followers = self.followers.values().flat_map(|it| [it.flushed.0, it.carried / core.config.trickle_bytes()]);
+        let followers =
+            self.followers.values().flat_map(|it| [it.flushed.0, it.bytes_received / core.config.min_progress_bytes()]);
         followers.fold(core.disk.flushed().0, u64::wrapping_add)
     }
 
@@ -131,7 +132,7 @@ impl Leader {
     }
 
     pub(crate) fn death_notice(&self, core: &RaftCore) -> Vec<Message> {
-        let body = Body::Release { release: Release::posthumous(core.term()), successor: None };
+        let body = Body::Release { release: Release::for_death_notice(core.term()), successor: None };
         self.followers.keys().map(|&id| core.message(id, body.clone())).collect()
     }
 

@@ -199,9 +199,10 @@ impl Leader {
     pub(crate) fn step_down_at(&self, core: &RaftCore) -> Time {
         let last_contact = self.confirmed.map_or(self.elected_at, |round_id| round_id.sent);
         let is_replaceable = self.was_replaceable(core, last_contact);
-        let limit = if is_replaceable { core.config.patience() } else { core.config.longest_lapse() };
+        let limit = if is_replaceable { core.config.step_down_timeout() } else { core.config.grace_period() };
         let handover = self.handover.filter(|_| core.log.is_all_committed());
-        (last_contact + limit).min(handover.map_or(Time::NEVER, |it| it.waiting_since + core.config.patience()))
+        (last_contact + limit)
+            .min(handover.map_or(Time::NEVER, |it| it.waiting_since + core.config.step_down_timeout()))
     }
 
     /// Whether the followers alone were a quorum at some time in the lease before `then`. If not, they probably cannot

@@ -37,7 +37,7 @@ pub(super) struct Progress {
     /// The latest round that the follower responded to.
     pub(super) answered: Option<RoundId>,
     /// Like `answered`, but ignoring lease probes. It falls behind when the connection for entries is slow.
-    pub(super) followed: RoundId,
+    pub(super) answered_append: RoundId,
     pub(super) phase: Phase,
     /// The shortest response time seen.
     pub(super) round_trip: Duration,
@@ -53,14 +53,14 @@ pub(super) struct Progress {
     /// See [`Replica::limit_in_flight`](crate::Replica::limit_in_flight).
     pub(super) limit: u64,
     /// Responses to this round and earlier rounds may come from an incarnation that has since been replaced.
-    pub(super) met_in_round: u64,
+    pub(super) first_seen_in_round: u64,
     /// Rejections of this round and earlier rounds have already caused a rewind.
     rewound_in_round: u64,
     /// The snapshot that the follower is receiving, or is catching up from.
     pub(super) transfer: Option<Transfer>,
     pub(super) reported: Option<Reported>,
     /// The bytes that the follower reported receiving while entries or a snapshot were in flight to it.
-    pub(super) carried: u64,
+    pub(super) bytes_received: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,11 +72,11 @@ pub(super) struct Transfer {
 
 impl Progress {
     /// Assumes that the follower holds the log up to `sent`. A rejection corrects that.
-    pub(super) fn new(sent: Index, met_in_round: u64) -> Self {
+    pub(super) fn new(sent: Index, first_seen_in_round: u64) -> Self {
         Self {
             disk_state: None,
             answered: None,
-            followed: RoundId::default(),
+            answered_append: RoundId::default(),
             phase: Phase::Starting,
             round_trip: Duration::MAX,
             flushed: Index(0),
@@ -85,27 +85,27 @@ impl Progress {
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
             limit: u64::MAX,
-            met_in_round,
+            first_seen_in_round,
             rewound_in_round: 0,
             transfer: None,
             reported: None,
-            carried: 0,
+            bytes_received: 0,
         }
     }
 
     /// Whether the follower has responded to an append sent within the last half lease.
     pub(super) fn is_alive(&self, core: &RaftCore, now: Time) -> bool {
-        self.followed != RoundId::default() && now - self.followed.sent < core.config.lease / 2
+        self.answered_append != RoundId::default() && now - self.answered_append.sent < core.config.lease / 2
     }
 
     /// Whether the follower has responded to an append recently enough to be sent a snapshot. Allows for a slow link.
     pub(super) fn can_take_snapshot(&self, core: &RaftCore, now: Time) -> bool {
-        self.followed != RoundId::default() && now - self.followed.sent < core.config.longest_lapse() / 2
+        self.answered_append != RoundId::default() && now - self.answered_append.sent < core.config.grace_period() / 2
     }
 
     pub(super) fn state(&self, id: NodeId) -> FollowerState {
         let Self { sent, flushed, in_flight_bytes, round_trip, .. } = *self;
-        let (answered, answered_append) = (self.answered.unwrap_or_default().sent, self.followed.sent);
+        let (answered, answered_append) = (self.answered.unwrap_or_default().sent, self.answered_append.sent);
         FollowerState { id, sent, flushed, in_flight_bytes, round_trip, answered, answered_append }
     }
 

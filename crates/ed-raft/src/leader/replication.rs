@@ -35,7 +35,7 @@ impl Leader {
                 send(progress.sent, Vec::new());
             }
             // Voters give a new leader little time, and its first append may be queued behind other groups' entries.
-            if self.round == 0 || (is_heartbeat && progress.followed.round < self.heartbeat_round) {
+            if self.round == 0 || (is_heartbeat && progress.answered_append.round < self.heartbeat_round) {
                 out.push(core.message(id, Body::LeaseProbe(round_id)));
             }
         }
@@ -53,8 +53,8 @@ impl Leader {
 
     /// Sends a round of lease probes, if the heartbeat is overdue by a whole interval.
     pub(crate) fn send_lease_probes(&mut self, core: &mut RaftCore, now: Time) {
-        let is_lapse = (core.config.heartbeat..core.config.longest_lapse()).contains(&(now - self.heartbeat_at));
-        if is_lapse && now >= self.probed_at + core.config.heartbeat {
+        let is_overdue = (core.config.heartbeat..core.config.grace_period()).contains(&(now - self.heartbeat_at));
+        if is_overdue && now >= self.probed_at + core.config.heartbeat {
             self.probed_at = now;
             self.round += 1;
             let round_id = RoundId { round: self.round, sent: now, lease: core.config.lease };
@@ -85,14 +85,14 @@ impl Leader {
         let Some(progress) = self.followers.get_mut(&sender.from) else { return };
         let incarnation = sender.disk_state.incarnation;
         if progress.disk_state.is_none_or(|known| known.incarnation != incarnation) {
-            if response.round_id.round <= progress.met_in_round {
+            if response.round_id.round <= progress.first_seen_in_round {
                 return;
             }
             // Progress of another incarnation does not apply to this one.
             if progress.disk_state.is_some() {
                 *progress = Progress::new(core.log.last().index, self.round);
             }
-            progress.met_in_round = self.round;
+            progress.first_seen_in_round = self.round;
         }
         if Some(response.round_id) >= progress.answered {
             progress.disk_state = Some(sender.disk_state);
@@ -101,7 +101,7 @@ impl Leader {
             progress.round_trip = progress.round_trip.min(now - response.round_id.sent);
         }
         if response.outcome != Outcome::Present {
-            progress.followed = progress.followed.max(response.round_id);
+            progress.answered_append = progress.answered_append.max(response.round_id);
         }
         match response.outcome {
             Outcome::Matched { held, flushed } => progress.on_matched(&core.log, held, flushed),

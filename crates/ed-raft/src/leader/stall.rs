@@ -116,7 +116,7 @@ impl Leader {
     /// The probation that applies if the leader loses its term now. A slow link can also end the lease before an
     /// inquiry finishes, so a leader that loses two terms in quick succession is assumed to be faulty.
     pub(crate) fn probation(&self, core: &RaftCore, now: Time) -> Option<Probation> {
-        let is_again = core.prober.probation.is_some() && now - self.elected_at < core.config.longest_lapse();
+        let is_again = core.prober.probation.is_some() && now - self.elected_at < core.config.grace_period();
         let probation = if is_again { Probation::Yields(now) } else { Probation::MayCampaign };
         (!core.log.is_all_committed() && !self.is_handing_over()).then_some(probation)
     }
@@ -130,7 +130,7 @@ impl Leader {
         let Some(progress) = self.followers.get_mut(&from).filter(|_| self.stall.inquiry.is_some()) else { return };
         let (earlier, received) = (progress.reported, report.received);
         if let Some(earlier) = earlier.filter(|_| progress.held < progress.sent || progress.is_awaiting_snapshot()) {
-            progress.carried = progress.carried.saturating_add(received.saturating_sub(earlier.received));
+            progress.bytes_received = progress.bytes_received.saturating_add(received.saturating_sub(earlier.received));
         }
         progress.reported = Some(Reported {
             received,
@@ -154,7 +154,7 @@ impl Leader {
         let config = &core.config;
         // A retiring leader soon refuses writes, so even slow progress will finish its tail.
         if core.retiring {
-            return config.trickle_bytes();
+            return config.min_progress_bytes();
         }
         let probes = config.probe_limit().as_nanos() / self.quickest_probe().as_nanos().max(1);
         config.probe_bytes().max(1) * probes.clamp(1, MOST_PROBES.into()) as u64

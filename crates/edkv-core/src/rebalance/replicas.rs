@@ -38,7 +38,7 @@ pub fn start_replica(
         boot: Boot { seed: host.entropy(), ..boot },
     };
     let mut shard = Shard::recover(start, log, || host.now())?;
-    direct(&mut shard, placement, placement.home_node(group));
+    apply_placement(&mut shard, placement, placement.home_node(group));
     host.add_replica(shard);
     Ok(())
 }
@@ -53,7 +53,7 @@ pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
         }
         let heard = host.leaders().of(group);
         let reconcile = |shard: &mut Shard| {
-            direct(shard, placement, homes.node_of(group));
+            apply_placement(shard, placement, homes.node_of(group));
             heard
                 .into_iter()
                 .for_each(|leader_info| shard.on_gossiped_leader(host.now(), leader_info.epoch, leader_info.leader));
@@ -71,7 +71,7 @@ pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
     }
 }
 
-fn direct(shard: &mut Shard, placement: &Placement, home: &Node) {
+fn apply_placement(shard: &mut Shard, placement: &Placement, home: &Node) {
     let placed = placement.group(shard.number());
     shard.configure(protocol_config(placement, shard.number()));
     shard.set_home(NodeId(home.number));

@@ -16,7 +16,7 @@ use crate::bootstrap::{self, Stage};
 use crate::replica::StepError;
 
 /// The pause between two polls of the whole cluster.
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause before a step is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
@@ -62,7 +62,7 @@ pub struct Command<E> {
     environment: E,
     options: Options,
     /// The timeout for one step at one node.
-    patience: Duration,
+    step_timeout: Duration,
     /// The timeout for a leader to step down, and for a new history to serve.
     wait: Duration,
     view: View,
@@ -87,11 +87,11 @@ type Outcomes = BTreeMap<(u32, u32), Option<Result<(), StepError>>>;
 
 impl<E: Environment> Command<E> {
     /// `placement` may be out of date.
-    pub fn new(environment: E, placement: Placement, options: Options, patience: Duration, wait: Duration) -> Self {
+    pub fn new(environment: E, placement: Placement, options: Options, step_timeout: Duration, wait: Duration) -> Self {
         // A replica refuses a fence for one lease after it starts.
-        let patience = patience + 2 * placement.settings.timing.lease;
+        let step_timeout = step_timeout + 2 * placement.settings.timing.lease;
         let view = View { placement, nodes: BTreeMap::new(), empty: BTreeMap::new() };
-        Self { environment, options, patience, wait, view, recovered: Recovered::new(), pending: BTreeSet::new() }
+        Self { environment, options, step_timeout, wait, view, recovered: Recovered::new(), pending: BTreeSet::new() }
     }
 
     /// Recovers the groups that have no quorum, if the operator agrees.
@@ -108,7 +108,7 @@ impl<E: Environment> Command<E> {
     }
 
     async fn try_recover(&mut self) -> Result<(), Problem> {
-        self.outwait_leaders().await?;
+        self.await_step_downs().await?;
         self.find_empty_nodes().await;
         let plan = self.options.plan(&self.view)?;
         for planned in plan.iter().filter(|planned| planned.source == Source::Backup) {
@@ -132,7 +132,7 @@ impl<E: Environment> Command<E> {
     }
 
     async fn try_cancel(&mut self) -> Result<BTreeSet<u32>, Problem> {
-        self.look().await?;
+        self.poll_nodes().await?;
         let is_meant = |&group: &u32| self.options.covers(&self.view, group);
         let has_pending = |&group: &u32| self.view.replicas(group).any(|(_, replica)| is_pending(replica));
         let groups: BTreeSet<u32> = (0..=self.meta_group()).filter(is_meant).filter(has_pending).collect();
@@ -145,7 +145,7 @@ impl<E: Environment> Command<E> {
         // If a history begins before its replica's fence is lifted, the second poll shows that.
         let cancellable = groups.iter().filter(|&&group| !self.has_begun(group));
         let outcomes = self.take_steps(cancellable.flat_map(|&group| lift(&self.view, group)).collect()).await;
-        self.look().await?;
+        self.poll_nodes().await?;
         let mut first_problem = None;
         for &group in &groups {
             let (mut lifted, needed) = (succeeded(&outcomes, group), self.view.needed(group));
@@ -174,7 +174,7 @@ impl<E: Environment> Command<E> {
     }
 
     /// Refreshes the view from every node. Repeats if a later placement names more nodes.
-    async fn look(&mut self) -> Result<(), Problem> {
+    async fn poll_nodes(&mut self) -> Result<(), Problem> {
         loop {
             let (version, placement) = (self.view.placement.version, &self.view.placement);
             let asked: Vec<u32> = placement.nodes.iter().map(|node| node.number).collect();
@@ -195,34 +195,34 @@ impl<E: Environment> Command<E> {
     }
 
     /// Polls the nodes until `obstacle` returns `None`, or `limit` has passed.
-    async fn look_until(
+    async fn poll_until(
         &mut self,
         limit: Duration,
         obstacle: impl Fn(&Self) -> Option<Problem>,
     ) -> Result<(), Problem> {
         let deadline = self.environment.elapsed() + limit;
         loop {
-            self.look().await?;
+            self.poll_nodes().await?;
             match obstacle(self) {
                 None => return Ok(()),
                 Some(problem) if self.environment.elapsed() >= deadline => return Err(problem),
-                Some(_) => self.environment.pause(LOOK_EVERY).await,
+                Some(_) => self.environment.pause(POLL_INTERVAL).await,
             }
         }
     }
 
     /// Waits for leaders without a quorum to step down, which can take ten leases. Otherwise the plan would skip their
     /// groups.
-    async fn outwait_leaders(&mut self) -> Result<(), Problem> {
-        self.look_until(self.wait, |Self { view, options, .. }| {
-            let is_lapsing = |&group: &u32| {
+    async fn await_step_downs(&mut self) -> Result<(), Problem> {
+        self.poll_until(self.wait, |Self { view, options, .. }| {
+            let is_losing_quorum = |&group: &u32| {
                 let has_leader = view.replicas(group).any(|(_, it)| it.leader.is_some() && !is_pending(it));
                 let quorum_status = view.quorum_status(group);
                 options.covers(view, group)
                     && has_leader
-                    && (quorum_status == QuorumStatus::Lapsing || quorum_status.is_stuck())
+                    && (quorum_status == QuorumStatus::LosingQuorum || quorum_status.is_stuck())
             };
-            (0..=view.placement.meta_group_number()).find(is_lapsing).map(Problem::HasQuorum)
+            (0..=view.placement.meta_group_number()).find(is_losing_quorum).map(Problem::HasQuorum)
         })
         .await
     }
@@ -250,7 +250,7 @@ impl<E: Environment> Command<E> {
                 .find(|it| !view.nodes.contains_key(it))
                 .map(|&it| Problem::NotStarted(view.name(it).to_owned()))
         };
-        if empty.is_empty() { Ok(()) } else { self.look_until(self.patience, obstacle).await }
+        if empty.is_empty() { Ok(()) } else { self.poll_until(self.step_timeout, obstacle).await }
     }
 
     async fn await_meta_group(&mut self, begun: &Recovered) -> Result<(), Problem> {
@@ -260,7 +260,7 @@ impl<E: Environment> Command<E> {
         }
         let obstacle =
             |command: &Self| command.view.leader(meta_group).is_none().then_some(Problem::MetaGroupUnsettled);
-        self.look_until(self.patience, obstacle).await
+        self.poll_until(self.step_timeout, obstacle).await
     }
 
     /// Starts a new history on one replica of each group in `plan`. Skips a group that has regained a quorum.
@@ -268,7 +268,7 @@ impl<E: Environment> Command<E> {
         if plan.is_empty() {
             return Ok(Recovered::new());
         }
-        self.look().await?;
+        self.poll_nodes().await?;
         let mut attempts = Vec::new();
         for &planned in plan {
             let group = planned.group;
@@ -299,7 +299,7 @@ impl<E: Environment> Command<E> {
         let outcomes =
             self.take_steps(attempts.iter().flat_map(|it| it.for_all(Step::Fence(it.history))).collect()).await;
         // The fenced logs are now final, and this poll shows any move that began meanwhile.
-        self.look().await?;
+        self.poll_nodes().await?;
         let mut sources = Vec::new();
         for attempt in attempts.iter_mut() {
             attempt.fenced = succeeded(&outcomes, attempt.planned.group);
@@ -346,7 +346,7 @@ impl<E: Environment> Command<E> {
     async fn await_serving(&mut self, begun: &Recovered) -> Result<(), Problem> {
         let (mut progressed_at, deadline) = (self.environment.elapsed(), self.environment.elapsed() + self.wait);
         loop {
-            self.look().await?;
+            self.poll_nodes().await?;
             for (&group, &history) in begun {
                 let is_served = self.view.leader(group).is_some_and(|leader| holds(leader, history));
                 if is_served && (group != self.meta_group() || self.view.is_generation_saved()) {
@@ -361,10 +361,10 @@ impl<E: Environment> Command<E> {
             if waiting.all(|(&group, &history)| self.view.replicas(group).any(|(_, it)| holds(it, history))) {
                 progressed_at = now;
             }
-            if now >= deadline || now > progressed_at + self.patience {
+            if now >= deadline || now > progressed_at + self.step_timeout {
                 return Err(Problem::NotServing(first));
             }
-            self.environment.pause(LOOK_EVERY).await;
+            self.environment.pause(POLL_INTERVAL).await;
         }
     }
 
@@ -380,7 +380,7 @@ impl<E: Environment> Command<E> {
             begun.keys().copied().find(|&group| !has_all_voters(group)).map(Problem::NotServing)
         };
         // The recovery has succeeded even if this wait times out.
-        _ = self.look_until(self.wait.saturating_sub(self.environment.elapsed() - began), obstacle).await;
+        _ = self.poll_until(self.wait.saturating_sub(self.environment.elapsed() - began), obstacle).await;
         Ok(())
     }
 
@@ -396,7 +396,7 @@ impl<E: Environment> Command<E> {
     async fn take_steps(&mut self, steps: Vec<(u32, (u32, Term, Step))>) -> Outcomes {
         let (mut left, mut outcomes) = (BTreeMap::<u32, Vec<_>>::new(), Outcomes::new());
         steps.into_iter().for_each(|(node, step)| left.entry(node).or_default().push(step));
-        let deadline = self.environment.elapsed() + self.patience;
+        let deadline = self.environment.elapsed() + self.step_timeout;
         loop {
             let answers = self.call(left.iter().map(|(&node, it)| (node, Body::Steps(it.clone()))).collect()).await;
             for ((&node, steps), answer) in left.iter_mut().zip(answers) {

@@ -14,7 +14,7 @@ pub enum QuorumStatus {
     Electing,
     /// The group has a leader, but the replicas that replied are no quorum. The leader will step down unless it reaches
     /// others.
-    Lapsing,
+    LosingQuorum,
     /// A recovery has begun, and has neither finished nor been cancelled.
     Recovering,
     /// The replicas that replied are no quorum. Holds the missing voters.
@@ -42,7 +42,7 @@ impl QuorumStatus {
 
     /// Whether the group cannot serve until nodes return or an operator recovers it.
     pub fn is_stuck(&self) -> bool {
-        *self > Self::Lapsing
+        *self > Self::LosingQuorum
     }
 
     fn of_voters(best: &ReplicaStatus, voters: Vec<(&str, &ReplicaStatus)>) -> Self {
@@ -55,7 +55,7 @@ impl QuorumStatus {
         } else if 2 * count(|it| it.has_lost_data) >= best.voters.len() || count(|it| it.suspects_data_loss) > 0 {
             Self::DisksLost
         } else if count(|it| it.leader.is_some()) > 0 {
-            if is_quorum { Self::Led } else { Self::Lapsing }
+            if is_quorum { Self::Led } else { Self::LosingQuorum }
         } else if is_quorum {
             Self::Electing
         } else {

@@ -30,7 +30,7 @@ pub(super) struct LeaderTransfer {
     home: Option<NodeId>,
     next_handover: Time,
     /// An index that the home node has not flushed, and a time by which that index had committed.
-    home_owes: Option<(Index, Time)>,
+    home_flush_check: Option<(Index, Time)>,
     /// Since when a move has been waiting only for this leader to hand over.
     blocks_move_since: Option<Time>,
     stage: Stage,
@@ -159,9 +159,9 @@ impl Shard {
     }
 
     fn update_leader_transfer(&mut self, now: Now) {
-        let patience = self.replica.config().lease * LEASES_TO_FIND_A_SUCCESSOR;
+        let timeout = self.replica.config().lease * LEASES_TO_FIND_A_SUCCESSOR;
         if self.leader_transfer.stage == Stage::Retiring
-            && now.time - *self.leader_transfer.retiring_since.get_or_insert(now.time) >= patience
+            && now.time - *self.leader_transfer.retiring_since.get_or_insert(now.time) >= timeout
         {
             self.close();
         }
@@ -193,8 +193,8 @@ impl Shard {
     fn successor(&self, now: Now) -> Option<NodeId> {
         let LeaderTransfer { home, stage, blocks_move_since, .. } = self.leader_transfer;
         let fit = self.replica.successors(now.time);
-        let patience = self.replica.config().lease * LEASES_TO_WAIT_FOR_HOME;
-        let has_waited = blocks_move_since.is_some_and(|since| now.time - since >= patience);
+        let timeout = self.replica.config().lease * LEASES_TO_WAIT_FOR_HOME;
+        let has_waited = blocks_move_since.is_some_and(|since| now.time - since >= timeout);
         let transfer_candidates = self.transfer_candidates().filter(|_| has_waited).unwrap_or_default();
         let anyone = fit.iter().copied().find(|id| stage != Stage::Running || transfer_candidates.contains(id));
         home.filter(|home| fit.contains(home)).or(anyone)
@@ -204,9 +204,9 @@ impl Shard {
     /// about that fast. Otherwise the old leader is elected again, and the shard has paused for no gain.
     fn flushes_promptly(&mut self, now: Now, home: NodeId) -> bool {
         let commit = self.replica.committed_meta().last().index;
-        let (owed, since) = *self.leader_transfer.home_owes.get_or_insert((commit, now.time));
+        let (owed, since) = *self.leader_transfer.home_flush_check.get_or_insert((commit, now.time));
         let has_flushed = self.replica.lag(home).is_some_and(|lag| lag <= commit.since(owed));
-        self.leader_transfer.home_owes.take_if(|_| has_flushed);
+        self.leader_transfer.home_flush_check.take_if(|_| has_flushed);
         has_flushed && now.time - since < self.replica.config().lease / 2
     }
 }

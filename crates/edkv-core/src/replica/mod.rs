@@ -233,8 +233,8 @@ impl Shard {
             PeerMessage::ChunksStored { transfer, chunks } => self.chunks_stored(now, from, transfer, chunks),
             PeerMessage::GcRequest => self.on_gc_request(now, from),
             PeerMessage::GcAck(gc_ack) => self.on_gc_ack(now, gc_ack),
-            PeerMessage::HistoryQuery(theirs) => self.answer_history_query(from, theirs),
-            PeerMessage::HistoryInfo(info) => self.hear_history(now, from, info),
+            PeerMessage::HistoryQuery(theirs) => self.on_history_query(from, theirs),
+            PeerMessage::HistoryInfo(info) => self.on_history_info(now, from, info),
         }
         self.after_step(now, is_routine, slice);
     }
@@ -251,7 +251,7 @@ impl Shard {
             self.drop_excess_entries(&mut message);
             self.limit_backlog(&mut message);
             self.replica.step(now.time, message);
-            report.into_iter().for_each(|report| self.hear_report(now, from, report));
+            report.into_iter().for_each(|report| self.on_report(now, from, report));
             self.time_answer(now, from);
         }
     }

@@ -147,7 +147,7 @@ impl Shard {
     fn steps(&self, now: Now) -> Vec<Change> {
         let Some(target) = &self.moving.target else { return Vec::new() };
         let membership = self.replica.membership();
-        if self.has_room_for_a_rival(now, target) {
+        if self.old_quorum_may_exist(now, target) {
             return target.holders().filter(|&id| membership.member(id).is_none()).map(Change::Add).collect();
         }
         let coming = target.members.iter().filter_map(|&id| match membership.member(id) {
@@ -169,7 +169,7 @@ impl Shard {
     /// Whether this is a new history, and the nodes that have not joined could be a quorum of the old history if their
     /// fences were lifted or lost. Both nodes of a move count. While this holds, nodes are added only as learners, so
     /// the shard cannot serve.
-    fn has_room_for_a_rival(&self, now: Now, target: &Target) -> bool {
+    fn old_quorum_may_exist(&self, now: Now, target: &Target) -> bool {
         let absent = target.holders().filter(|&id| !self.replica.is_fit(now.time, id));
         self.is_under_replicated() && 2 * absent.count() > target.members.len()
     }
@@ -178,7 +178,7 @@ impl Shard {
         if let Ok(receipt) = self.replica.serving(now.time)
             && self.is_membership_committed()
             && self.replica.membership().member(asker).is_none()
-            && self.have_all_voters_heard(receipt.epoch, receipt.index)
+            && self.is_change_on_all_voters(receipt.epoch, receipt.index)
         {
             let gc_ack = GcAck { history: receipt.history, commit: receipt.index };
             self.output.peer_messages.push((asker, PeerMessage::GcAck(gc_ack)));
@@ -188,7 +188,7 @@ impl Shard {
     /// Whether every voter has flushed the last membership change. A deleted replica may be started again, empty. A
     /// voter that still listed that replica would count a vote that can refuse no log, and one old disk could then win
     /// a unanimous election.
-    fn have_all_voters_heard(&mut self, term: Term, commit: Index) -> bool {
+    fn is_change_on_all_voters(&mut self, term: Term, commit: Index) -> bool {
         self.moving.changed_by.take_if(|(led, _)| *led != term);
         let (_, changed_by) = *self.moving.changed_by.get_or_insert((term, commit));
         let mut lags = self.replica.membership().voters().filter_map(|voter| self.replica.lag(voter.id));

@@ -164,7 +164,7 @@ impl Shard {
         self.search.next_query
     }
 
-    pub(super) fn answer_history_query(&mut self, from: NodeId, asked_by: Option<HistoryId>) {
+    pub(super) fn on_history_query(&mut self, from: NodeId, asked_by: Option<HistoryId>) {
         let committed_meta = self.replica.committed_meta();
         let Some(history) = committed_meta.history().filter(|&ours| Some(ours) != asked_by) else { return };
         if !self.is_fenced() {
@@ -177,7 +177,7 @@ impl Shard {
     /// Supersedes this replica if a majority of the shard's nodes report another history that outranks this one. A
     /// later generation alone is not enough: nodes that lose their disks forget their fences, so a dead history may
     /// have a later generation than the serving history.
-    pub(super) fn hear_history(&mut self, now: Now, from: NodeId, info: HistoryInfo) {
+    pub(super) fn on_history_info(&mut self, now: Now, from: NodeId, info: HistoryInfo) {
         let committed_meta = self.replica.committed_meta();
         let (ours, generation) = (committed_meta.history(), committed_meta.recovery_generation().unwrap_or_default());
         if info.asked_by != ours || self.has_leader() || self.holders().all(|id| id != from) {

@@ -102,7 +102,7 @@ pub enum RecoveryError {
     Gap(#[from] Gap),
     /// A snapshot has no `Begin` record.
     #[error("a snapshot has no beginning")]
-    Headless,
+    MissingBegin,
 }
 
 /// A snapshot whose installing write has not been read yet, and may not exist.
@@ -133,7 +133,7 @@ impl Replay {
             let record = record?;
             let record = postcard::from_bytes(&record)?;
             if let Record::Write(Write { snapshot: Some(_), .. }) = record {
-                match self.unfinished.take().ok_or(RecoveryError::Headless)? {
+                match self.unfinished.take().ok_or(RecoveryError::MissingBegin)? {
                     Unfinished::Loading(store) => self.store = *store,
                     Unfinished::Deferred(begin) => self.reload(begin..number, again.get_or_insert_with(records))?,
                 }
@@ -170,7 +170,7 @@ impl Replay {
                 self.unfinished = Some(Unfinished::Loading(Store::new(self.seed).into()))
             }
             Record::Begin => self.unfinished = Some(Unfinished::Deferred(number)),
-            Record::Keys(chunk) => match self.unfinished.as_mut().ok_or(RecoveryError::Headless)? {
+            Record::Keys(chunk) => match self.unfinished.as_mut().ok_or(RecoveryError::MissingBegin)? {
                 Unfinished::Loading(store) => store.load_chunk(&chunk)?,
                 Unfinished::Deferred(_) => {}
             },

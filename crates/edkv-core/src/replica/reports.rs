@@ -125,7 +125,7 @@ impl Shard {
     }
 
     /// Records a message's report. Call this after the protocol has handled the message.
-    pub(super) fn hear_report(&mut self, now: Now, sender: NodeId, report: Report) {
+    pub(super) fn on_report(&mut self, now: Now, sender: NodeId, report: Report) {
         let (replica, heard) = (&self.replica, &mut self.reports.heard);
         let lease = replica.config().lease;
         let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);

@@ -44,7 +44,8 @@ impl Shard {
     ) -> Result<Receipt, Refusal> {
         let committed = self.serving(now)?;
         let context = self.context(now);
-        let outcome = self.store.execute_all(context, out, commands).map_err(|NeedsWindow| self.push_back(context))?;
+        let outcome =
+            self.store.execute_all(context, out, commands).map_err(|NeedsWindow| self.refuse_write(context))?;
         Ok(match outcome.effect {
             Some(effect) => self.propose(now, effect),
             None => Receipt { index: committed.index.max(outcome.depends_on), ..committed },
@@ -79,7 +80,7 @@ impl Shard {
     pub fn clear(&mut self, now: Now) -> Result<(), Refusal> {
         self.serving(now)?;
         let context = self.context(now);
-        let outcome = self.store.clear(context).map_err(|NeedsWindow| self.push_back(context))?;
+        let outcome = self.store.clear(context).map_err(|NeedsWindow| self.refuse_write(context))?;
         if let Some(effect) = outcome.effect {
             self.propose(now, effect);
         }
@@ -120,7 +121,7 @@ impl Shard {
         self.room(now) > 0 && Some(self.memory_room()) > self.refused_memory_room
     }
 
-    fn push_back(&mut self, refused: Context) -> Refusal {
+    fn refuse_write(&mut self, refused: Context) -> Refusal {
         self.backpressure += 1;
         // Other shards use the same memory, so emptying this window would not help a write that was refused for memory.
         self.refused_memory_room = Some(refused.memory_room).filter(|&room| room < usize::MAX && refused.room > 0);

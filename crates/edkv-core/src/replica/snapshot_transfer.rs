@@ -27,7 +27,7 @@ use crate::flow::{Limits, Sample, Traffic};
 /// The most chunks that may be sent and not yet flushed by the follower.
 pub(super) const CHUNKS_IN_FLIGHT: u64 = 4;
 /// Either side abandons a transfer after this many leases without progress.
-const PATIENCE_IN_LEASES: u32 = 10;
+const TIMEOUT_IN_LEASES: u32 = 10;
 
 /// Identifies one transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,12 +148,12 @@ impl Shard {
     /// Ends finished and stalled transfers, starts a transfer if `may_start`, and requests the chunks that are due.
     /// Returns when the next chunk is due.
     pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &Limits) -> Time {
-        let patience: Duration = self.replica.config().lease * PATIENCE_IN_LEASES;
-        if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > patience) {
+        let timeout: Duration = self.replica.config().lease * TIMEOUT_IN_LEASES;
+        if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > timeout) {
             self.output.garbage.push(Box::new(stalled));
         }
         let is_over = |outgoing: &mut Outgoing| {
-            !self.replica.is_awaiting_snapshot(outgoing.source.to) || now.time - outgoing.progressed_at > patience
+            !self.replica.is_awaiting_snapshot(outgoing.source.to) || now.time - outgoing.progressed_at > timeout
         };
         if let Some(over) = self.outgoing.take_if(is_over) {
             over.others.iter().for_each(|&other| self.abandon_transfer(other));
