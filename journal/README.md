@@ -12,7 +12,7 @@ A page tells how things stood when it was written, and its figures are of that d
 | Where it falls short | [Waiting out a full link](waiting-out-a-full-link.md), [The core that the disk interrupts](the-core-that-the-disk-interrupts.md#what-is-not-mended) |
 | Whether your idea has been tried | [Three ideas that gained nothing](three-ideas-that-gained-nothing.md), [Recycling a follower's records](recycling-a-followers-records.md) |
 
-The pages use [the protocol's words](../docs/internals/protocol.md#words) and [the node's](../ARCHITECTURE.md#a-nodes-words), and these:
+The pages use [the glossary's words](../docs/glossary.md), some under [earlier names](earlier-names.md), and these:
 
 - *Kestrel's load* is 150,000 puts, as many gets and 3,000 syncs a second, on 400,000 keys. *Peak* is ten times that.
 - *The floor* is a server that only answers. No real one can beat it, so it shows what the machine and the benchmark cost.
@@ -142,6 +142,7 @@ Each page begins where the one before fell short.
 - [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
 - [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): losses are inferred from reads, and not taken from the store.
 - [Why `slow` failed, and why faults did not bite](why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
+- [Earlier names](earlier-names.md): we took the field's word wherever it has one. A table translates the older pages.
 
 These four are running records, and are long.
 
