@@ -190,19 +190,19 @@ fn shards_serve_fail_over_and_restart_while_the_meta_group_is_down() -> Result<(
 /// With one replica, an initial node needs no other vote, so only the placement keeps that node from creating the shard
 /// again.
 #[test]
-fn a_founder_with_an_empty_disk_and_the_old_cluster_file_does_not_found_a_moved_shard_again() -> Result<()> {
+fn an_original_node_with_an_empty_disk_and_the_old_cluster_file_does_not_create_a_moved_shard_again() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, ..single() })?;
-    let (mut router, records, founder) = (Router::new(&cluster), Records::small(0..100), cluster.node("a0"));
+    let (mut router, records, original) = (Router::new(&cluster), Records::small(0..100), cluster.node("a0"));
     router.save(&records)?;
     cluster.admin(&AdminOp::Drain("a0".to_owned()))?;
     cluster.wait_ready()?;
-    wait_until_empty(founder)?;
+    wait_until_empty(original)?;
 
-    founder.kill();
-    founder.wipe_disk()?;
-    founder.start()?;
-    assert!(wait_for("a0 to answer", || held(founder))?.is_empty());
-    assert!(is_refusal(&founder.connect()?.call(&["SET", &key_for_shard(0, 6), "stray"])?));
+    original.kill();
+    original.wipe_disk()?;
+    original.start()?;
+    assert!(wait_for("a0 to answer", || held(original))?.is_empty());
+    assert!(is_refusal(&original.connect()?.call(&["SET", &key_for_shard(0, 6), "stray"])?));
     router.check(&records)
 }
 
@@ -239,31 +239,31 @@ fn a_node_with_an_empty_disk_takes_the_placement_from_the_others_and_not_from_it
     let edited = ClusterFile { shards: 5, leader_zones: vec!["c".to_owned()], ..cluster.file().clone() };
     fs::write(cluster.file_path(), edited.to_toml())?;
 
-    let founder = cluster.node("a0");
-    founder.kill();
-    founder.wipe_disk()?;
-    founder.start()?;
+    let original = cluster.node("a0");
+    original.kill();
+    original.wipe_disk()?;
+    original.start()?;
     cluster.wait_ready()
 }
 
 #[test]
-fn blank_founders_that_hear_from_nobody_else_do_not_found_a_moved_shard_again() -> Result<()> {
+fn empty_original_nodes_that_hear_from_nobody_else_do_not_create_a_moved_shard_again() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, ..small() })?;
     let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
     router.save(&records)?;
-    let founders: Vec<&Node> = cluster.replicas(0).collect();
+    let originals: Vec<&Node> = cluster.replicas(0).collect();
     cluster.admin(&AdminOp::Pace(16))?;
-    founders.iter().try_for_each(|founder| cluster.admin(&AdminOp::Drain(founder.id().to_owned())))?;
+    originals.iter().try_for_each(|original| cluster.admin(&AdminOp::Drain(original.id().to_owned())))?;
     cluster.wait_ready()?;
 
     cluster.kill_all();
-    founders.iter().try_for_each(|founder| founder.wipe_disk().and_then(|()| founder.start()))?;
-    let mut client = wait_for("a founder to listen", || founders[0].connect())?;
+    originals.iter().try_for_each(|original| original.wipe_disk().and_then(|()| original.start()))?;
+    let mut client = wait_for("an original node to listen", || originals[0].connect())?;
     let reply = client.call(&["SET", &key_for_shard(0, 6), "stray"])?;
     assert!(format!("{reply:?}").contains("is empty"), "{reply:?}");
     // Even an init does not use these nodes while the others are down.
     assert!(cluster.init(&["--wait=3s"]).is_err());
-    assert!(founders.iter().all(|founder| founder.data_dir().read_dir().map_or(0, Iterator::count) == 0));
+    assert!(originals.iter().all(|original| original.data_dir().read_dir().map_or(0, Iterator::count) == 0));
 
     cluster.nodes().iter().try_for_each(Node::start)?;
     cluster.wait_ready()?;
@@ -271,7 +271,7 @@ fn blank_founders_that_hear_from_nobody_else_do_not_found_a_moved_shard_again() 
 }
 
 #[test]
-fn a_cluster_with_passwords_and_tls_outlives_all_its_founders_and_then_a_power_cut() -> Result<()> {
+fn a_cluster_with_passwords_and_tls_outlives_all_its_original_nodes_and_then_a_power_cut() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, secure: true, ..small() })?;
     let by_data_user = cluster.node("a0").connect()?.call(&["ED.PLACE", r#"{"pace":4}"#])?;
     assert!(format!("{by_data_user:?}").contains("NOPERM"), "{by_data_user:?}");

@@ -81,7 +81,7 @@ async fn a_node_deals_only_with_the_holder_of_a_good_certificate_for_the_name_th
     let greeting = intercept(&listener).await?.1.replace(" a0 b0\n", " b0 a0\n");
     let overheard = answer_as_b0(&listener, &good).await?.context("a0 refused a good certificate")?;
     let details_of = |number| format!("{} 0 {number}\n", overheard.split(' ').next().unwrap_or_default());
-    let details = details_of(cluster.placement().node_named("b0").context("it is a founder")?.number);
+    let details = details_of(cluster.placement().node_named("b0").context("it is an initial node")?.number);
     assert!(is_welcome(&cluster, &greeting, Some(&good), &details).await?);
 
     assert!(!is_welcome(&cluster, &greeting, Some(&good), &details_of(99)).await?);

@@ -40,7 +40,7 @@ fn set(cluster: &Cluster, name: &str, value: &str) -> Result<()> {
 fn check_that_nothing_moves_off(cluster: &Cluster, node: &Node) -> Result<()> {
     thread::sleep(REPAIR_AFTER * 3 / 2);
     let (initial, latest) = (cluster.placement(), cluster.current_placement()?);
-    let number = initial.node_named(node.id()).expect("it is a founder").number;
+    let number = initial.node_named(node.id()).expect("it is an initial node").number;
     let moved = initial.groups_on(number).find(|&group| !latest.group(group).replicas.contains(&number));
     ensure!(moved.is_none(), "group {moved:?} has left {}", node.id());
     Ok(())

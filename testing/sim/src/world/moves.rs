@@ -29,7 +29,7 @@ impl Placements {
     }
 
     fn latest(&self) -> &Target {
-        self.targets.last().expect("there is the founding one")
+        self.targets.last().expect("there is the initial one")
     }
 
     fn publish(&mut self, members: Vec<NodeId>, leaving: Vec<NodeId>) {
