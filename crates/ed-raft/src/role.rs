@@ -146,7 +146,7 @@ impl Role {
             Self::Leader(leader) => {
                 core.store_lease(now, core.config.lease);
                 if leader.review_stall(core, now) {
-                    let limit = leader.recovery_limit(core);
+                    let limit = leader.recovery_limit(core, now);
                     self.step_down(core, now);
                     core.begin_recovery(now, limit);
                 }

@@ -4,7 +4,8 @@
 //! writes and fix nothing. So the leader resigns only if both of these hold:
 //!
 //! - **The leader is stalled.** An entry has waited eight leases, either for the leader's own disk, or to commit while
-//!   almost no bytes reached a quorum. One huge entry on a working link is therefore not a stall.
+//!   almost no bytes reached a quorum. One huge entry on a working link is therefore not a stall. If more bytes
+//!   arrive, but far fewer than a follower could send, the tail has eleven leases to commit.
 //! - **A follower would do better.** A follower has passed a [health probe](crate::probe) without the leader, and the
 //!   stall has continued since. When every disk or link is slow, no probe passes.
 //!
@@ -25,8 +26,12 @@ const LEASES_OF_ASKING: u32 = 5;
 /// A probe must have passed this many leases ago. A fault that all replicas share may end slightly earlier for a
 /// follower.
 const LEASES_SINCE_THE_PROBE: u32 = 2;
-/// Caps `enough_bytes`: a leader that sends this many probes' worth of bytes in five leases is never stalled.
-const MOST_PROBES: u32 = 4;
+/// A leader whose tail is crossing at a fair rate resigns no sooner than this. Writes then resume within 15 leases.
+const LEASES_TO_DRAIN: u32 = 11;
+/// That fair rate, as the bytes of so many probes in five leases.
+const FAIR_PROBES: u64 = 4;
+/// This rate is no stall, however quick a follower's probe was: a full window of the default size crosses in ten leases.
+const AMPLE_PROBES: u64 = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Stall {
@@ -48,6 +53,8 @@ struct Inquiry {
     next_question: Time,
     /// When the inquiry began, or when a quorum last received enough bytes.
     moved_at: Time,
+    /// The bytes that a quorum has received since `moved_at`.
+    moved: u64,
     /// When commits were last slow. Until then, the followers' disks were no better than the leader's.
     slow_commit_at: Time,
 }
@@ -74,7 +81,7 @@ impl Wait {
     fn update(&mut self, now: Time, lease: Duration, reached: Index, last: Index) -> Duration {
         while self.0.pop_front_if(|(goal, _)| *goal <= reached).is_some() {}
         let is_due = self.0.back().is_none_or(|&(goal, since)| goal < last && now - since >= lease / 2);
-        if is_due && reached < last && self.0.len() as u32 <= 2 * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING) {
+        if is_due && reached < last && self.0.len() as u32 <= 2 * LEASES_TO_DRAIN {
             self.0.push_back((last, now));
         }
         self.0.front().map_or(Duration::ZERO, |&(_, since)| now - since)
@@ -95,8 +102,9 @@ impl Leader {
             return self.stall.is_resigning && core.log.is_all_committed();
         }
 
-        let inquiry =
-            self.stall.inquiry.get_or_insert(Inquiry { next_question: now, moved_at: now, slow_commit_at: Time::ZERO });
+        let is_draining = self.probes_moved(core, now) >= FAIR_PROBES && commit_wait < lease * LEASES_TO_DRAIN;
+        let begun = Inquiry { next_question: now, moved_at: now, moved: 0, slow_commit_at: Time::ZERO };
+        let inquiry = self.stall.inquiry.get_or_insert(begun);
         if commit_wait >= lease * LEASES_BEFORE_ASKING {
             inquiry.slow_commit_at = now;
         }
@@ -104,7 +112,7 @@ impl Leader {
             inquiry.next_question = now + lease / 2;
             self.followers.keys().for_each(|&id| core.send(id, Body::Stalled));
         }
-        let is_link_stalled = now - inquiry.moved_at >= lease * LEASES_OF_ASKING;
+        let is_link_stalled = now - inquiry.moved_at >= lease * LEASES_OF_ASKING && !is_draining;
         let is_disk_alone = now - inquiry.slow_commit_at >= lease * LEASES_OF_ASKING;
         let mut passes = self.followers.values().filter_map(|progress| progress.reported?.passing);
         let has_better = passes.any(|(since, _)| now - since >= lease * LEASES_SINCE_THE_PROBE);
@@ -141,15 +149,17 @@ impl Leader {
         let moved =
             self.quorum_value(core, u64::MAX, |it| it.reported.map(|it| it.received.saturating_sub(it.baseline)));
         let enough = self.enough_bytes(core);
-        if let Some(inquiry) = self.stall.inquiry.as_mut().filter(|_| moved >= Some(enough)) {
-            inquiry.moved_at = now;
+        let Some(inquiry) = &mut self.stall.inquiry else { return };
+        inquiry.moved = moved.unwrap_or(0);
+        if inquiry.moved >= enough {
+            (inquiry.moved_at, inquiry.moved) = (now, 0);
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
             reports.for_each(|reported| reported.baseline = reported.received);
         }
     }
 
     /// The bytes that must reach a quorum in five leases: half of what a follower could send, judging by its probe. By
-    /// default this is between 256 KiB and 1 MiB.
+    /// default this is between 256 KiB and 8 MiB.
     fn enough_bytes(&self, core: &RaftCore) -> u64 {
         let config = &core.config;
         // A retiring leader soon refuses writes, so even slow progress will finish its tail.
@@ -157,14 +167,23 @@ impl Leader {
             return config.min_progress_bytes();
         }
         let probes = config.probe_limit().as_nanos() / self.quickest_probe().as_nanos().max(1);
-        config.probe_bytes().max(1) * probes.clamp(1, MOST_PROBES.into()) as u64
+        // A handover is planned work, so its tail is not given up while it crosses at a fair rate.
+        let most = if self.is_handing_over() { FAIR_PROBES } else { AMPLE_PROBES };
+        config.probe_bytes().max(1) * probes.clamp(1, most.into()) as u64
     }
 
-    /// How fast the leader's own probes must pass after it resigns: fast enough to carry [enough
-    /// bytes](Self::enough_bytes).
-    pub(crate) fn recovery_limit(&self, core: &RaftCore) -> Duration {
-        let limit = core.config.probe_limit();
-        (self.quickest_probe() * 2).clamp(limit / MOST_PROBES, limit)
+    /// The rate at which the tail has lately been reaching a quorum, in probes for each five leases.
+    fn probes_moved(&self, core: &RaftCore, now: Time) -> u64 {
+        let Some(inquiry) = self.stall.inquiry.filter(|_| !core.log.is_all_committed()) else { return 0 };
+        let spans = (now - inquiry.moved_at).div_duration_f64(core.config.lease * LEASES_OF_ASKING).max(1.0);
+        (inquiry.moved as f64 / spans) as u64 / core.config.probe_bytes().max(1)
+    }
+
+    /// How fast the leader's own probes must pass if it resigns now: within twice a follower's time, or else at twice
+    /// the rate at which it stalled.
+    pub(crate) fn recovery_limit(&self, core: &RaftCore, now: Time) -> Duration {
+        let (limit, probes) = (core.config.probe_limit(), self.probes_moved(core, now));
+        (self.quickest_probe() * 2).clamp(limit / probes.clamp(FAIR_PROBES, AMPLE_PROBES) as u32, limit)
     }
 
     fn quickest_probe(&self) -> Duration {
