@@ -65,15 +65,20 @@ fn do_planned_work(harness: &mut Harness) -> Result<()> {
 }
 
 /// Keeps the window of shard 0 full. The ordinary clients' puts queue among these, and reveal any loss.
+///
+/// Flow control would keep one heavy writer's tail short. So each put has a new connection, which counts as light, and a
+/// whole window of puts is sent at once.
 fn put_large_values(cluster: &Cluster, is_over: &AtomicBool) {
     let (key, value) = (format!("{{{}}}large", key_for_shard(0, cluster.file().shards)), "x".repeat(LARGE_VALUE_BYTES));
-    let put_until_refused = || -> Result<()> {
-        let mut connection = cluster.leader(0).context("no node leads")?.connect()?;
-        while !is_over.load(Relaxed) && connection.call(&["SET", &key, &value])?.as_str() == Some("OK") {}
-        Ok(())
+    let put_a_window = || -> Result<()> {
+        let leader = cluster.leader(0).context("no node leads")?;
+        let puts = cluster.file().window.bytes / LARGE_VALUE_BYTES as u64;
+        let mut connections = (0..puts).map(|_| leader.connect()).collect::<Result<Vec<_>>>()?;
+        connections.iter_mut().try_for_each(|connection| connection.send(&["SET", &key, &value]))?;
+        connections.iter_mut().try_for_each(|connection| connection.receive().map(drop))
     };
     while !is_over.load(Relaxed) {
-        if put_until_refused().is_err() {
+        if put_a_window().is_err() {
             thread::sleep(Duration::from_millis(10));
         }
     }
