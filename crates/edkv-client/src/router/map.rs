@@ -34,6 +34,8 @@ struct Shard {
     /// `info.leader` is not updated; use the `leader` field below.
     info: ShardInfo,
     leader: Option<NodeId>,
+    /// Whether a `MOVED` named that leader, which has refused nothing since.
+    is_redirected: bool,
 }
 
 impl Map {
@@ -44,7 +46,10 @@ impl Map {
         }
         let mut map = Self::default();
         map.learn_nodes(nodes);
-        map.shards = shards.into_iter().map(|info| Shard { leader: map.named_leader(&info), info }).collect();
+        map.shards = shards
+            .into_iter()
+            .map(|info| Shard { leader: map.named_leader(&info), info, is_redirected: false })
+            .collect();
         Some(map)
     }
 
@@ -136,9 +141,12 @@ impl Map {
 
     /// Updates the shard's leader from a refusal, unless `from` is no longer the cached leader.
     pub(super) fn learn_from_refusal(&mut self, shard: u32, from: NodeId, refusal: &ErrorReply) {
-        let leader = &mut self.shards[shard as usize].leader;
+        let Shard { leader, is_redirected, .. } = &mut self.shards[shard as usize];
+        if *leader != Some(from) {
+            return;
+        }
+        *is_redirected = matches!(refusal, ErrorReply::Moved { .. });
         match refusal {
-            _ if *leader != Some(from) => {}
             ErrorReply::Moved { address, .. } => {
                 *leader = self.nodes.iter().position(|node| node.info.address == *address).map(NodeId);
                 self.lacks_a_node |= leader.is_none();
@@ -155,13 +163,15 @@ impl Map {
 
     /// Applies a row of `ED.SHARDS`. A newer epoch always wins. For a shard that is making no progress, any leader that
     /// is not suspect is worth trying, whatever the epoch.
+    /// But a `MOVED` that is being followed comes first, since the answer may be older.
     pub(super) fn learn_shard(&mut self, info: ShardInfo, is_in_doubt: bool) {
         let leader = self.named_leader(&info);
         self.lacks_a_node |= info.leader.is_some() && leader.is_none();
-        let is_worth_trying = is_in_doubt && leader.is_some_and(|leader| !self.is_suspect(leader));
+        let is_redirected = self.shards[info.shard as usize].is_redirected && self.trusted_leader(info.shard).is_some();
+        let is_worth_trying = is_in_doubt && !is_redirected && leader.is_some_and(|leader| !self.is_suspect(leader));
         let shard = &mut self.shards[info.shard as usize];
         if info.epoch > shard.info.epoch || is_worth_trying {
-            *shard = Shard { info, leader };
+            *shard = Shard { info, leader, is_redirected: false };
         } else if info.epoch == shard.info.epoch {
             shard.info.replicas = info.replicas;
         }
@@ -178,5 +188,27 @@ impl Map {
 
     fn named_leader(&self, info: &ShardInfo) -> Option<NodeId> {
         self.by_name.get(info.leader.as_ref()?).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_answer_does_not_undo_a_redirection_until_the_new_node_has_refused() {
+        let [a, b] = [NodeId(0), NodeId(1)];
+        let node = |name: &str| NodeInfo { id: name.into(), zone: name.into(), address: name.into() };
+        let (leader, replicas) = (Some("a".into()), vec!["a".into(), "b".into()]);
+        let late = ShardInfo { shard: 0, slots: 0..=0, epoch: 1, leader, home_zone: "a".into(), replicas };
+        let mut map = Map::new(vec![node("a"), node("b")], vec![late.clone()]).unwrap();
+
+        map.learn_from_refusal(0, a, &ErrorReply::Moved { slot: 0, address: "b".into() });
+        map.learn_shard(late.clone(), true);
+        assert_eq!(map.trusted_leader(0), Some(b));
+
+        map.learn_from_refusal(0, b, &ErrorReply::TryAgain("no lease".into()));
+        map.learn_shard(late, true);
+        assert_eq!(map.trusted_leader(0), Some(a));
     }
 }
