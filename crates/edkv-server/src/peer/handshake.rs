@@ -17,6 +17,7 @@
 //! ```
 
 use std::io;
+use std::io::ErrorKind::{ConnectionRefused, ConnectionReset, UnexpectedEof};
 use std::time::Duration;
 
 use ed_raft::NodeId;
@@ -55,7 +56,13 @@ pub(crate) struct Caller {
 pub(super) async fn dial(cluster: &Cluster, to: NodeId, worker: usize, mut failed: impl FnMut()) -> (Stream, u64) {
     let (mut pause, mut last_refusal) = (REDIAL.0, String::new());
     loop {
-        match timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, to, worker)).await.unwrap_or_else(|late| Err(late.into())) {
+        let outcome =
+            timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, to, worker)).await.unwrap_or_else(|late| Err(late.into()));
+        match outcome.as_ref().map_err(io::Error::kind) {
+            Err(ConnectionRefused | ConnectionReset | UnexpectedEof) => cluster.closed_peers.lock().insert(to),
+            _ => cluster.closed_peers.lock().remove(&to),
+        };
+        match outcome {
             Ok(connected) => return connected,
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied && error.to_string() != last_refusal => {
                 last_refusal = error.to_string();

@@ -5,7 +5,8 @@ use edkv_cluster::NodeEntry;
 use edkv_cluster::{Placement, Settings};
 use edkv_core::rebalance::{Availability, Detector, Leaders};
 use edkv_secure::PeerTls;
-use std::collections::HashMap;
+use parking_lot::Mutex;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use tokio::sync::{Notify, watch};
@@ -34,6 +35,8 @@ pub(crate) struct Cluster {
     pub(super) detector: Detector,
     pub(crate) availability: Availability,
     pub(crate) foreign_callers: ForeignCallers,
+    /// The peers that refused or closed the latest dial, as a dead process does. Most partitions are silent instead.
+    pub(crate) closed_peers: Mutex<BTreeSet<NodeId>>,
     /// Notified when the node learns that it has been removed from the cluster.
     pub(crate) removed: Notify,
     /// Given the `max_memory` of each new placement.
@@ -62,6 +65,7 @@ impl Cluster {
             detector: Detector::default(),
             availability: Availability::new(shards),
             foreign_callers: ForeignCallers::default(),
+            closed_peers: Mutex::default(),
             removed: Notify::new(),
             memory,
             placement: watch::Sender::new(Arc::new(placement)),

@@ -23,8 +23,11 @@ impl LocalHost {
         let local = self.replicas.with_shard(shard, |shard| {
             let (replica, epoch) = (shard.replica(), shard.replica().committed_meta().epoch());
             let leader = replica.leader().filter(|&leader| leader != replica.id() || epoch == replica.term());
+            // An unverified voter may have forgotten later terms, so gossip could name the leader that sends clients here.
+            let may_be_stale = !replica.is_verified() && replica.membership().is_voter(replica.id());
+            let term = if may_be_stale { Term(u64::MAX) } else { replica.term() };
             // A replica that is no longer a member hears from no leader even when the shard is healthy, so ignore it.
-            (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader, replica.term()))
+            (leader.is_some() || !shard.is_unwanted()).then_some((epoch, leader, term))
         });
         match (local.flatten(), self.cluster.leaders.of(shard)) {
             (Some((epoch, leader, term)), Some(heard)) if heard.epoch <= term || heard.leader == self.cluster.id() => {
@@ -36,12 +39,14 @@ impl LocalHost {
     }
 
     /// Where to send a Redis client for `shard`: to the leader, or else to the local replica's
-    /// [guess](ed_raft::Replica::guess).
+    /// [guess](ed_raft::Replica::guess), unless that names a dead node. Some libraries would dial that node for ever.
     pub(crate) fn redirection(&self, shard: u32, now: Now) -> Refusal {
         let leader = self.leader_info(shard).1;
         let guess =
             leader.is_none().then(|| self.replicas.with_shard(shard, |shard| shard.replica().guess(now.time))?);
-        guess.flatten().unwrap_or(Refusal::NotLeader(leader))
+        let is_dead =
+            |guess: &_| matches!(guess, Refusal::NotLeader(Some(id)) if self.cluster.closed_peers.lock().contains(id));
+        guess.flatten().filter(|guess| !is_dead(guess)).unwrap_or(Refusal::NotLeader(leader))
     }
 }
 

@@ -46,18 +46,23 @@ fn any_node_names_any_leader_even_of_shards_that_it_has_no_part_in() -> Result<(
     all_agree()
 }
 
-/// A client may follow `MOVED` indefinitely, with a new connection each time.
-#[test]
-fn redirections_end_even_if_every_node_is_alone_and_two_have_led() -> Result<()> {
-    let cluster = start(led_by_a0())?;
-    let key = key_for_shard(0, cluster.file().shards);
-    let next_after = |node: &Node| match node.connect()?.call(&["SET", &key, "v"])? {
+/// Where `node` sends a stock client for shard 0. `None` stands for `CLUSTERDOWN`.
+fn redirection<'a>(cluster: &'a Cluster, node: &Node) -> Result<Option<&'a Node>> {
+    match node.connect()?.call(&["SET", &key_for_shard(0, cluster.file().shards), "v"])? {
         Reply::Error(ErrorReply::Moved { address, .. }) => {
             Ok(cluster.nodes().iter().find(|other| other.addresses().client.to_string() == address))
         }
         Reply::Error(ErrorReply::ClusterDown(_)) => Ok(None),
         other => bail!("{} answers {other:?}", node.id()),
-    };
+    }
+}
+
+/// A client may follow `MOVED` indefinitely, with a new connection each time.
+#[test]
+fn redirections_end_even_if_every_node_is_alone_and_two_have_led() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let key = key_for_shard(0, cluster.file().shards);
+    let next_after = |node| redirection(&cluster, node);
     let first = cluster.node("a0");
     cluster.change_network(|network| network.isolate(&["a0"]));
     wait_until("a0 to send clients on", || Ok(next_after(first)?.is_some()))?;
@@ -75,6 +80,45 @@ fn redirections_end_even_if_every_node_is_alone_and_two_have_led() -> Result<()>
     connection.call(&["ED.HOLD", "0"])?;
     assert!(matches!(connection.call(&["GET", &key])?, Reply::Error(ErrorReply::ClusterDown(_))));
     assert!(first.shards()?.iter().all(|shard| shard.leader.is_none()));
+    Ok(())
+}
+
+/// Some libraries never get over being sent to a dead node.
+#[test]
+fn a_leader_whose_followers_were_killed_sends_no_client_to_them() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let leader = cluster.node("a0");
+    ["b0", "c0"].into_iter().for_each(|id| cluster.node(id).kill());
+    wait_until("a0 to say that the shard is down", || Ok(redirection(&cluster, leader)?.is_none()))?;
+    let nodes = leader.connect()?.call(&["CLUSTER", "NODES"])?;
+    assert!(nodes.as_str().is_some_and(|nodes| nodes.contains("myself,master")), "{:?}", nodes.as_str());
+    Ok(())
+}
+
+#[test]
+fn a_follower_on_an_old_disk_sends_no_client_back_to_the_leader_that_names_it() -> Result<()> {
+    // Nodes a1, b1 and c1 hold no replica of the shard, and carry the gossip.
+    let cluster = start(Options { shards: 1, nodes_per_zone: 2, threads: Threads::Each(1), ..led_by_a0() })?;
+    let [leader, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    for follower in [b0, c0] {
+        follower.kill();
+        follower.save_disk()?;
+        follower.start()?;
+        cluster.wait_ready()?;
+    }
+    leader.restart()?;
+    cluster.wait_ready()?;
+    let epoch = leader.shards()?[0].epoch;
+
+    cluster.change_network(|network| {
+        [("a0", "b0"), ("a0", "c0"), ("b0", "c0")].iter().for_each(|it| network.partition(it.0, it.1))
+    });
+    let named = wait_for("a0 to send clients on", || redirection(&cluster, leader)?.context("it does not"))?;
+    named.kill();
+    named.restore_disk()?;
+    named.start()?;
+    wait_until("the gossip to reach the follower", || Ok(named.shards()?[0].epoch >= epoch))?;
+    assert_eq!(redirection(&cluster, named)?.map(Node::id), None);
     Ok(())
 }
 
