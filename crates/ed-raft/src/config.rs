@@ -50,6 +50,11 @@ impl Config {
         self.batch_bytes
     }
 
+    /// For how long probes may share one padding. A probe that does so seems quicker than it is, by up to this much.
+    pub fn padding_span(&self) -> Duration {
+        self.lease / 16
+    }
+
     /// The fewest bytes that count as progress during a shutdown. Heartbeats alone add up to less.
     pub(crate) fn min_progress_bytes(&self) -> u64 {
         self.probe_bytes() / 64 + 1

@@ -74,7 +74,7 @@ pub enum Body {
     StallReport(StallReport),
     /// From a replica that is testing whether it could lead. Holds the test's start time. The host sends it on the
     /// connection for entries, behind [`Config::probe_bytes`](crate::Config::probe_bytes) of padding. Probes on one
-    /// connection within one lease may share their padding.
+    /// connection within [`Config::padding_span`](crate::Config::padding_span) may share their padding.
     HealthProbe(Time),
     /// The response to [`Body::HealthProbe`], sent after the responder has flushed a write.
     HealthProbeAck(Time),

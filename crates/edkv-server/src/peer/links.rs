@@ -67,8 +67,9 @@ impl Links {
             queued.len() >= KEPT_BYTES && !matches!(peer_message, PeerMessage::SnapshotChunk { .. }) && is_stuck();
         if queued.len() < MAX_QUEUED_BYTES && !is_futile {
             if let Some((now, lease)) = probe.filter(|&(now, _)| now >= link.padded_until.get()) {
-                link.padded_until.set(now + lease);
-                Frame::Padding(vec![0; Config::default().probe_bytes() as usize]).encode(&mut queued);
+                let config = Config { lease, ..Config::default() };
+                link.padded_until.set(now + config.padding_span());
+                Frame::Padding(vec![0; config.probe_bytes() as usize]).encode(&mut queued);
             }
             Frame::PeerMessage { shard, peer_message }.encode(&mut queued);
         }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use edkv_cluster::Timing;
-use edkv_lab::{Cluster, Flushes, LinkLimit, Options};
-use edkv_wire::Receipt;
+use edkv_lab::{Cluster, Flushes, LinkLimit, Options, Threads};
+use edkv_wire::{Receipt, key_for_shard};
 
 use crate::support::{Router, is_lost, led_by_a0, receipt, start, wait_until};
 
@@ -120,4 +120,40 @@ fn a_leader_is_replaced_while_one_huge_entry_crawls_over_its_own_links() -> Resu
     // This put would take 48 leases to cross the link.
     put(&cluster, 3 << 20)?;
     wait_until("another replica leads", || Ok(epoch(&cluster).is_ok_and(|epoch| epoch > before)))
+}
+
+#[test]
+fn a_leader_is_replaced_while_its_window_drains_over_links_that_are_only_fairly_narrow() -> Result<()> {
+    let cluster = cluster_of(3)?;
+    let before = epoch(&cluster)?;
+    // That is 1.5 MiB in five leases, so these would take 40 leases to cross.
+    limit_links(&cluster, &["a0"], LinkLimit { bytes_per_second: Some(300 << 10), ..LinkLimit::default() });
+    put_at_once(&cluster, KEY, 3)?;
+    wait_until("another replica leads", || Ok(epoch(&cluster).is_ok_and(|epoch| epoch > before)))
+}
+
+/// The second shard's probe must not seem quick for following the padding of the first shard's.
+#[test]
+fn shards_that_stall_in_turn_keep_their_leader_on_links_that_are_all_slow() -> Result<()> {
+    let timing = Timing { lease: LEASE, ..led_by_a0().timing };
+    let cluster = start(Options { shards: 2, timing, threads: Threads::Each(1), ..led_by_a0() })?;
+    let before = cluster.node("a0").shards()?;
+    let limit = LinkLimit { bytes_per_second: Some(300 << 10), ..LinkLimit::default() };
+    limit_links(&cluster, &["a0", "b0", "c0"], limit);
+    for shard in 0..2 {
+        put_at_once(&cluster, &key_for_shard(shard, 2), 2)?;
+        thread::sleep(LEASE * 3 / 4);
+    }
+    thread::sleep(LEASE * 14);
+    assert_eq!(cluster.node("a0").shards()?, before);
+    Ok(())
+}
+
+/// Has `a0` take one transaction of so many `values` of 4 MiB.
+fn put_at_once(cluster: &Cluster, key: &str, values: usize) -> Result<()> {
+    let (mut connection, value) = (cluster.node("a0").connect()?, "x".repeat(4 << 20));
+    connection.call(&["MULTI"])?;
+    (0..values).try_for_each(|number| connection.call(&["SET", &format!("{{{key}}}{number}"), &value]).map(drop))?;
+    assert_eq!(connection.call(&["EXEC"])?.as_array().map(<[_]>::len), Some(values));
+    Ok(())
 }

@@ -286,9 +286,8 @@ fn send(from: usize, to: NodeId, shard: u32, peer_message: PeerMessage, io: &mut
         FRAME_BYTES + postcard::experimental::serialized_size(&peer_message).expect("it can be encoded") as u64;
     io.outcome.snapshots +=
         u64::from(matches!(peer_message, PeerMessage::SnapshotChunk { chunk: SnapshotChunk::End(_), .. }));
-    // The health probes of one lease share their padding.
     if peer_message.is_health_probe() && io.padded_until.get(&route).is_none_or(|&until| io.event_queue.now >= until) {
-        io.padded_until.insert(route, io.event_queue.now + config.lease);
+        io.padded_until.insert(route, io.event_queue.now + config.padding_span());
         bytes += config.probe_bytes();
     }
     io.network.write(route, bytes, Frame::PeerMessage(shard, Box::new(peer_message)));
