@@ -130,7 +130,8 @@ impl Shard {
         let lease = replica.config().lease;
         let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);
         let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
-        let clock = measured.map(|bounds| (bounds, now.time)).or(earlier);
+        // A thread that has waited for the lock may bring older bounds, which would drift before the lease ends.
+        let clock = earlier.into_iter().chain(measured.map(|bounds| (bounds, now.time))).max_by_key(|&(_, at)| at);
 
         // A follower gets reports only from its leader, so its reports from other members are stale.
         let is_following = replica.leader() == Some(sender);

@@ -77,3 +77,21 @@ fn a_leaders_late_worker_does_not_give_up_the_lease_that_its_lease_probes_have_w
     group.tick();
     assert!(group.serves(0));
 }
+
+#[test]
+fn a_leaders_late_worker_does_not_bring_back_bounds_on_a_clock_that_have_since_drifted() {
+    let mut group = Group::new();
+    let long_ago = group.await_heartbeat();
+    let heartbeats = group.collect(0, long_ago);
+    group.carry(long_ago, 0, 1, heartbeats);
+    let answers = group.collect(1, long_ago);
+    group.cut_off.insert(2);
+    for _ in 0..100 {
+        (0..20).for_each(|_| group.tick());
+        group.now.unix_ms += 1;
+    }
+    group.carry(long_ago, 1, 0, answers);
+
+    let time = group.shards[0].wall_time(group.now);
+    assert_eq!([time.earliest_ms, time.latest_ms], [group.now.unix_ms; 2]);
+}
