@@ -943,7 +943,7 @@ Found by torture's `greedy`, in three runs of eight on a busy machine. Held by `
 - **Puts run out of time** when five nodes and their load share one core with other programs. The windows are then full by age, on all shards.
 - **The full form failed its one run since `ED.RESUME`,** with 3 replicas, in the dev build, at a load average of 50 to 175. It kept the five promises and `max_memory`. An election at about 7 s lost 2 unsynced writes and failed 5 calls.
   While memory was full, 13,024 of 10.3 million calls failed, the first after 5 s at a full window. Neither is explained. Earlier runs failed 12 to 23% there, but under another load, so the figures do not compare.
-- **A survey's late answer can undo a newer `MOVED`** in the Rust client, at the cost of one more redirection. That is probably why the scenario "a refused write is sent again" failed while an earlier design sent `ED.RESUME` after every kind of refusal.
+- **A survey's late answer could undo a newer `MOVED`** in the Rust client (since mended), at the cost of one more redirection. That is probably why the scenario "a refused write is sent again" failed while an earlier design sent `ED.RESUME` after every kind of refusal.
 
 ## Memory: the shares left no slack
 
@@ -955,3 +955,25 @@ to nobody, and comes out of the keys' share. That covers a small overshoot, and 
 [The last independent check](independent-checks.md) saw third replicas up to 290,000 entries behind under a sustained flood on six shards, with no fault. The same happens if a node counts as busy by the
 older rule, so that rule is not the cause. A lag grows by a whole second of writes at a time, which suggests a follower that waits for a snapshot. Our guess, not traced: the log's buffer
 holds only about 120 ms of such a flood, so one hiccup calls for a snapshot, and each snapshot causes a hiccup in other shards. Pacing begins only after a second, and only if writers are already waiting.
+
+## Raft: a leader on a fairly narrow link paused writes for as long as its window took to cross
+
+With eight shards and links of 2.5 MB/s, no write was durable for over 16 s, though both followers were well. See [links that are only fairly narrow](replacing-a-stalled-leader.md#links-that-are-only-fairly-narrow).
+
+Found on real processes. Held by `a_leader_is_replaced_while_its_window_drains_over_links_that_are_only_fairly_narrow` and `shards_that_stall_in_turn_keep_their_leader_on_links_that_are_all_slow`.
+
+## Expiry: a late thread brought back old bounds on a clock
+
+A thread that had waited 600 ms for a shard's lock replaced a follower's newer clock bounds with older ones. These drifted while the lease still ran, so the leader's right clock was outvoted, and a key expired 100 ms late.
+
+Found by `edkv-sim node`, seed 9,639, under `history`. Held by `a_leaders_late_worker_does_not_bring_back_bounds_on_a_clock_that_have_since_drifted`.
+
+## Routing: a guess named a dead follower, and an old disk closed a loop
+
+[Both were known](sending-stock-clients-on.md#what-it-costs). A node now names no follower that refused or closed its latest dial. A dead machine is silent, so it is still named. An unverified voter names only a leader that it hears itself.
+
+Held by `a_leader_whose_followers_were_killed_sends_no_client_to_them` and `a_follower_on_an_old_disk_sends_no_client_back_to_the_leader_that_names_it`.
+
+## Torture: `slow-handovers` could not fill its window
+
+Flow control keeps one heavy writer's tail short, so the scenario's one connection reached half a window only by luck. Now 64 new connections each send one value at once. The steps, the half-full window that each waits for, and the checks are unchanged.

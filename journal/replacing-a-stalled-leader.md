@@ -45,10 +45,30 @@ The simulator found all but the last (`22d2926`, `939e7fa`).
 - *Probation can live in memory.* A restart forgot it. Now a restarted home, and a restarted leader with a tail, begin on probation.
 - *Only entries count as bytes.* With 64 shards, the heartbeats that had queued behind one huge entry took seconds to cross, and the leader resigned. Now every byte on the shard's connection counts.
 
+## Links that are only fairly narrow
+
+At first 1 MiB a second always counted as progress. A window that had filled before the link narrowed then took up to 15 s to cross, beside two healthy followers.
+Now the bar is half of a follower's rate, up to 8 MiB a second, and a tail that moves at over 1 MiB a second has eleven leases. The price is that tail: before, it was late and kept.
+Twelve leases gave an outage of 3.0 s. Eight for every case would be simpler, and would lose the tails that need 1.6 to 2.2 s.
+
+Eight writers of 256 KiB began as the fault did. The longest time without a durable write, in seconds, in development builds, through a proxy in Python, at a load average of 30 to 45:
+
+| The leader's links | Before | After |
+|---|---|---|
+| 2.5 MB/s | 7.1 | 2.6, with twelve leases |
+| 5 MB/s | 4.0 | 2.3 |
+| 9 MB/s | 1.4 | 2.0, with no election |
+| 2.5 MB/s, 8 shards | over 16 | 1.9, 1.9, 2.3, 2.4, **3.1, 3.7, 5.8** |
+
+In the runs of 3.1 and 3.7 s the leader had resigned by 2.6 s, and its successors were slow to settle. The run of 5.8 s was not traced. The lead never flapped: a replica that has resigned must now pass its probes at twice the rate that it resigned for.
+
+The higher bar exposed a flaw. Probes within one lease shared their padding, so a later one seemed to take no time, and with every link at 3 MB/s one shard of eight held a needless election. They now share it for a sixteenth of a lease.
+
 ## What is left
 
 - "Very narrow" and "slow, with one huge entry" differ only in degree, and the two aims conflict between them. A lone entry may crawl at 64 KiB a second, and no write is taken meanwhile.
-  A deep queue must move at up to 1 MiB a second.
+  A deep queue must move at up to 8 MiB a second.
+- A leader on such a link resigns even if `edkv home` is waiting to move its shard, since the handover cannot begin until the queue has drained. At 1.5 MB/s that lost 11 of 24 unsynced puts. SIGTERM at 1.2 MB/s lost none.
 - A fault that lets 256 KiB through but stops larger messages makes the lead flap. No real link is known to do that.
 - A replication thread that is stuck cannot resign. It loses the lead as before, when its pulses end after ten leases, and its tail is lost.
 - Probes were not tried on a large cluster. Each restarted home node sends 256 KiB on each of its connections, once it has caught up.

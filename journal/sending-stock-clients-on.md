@@ -57,6 +57,8 @@ tell. We chose to help in the single fault at the price of the double one.
 
 A leader that restarts during its partition has forgotten its guess. A replica that comes back with an old disk, and hears gossip but no other replica, can name the old leader that names it.
 
+That loop, and the guess of a follower whose process has died, were [mended later](bugs-found.md#routing-a-guess-named-a-dead-follower-and-an-old-disk-closed-a-loop).
+
 ## After a kill: whether the server can help
 
 It could, but only by a trick for one library, and we built none. These trials were against two scripted nodes, three times each.
