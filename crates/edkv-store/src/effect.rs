@@ -14,8 +14,14 @@ pub const MAX_EFFECT_BYTES: usize = 16 << 20;
 
 /// An effect or chunk could not be decoded. No part of it was applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed effect or snapshot chunk")]
-pub struct Malformed;
+pub enum DecodeError {
+    /// No build writes these bytes.
+    #[error("malformed effect or snapshot chunk")]
+    Malformed,
+    /// A change has a kind that this build does not know.
+    #[error("a change of kind {0} was written by a newer edkv; upgrade this node")]
+    UnknownKind(u32),
+}
 
 /// What a change does. A variant's position is its code on disk, so add new variants at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +38,25 @@ pub(crate) enum Kind {
     Delete,
     /// Deletes every key.
     Clear,
+    /// Sets or removes members of a sorted set. Removing the last member deletes the key.
+    Members,
+}
+
+/// The newest format of effects and snapshot chunks that this build reads and writes.
+pub const FORMAT_VERSION: u32 = 2;
+
+impl Kind {
+    /// The first format that has this kind. An older build cannot read it.
+    ///
+    /// This is the only place that says what needs a new format. See [`Transaction::limit_format`].
+    ///
+    /// [`Transaction::limit_format`]: crate::Transaction::limit_format
+    pub(crate) fn format_version(self) -> u32 {
+        match self {
+            Self::String | Self::Fields | Self::Expiry | Self::Copy | Self::Delete | Self::Clear => 1,
+            Self::Members => 2,
+        }
+    }
 }
 
 /// One change to one key.
@@ -60,6 +85,14 @@ impl<'a> Change<'a> {
     pub(crate) fn delete(key: &'a [u8]) -> Self {
         Self { kind: Kind::Delete, key, expires_at: None, body: &[] }
     }
+
+    /// The change's encoding, in an allocation of its own.
+    pub(crate) fn to_shared(self) -> Arc<[u8]> {
+        const LONGEST_HEADER: usize = 24;
+        let mut bytes = Vec::with_capacity(LONGEST_HEADER + self.key.len() + self.body.len());
+        encode(&self, &mut bytes);
+        bytes.into()
+    }
 }
 
 /// Appends a [`Change`], or one element of a change's body, to `out`.
@@ -83,13 +116,13 @@ pub fn strings_in(effect: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// The changes in a snapshot chunk, each with its key. Any subsequence of them is a valid chunk.
-pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>, Malformed> {
+pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>, DecodeError> {
     validate(chunk)?;
     Ok(decode::<Change>(chunk).map(|(change, encoded)| (change.key, encoded)))
 }
 
 /// Checks that an effect or a chunk can be decoded to its end, bodies included.
-pub fn validate(bytes: &[u8]) -> Result<(), Malformed> {
+pub fn validate(bytes: &[u8]) -> Result<(), DecodeError> {
     decode_checked(bytes, |_, _| {})
 }
 
@@ -97,11 +130,17 @@ pub fn validate(bytes: &[u8]) -> Result<(), Malformed> {
 pub(crate) fn decode_checked<'a>(
     bytes: &'a [u8],
     mut visit: impl FnMut(Change<'a>, &'a [u8]),
-) -> Result<(), Malformed> {
+) -> Result<(), DecodeError> {
     let whole: usize = decode::<Change>(bytes)
         .take_while(|(change, _)| change.has_valid_body())
         .inspect(|&(change, encoded)| visit(change, encoded))
         .map(|(_, encoded)| encoded.len())
         .sum();
-    if whole == bytes.len() { Ok(()) } else { Err(Malformed) }
+    match &bytes[whole..] {
+        [] => Ok(()),
+        rest => match (postcard::from_bytes::<u32>(rest), postcard::from_bytes::<Kind>(rest)) {
+            (Ok(code), Err(_)) => Err(DecodeError::UnknownKind(code)),
+            _ => Err(DecodeError::Malformed),
+        },
+    }
 }

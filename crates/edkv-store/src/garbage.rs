@@ -49,7 +49,10 @@ impl Garbage {
                 self.collection_bytes >= LARGE_BYTES
             }
             Undo::Cleared(_) => true,
-            Undo::Replaced { record: Record::Packed(_), .. } | Undo::Created { .. } | Undo::Nothing => false,
+            Undo::Replaced { record: Record::Packed(_), .. }
+            | Undo::Created { .. }
+            | Undo::Edited { .. }
+            | Undo::Nothing => false,
         }
     }
 }

@@ -95,9 +95,13 @@ impl Keyspace {
         }
     }
 
-    /// Undoes the newest change, if there is one. The other fields are stale until [`Self::drop_speculation`].
-    pub(crate) fn undo_last(&mut self) -> bool {
-        self.undo_log.pop_back().map(|last| last.undo.play(&mut self.table)).is_some()
+    /// Undoes the newest change, if there is one, and returns the work done. The other fields are stale until
+    /// [`Self::drop_speculation`].
+    pub(crate) fn undo_last(&mut self) -> Option<usize> {
+        let undo = self.undo_log.pop_back()?.undo;
+        let cost = undo.cost(&self.table);
+        undo.play(&mut self.table);
+        Some(cost)
     }
 
     pub(crate) fn drop_speculation(&mut self) {

@@ -49,12 +49,12 @@ mod watch;
 mod work;
 
 pub use commands::{COMMANDS, Spec, fits_arity, lookup};
-pub use effect::{Effect, MAX_EFFECT_BYTES, Malformed, split_chunk, strings_in, validate};
+pub use effect::{DecodeError, Effect, FORMAT_VERSION, MAX_EFFECT_BYTES, split_chunk, strings_in, validate};
 pub use garbage::Garbage;
 pub use scan::{CURSOR_BITS, Scan};
 pub use snapshot::Snapshot;
 pub use store::{CommitError, Store};
 pub use table::prefetch::{PREFETCH_KEYS, Prefetch};
-pub use transaction::{Context, Growth, NeedsWindow, OUT_OF_MEMORY, Outcome, Transaction};
+pub use transaction::{Context, Growth, MustWait, OUT_OF_MEMORY, Outcome, Transaction};
 pub use watch::Watch;
 pub use work::{TooMuchWork, Work};

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use crate::effect::{Change, Kind, encode};
+use crate::effect::{Change, Kind};
 use crate::table::prefetch::{fetch_counts, fetch_shared};
 use crate::types::{Collection, Value};
 
@@ -14,6 +14,9 @@ pub(crate) const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 pub(crate) const fn allocation(bytes: usize) -> usize {
     (COUNTS_BYTES + bytes) * 9 / 8
 }
+
+/// The expiry of something that never expires, where times are compared.
+pub(crate) const NEVER: u64 = u64::MAX;
 
 const WELL_FORMED: &str = "a packed record was validated, or encoded here";
 
@@ -27,6 +30,7 @@ pub(crate) enum Record {
     Indexed(Arc<Indexed>),
 }
 
+#[derive(Clone)]
 pub(crate) struct Indexed {
     pub key: Box<[u8]>,
     pub expires_at: Option<u64>,
@@ -35,10 +39,7 @@ pub(crate) struct Indexed {
 
 impl Record {
     pub(crate) fn pack(change: &Change) -> Self {
-        const LONGEST_HEADER: usize = 24;
-        let mut bytes = Vec::with_capacity(LONGEST_HEADER + change.key.len() + change.body.len());
-        encode(change, &mut bytes);
-        Self::Packed(bytes.into())
+        Self::Packed(change.to_shared())
     }
 
     pub(crate) fn indexed(key: &[u8], expires_at: Option<u64>, collection: Collection) -> Self {
@@ -80,8 +81,20 @@ impl Record {
         }
     }
 
+    /// The last millisecond in which all of the record exists, and the last in which any of it does. They differ for
+    /// a collection whose elements expire.
+    pub(crate) fn expiries(&self) -> (u64, u64) {
+        let (first, last) = match self {
+            Self::Packed(_) => (NEVER, NEVER),
+            Self::Indexed(indexed) => indexed.collection.expiries(),
+        };
+        let key = self.expires_at().unwrap_or(NEVER);
+        (first.min(key), last.min(key))
+    }
+
+    /// Whether the key has expired, or every element of its collection has.
     pub(crate) fn is_expired(&self, now_ms: u64) -> bool {
-        self.expires_at().is_some_and(|last| last < now_ms)
+        self.expiries().1 < now_ms
     }
 
     pub(crate) fn value(&self) -> Value<'_> {
@@ -114,7 +127,7 @@ impl Record {
                 let Change { key, body, .. } = unpack(bytes);
                 size_of::<Self>() + key.len() + body.len()
             }
-            Self::Indexed(_) => self.memory(),
+            Self::Indexed(indexed) => self.memory_without_elements() + indexed.collection.data_size(),
         }
     }
 }

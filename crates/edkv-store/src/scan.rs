@@ -1,5 +1,5 @@
-//! `SCAN` and `HSCAN`. Keys are visited in hash order, and a cursor is a position in that order. So a key that exists
-//! throughout the scan is found, however the table changes between steps.
+//! `SCAN`, `HSCAN` and `ZSCAN`. Keys are visited in hash order, and a cursor is a position in that order. So a key that
+//! exists throughout the scan is found, however the table changes between steps.
 //!
 //! The order depends on the store's seed, and a scan may continue on a new leader. So half of a cursor is a fingerprint
 //! of the seed. A cursor with another fingerprint restarts the scan: `SCAN` may repeat keys, but must not miss any.
@@ -33,14 +33,28 @@ pub struct Scan<'a> {
 impl<'a> Scan<'a> {
     /// Reads the arguments that follow the cursor. The error is the reply to give.
     pub fn parse(options: &[&'a [u8]]) -> Result<Self, String> {
-        Self::from_options(options).map_err(|error| error.to_string())
+        Self::from_options(options, None).map(|(scan, _)| scan).map_err(|error| error.to_string())
     }
 
-    pub(crate) fn from_options(options: &[&'a [u8]]) -> Result<Self, Error> {
-        let mut scan = Self { pattern: None, type_name: None, count: 10 };
-        for option in options.chunks(2) {
-            let &[name, value] = option else { return Err(Error::SYNTAX) };
-            match keyword(name).as_str() {
+    pub(crate) fn cursor(text: &[u8]) -> Result<u64, Error> {
+        str::from_utf8(text).ok().and_then(|cursor| cursor.parse().ok()).ok_or(Error::reply("ERR invalid cursor"))
+    }
+
+    /// The options of `HSCAN` or `ZSCAN`, which have no `TYPE`, and whether the option `flag` is among them.
+    pub(crate) fn of_elements(options: &[&'a [u8]], flag: Option<&str>) -> Result<(Self, bool), Error> {
+        Some(Self::from_options(options, flag)?).filter(|(scan, _)| scan.type_name.is_none()).ok_or(Error::SYNTAX)
+    }
+
+    fn from_options(options: &[&'a [u8]], flag: Option<&str>) -> Result<(Self, bool), Error> {
+        let (mut scan, mut has_flag) = (Self { pattern: None, type_name: None, count: 10 }, false);
+        let mut options = options.iter().copied();
+        while let Some(name) = options.next().map(keyword) {
+            if Some(name.as_str()) == flag {
+                has_flag = true;
+                continue;
+            }
+            let value = options.next().ok_or(Error::SYNTAX)?;
+            match name.as_str() {
                 "match" if value.len() > MAX_PATTERN_BYTES => return Err(Error::LONG_PATTERN),
                 "match" => scan.pattern = Some(value),
                 "type" => scan.type_name = Some(value),
@@ -51,7 +65,7 @@ impl<'a> Scan<'a> {
                 _ => return Err(Error::SYNTAX),
             }
         }
-        Ok(scan)
+        Ok((scan, has_flag))
     }
 
     /// `count`, clamped to the maximum.

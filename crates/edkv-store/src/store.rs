@@ -6,16 +6,17 @@ use edkv_wire::resp::Writer;
 use smallvec::SmallVec;
 
 use crate::commands::Spec;
-use crate::effect::{Change, Effect, Malformed, decode, decode_checked, validate};
+use crate::effect::{Change, DecodeError, Effect, decode, decode_checked, validate};
 use crate::garbage::Garbage;
 use crate::keyspace::Keyspace;
+use crate::record::Record;
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 use crate::table::prefetch::{HEAD, PREFETCH_KEYS, Prefetch, WHOLE, fetch_shared, prefetch_keys};
 use crate::table::{Hasher, Key};
-use crate::transaction::{Context, NeedsWindow, Outcome, Scratch, Transaction};
+use crate::transaction::{Context, MustWait, Outcome, Scratch, Transaction};
 use crate::watch::{Watch, Watches};
-use crate::work::{self, TooMuchWork, Work};
+use crate::work::{TooMuchWork, Work};
 
 /// One replica's copy of one shard's keys.
 pub struct Store {
@@ -38,9 +39,9 @@ struct Decoded<'a> {
 /// Why a committed entry could not be applied. The entry changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommitError {
-    /// The entry is not an effect.
+    /// The entry cannot be decoded.
     #[error(transparent)]
-    Malformed(#[from] Malformed),
+    Decode(#[from] DecodeError),
     /// The caller skipped an entry, or did not drop speculation on stepping down.
     #[error("entry {index} committed, but the oldest speculative entry is {oldest}")]
     OutOfOrder {
@@ -69,7 +70,7 @@ impl Store {
         args: &[&[u8]],
         context: Context,
         out: &mut Writer,
-    ) -> Result<Outcome, NeedsWindow> {
+    ) -> Result<Outcome, MustWait> {
         self.execute_all(context, out, |transaction, out| transaction.run(spec, args, out))
     }
 
@@ -82,7 +83,7 @@ impl Store {
         context: Context,
         out: &mut Writer,
         commands: impl FnOnce(&mut Transaction, &mut Writer),
-    ) -> Result<Outcome, NeedsWindow> {
+    ) -> Result<Outcome, MustWait> {
         let mut transaction = Transaction::new(&mut self.keyspace, &mut self.scratch, context, out);
         commands(&mut transaction, out);
         let outcome = transaction.finish(out)?;
@@ -93,7 +94,7 @@ impl Store {
     }
 
     /// Deletes every key, speculatively: this shard's part of `FLUSHALL`.
-    pub fn clear(&mut self, context: Context) -> Result<Outcome, NeedsWindow> {
+    pub fn clear(&mut self, context: Context) -> Result<Outcome, MustWait> {
         self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.clear())
     }
 
@@ -102,7 +103,7 @@ impl Store {
         self.keyspace.table.next_expiry()
     }
 
-    /// Speculatively deletes up to `budget` expired keys. A budget of 64 takes tens of microseconds. Call again until
+    /// Speculatively deletes up to `budget` expired keys, or twice as many members. A budget of 64 takes tens of microseconds. Call again until
     /// [`Self::next_expiry`] is in the future, even after a result of `None`.
     pub fn expire(&mut self, context: Context, budget: usize) -> Option<Effect> {
         self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.expire(budget)).ok()?.effect
@@ -195,8 +196,8 @@ impl Store {
     /// [`Self::drop_speculation`] in steps: undoes the newest changes until `work` is spent. Returns true when all are
     /// undone. Until then, nothing may be executed or committed.
     pub fn undo(&mut self, work: &mut Work) -> bool {
-        while self.keyspace.undo_last() {
-            if work.pay(work::CHANGE).is_err() {
+        while let Some(cost) = self.keyspace.undo_last() {
+            if work.pay(cost).is_err() {
                 return false;
             }
         }
@@ -215,7 +216,7 @@ impl Store {
     }
 
     /// Loads one chunk of a snapshot. Chunks may come in any order. The store must hold nothing but other chunks.
-    pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+    pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
         validate(chunk)?;
         let table = &mut self.keyspace.table;
         for (change, encoded) in decode::<Change>(chunk) {
@@ -226,13 +227,16 @@ impl Store {
 
     /// Starts to watch `key`.
     pub fn watch(&mut self, key: &[u8], now_ms: u64) -> Watch {
-        self.watches.add(key, self.is_live(key, now_ms))
+        self.watches.add(key, self.live(key, now_ms).is_some())
     }
 
     /// Whether the key has been neither written nor deleted, and has not expired, since the watch began.
     /// A watch from another store counts as changed.
     pub fn is_unchanged(&self, watch: &Watch, now_ms: u64) -> bool {
-        self.watches.is_unwritten(watch) && self.is_live(watch.key(), now_ms) == watch.existed
+        let live = self.live(watch.key(), now_ms);
+        // A member that has expired is a write that the log is still to get.
+        let has_expired_member = live.is_some_and(|record| record.expiries().0 < now_ms);
+        self.watches.is_unwritten(watch) && live.is_some() == watch.existed && !has_expired_member
     }
 
     /// Ends a watch.
@@ -240,9 +244,9 @@ impl Store {
         self.watches.remove(watch);
     }
 
-    fn is_live(&self, key: &[u8], now_ms: u64) -> bool {
+    fn live(&self, key: &[u8], now_ms: u64) -> Option<&Record> {
         let table = &self.keyspace.table;
-        table.get(table.key(key)).is_some_and(|record| !record.is_expired(now_ms))
+        table.get(table.key(key)).filter(|record| !record.is_expired(now_ms))
     }
 
     /// One step of `SCAN`: calls `found` with matching keys, and returns the next cursor, or 0 at the end. `KEYS` loops

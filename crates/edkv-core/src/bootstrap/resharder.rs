@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use edkv_cluster::Placement;
-use edkv_store::Malformed;
+use edkv_store::DecodeError;
 use edkv_wire::{shard_of, slot};
 use serde_bytes::ByteBuf;
 
@@ -24,7 +24,7 @@ impl Resharder {
     }
 
     /// The requests that send the keys in `chunk` to every replica of their shards.
-    pub fn split(&mut self, chunk: &[u8]) -> Result<Vec<(String, Request)>, Malformed> {
+    pub fn split(&mut self, chunk: &[u8]) -> Result<Vec<(String, Request)>, DecodeError> {
         let (id, shards) = (self.placement.cluster_id, self.placement.shards.len() as u32);
         let mut by_shard = BTreeMap::<u32, ByteBuf>::new();
         for (key, record) in edkv_store::split_chunk(chunk)? {

@@ -28,7 +28,7 @@ use std::mem::take;
 use std::task::Waker;
 
 use ed_raft::{Body, Boot, Entry, HistoryId, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
-use edkv_store::{Store, Work, validate};
+use edkv_store::{DecodeError, Store, Work, validate};
 use serde::{Deserialize, Serialize};
 
 use self::admission::Flow;
@@ -168,6 +168,8 @@ pub struct Shard {
     search: HistorySearch,
     /// While set, another history has replaced this replica's, and the replica stores and sends nothing.
     is_superseded: bool,
+    /// Set if a leader has sent a change that only a newer build can read. The replica then stores and sends nothing.
+    unreadable: Option<DecodeError>,
     flow: Flow,
     /// Why the shard refuses clients even when the protocol would allow serving.
     paused: Option<Refusal>,
@@ -247,7 +249,10 @@ impl Shard {
         report: Option<Report>,
         is_under_replicated: bool,
     ) {
-        if message.header.from == from && can_apply(&message) && self.admits(now, message.header, is_under_replicated) {
+        if message.header.from == from
+            && self.can_apply(&message)
+            && self.admits(now, message.header, is_under_replicated)
+        {
             self.drop_excess_entries(&mut message);
             self.limit_backlog(&mut message);
             self.replica.step(now.time, message);
@@ -334,6 +339,7 @@ impl Shard {
             chunks_logged: self.chunk_counts.logged,
         };
         self.output.token = (!self.output.log.is_empty()).then_some(token);
+        self.output.unreadable = self.unreadable;
         std::mem::swap(&mut self.output, output);
         self.urgency = Urgency::Idle;
         due.min(wake_at)
@@ -360,9 +366,9 @@ impl Shard {
         tick_at.min(update_at).min(expire_at).min(next_chunk_at).min(self.query_histories(now))
     }
 
-    /// Whether the replica is waiting to be removed or reset, and so stores and sends nothing.
+    /// Whether the replica is waiting to be removed, reset or stopped, and so stores and sends nothing.
     fn is_halted(&self) -> bool {
-        self.moving.is_deleted || self.is_superseded
+        self.moving.is_deleted || self.is_superseded || self.unreadable.is_some()
     }
 
     fn gather_writes(&mut self) {
@@ -375,12 +381,24 @@ impl Shard {
     fn schedule(&mut self, urgency: Urgency) {
         self.urgency = self.urgency.max(urgency);
     }
-}
 
-/// Whether the store can decode every effect in `message`. A malformed effect must stay out of the log: once committed,
-/// it would crash the node at once and at every restart.
-fn can_apply(message: &Message) -> bool {
-    let Body::AppendEntries(append) = &message.body else { return true };
-    let is_malformed = |entry: &Entry| matches!(&entry.payload, Payload::Data(effect) if validate(effect).is_err());
-    !append.entries.iter().any(is_malformed)
+    /// Whether the store can decode every effect in `message`. An effect that it cannot decode must stay out of the
+    /// log: once that entry had committed, the node could neither continue nor restart.
+    fn can_apply(&mut self, message: &Message) -> bool {
+        let Body::AppendEntries(append) = &message.body else { return true };
+        let check = |entry: &Entry| if let Payload::Data(effect) = &entry.payload { validate(effect) } else { Ok(()) };
+        append.entries.iter().try_for_each(check).map_err(|error| self.refuse_undecodable(error)).is_ok()
+    }
+
+    /// Drops malformed bytes from a peer as bad input. A change from a newer build halts the replica instead, because
+    /// the replica could never get past that change.
+    fn refuse_undecodable(&mut self, error: DecodeError) {
+        match error {
+            DecodeError::Malformed => {}
+            DecodeError::UnknownKind(_) => {
+                self.unreadable = Some(error);
+                self.schedule(Urgency::Immediate);
+            }
+        }
+    }
 }

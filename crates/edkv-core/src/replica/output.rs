@@ -5,7 +5,7 @@ use std::task::Waker;
 
 use ed_raft::{Message, NodeId};
 use edkv_log::Batch;
-use edkv_store::Garbage;
+use edkv_store::{DecodeError, Garbage};
 
 use super::records::Record;
 use super::snapshot_transfer::Source;
@@ -25,6 +25,8 @@ pub struct Output {
     /// The old values that committed writes replaced. Freeing them is most of the cost of a commit.
     pub(super) displaced: Vec<Garbage>,
     pub(super) garbage: Vec<Box<dyn Send>>,
+    /// Set if the replica has halted at a change from a newer build. The host must report that, and stop the node.
+    pub unreadable: Option<DecodeError>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every one is a record")]

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use ed_raft::{Boot, Config, Entry, Gap, HistoryId, NodeId, Replica, Stored, Write, WriteId};
 use edkv_log::{Batch, Log, Recovered};
-use edkv_store::{Malformed, Store, Work};
+use edkv_store::{DecodeError, Store, Work};
 use serde::{Deserialize, Serialize};
 
 use super::new_history::apply_all;
@@ -96,7 +96,7 @@ pub enum RecoveryError {
     Format(#[from] postcard::Error),
     /// A snapshot's keys cannot be read.
     #[error(transparent)]
-    Keys(#[from] Malformed),
+    Keys(#[from] DecodeError),
     /// A write does not continue the previous one.
     #[error(transparent)]
     Gap(#[from] Gap),
@@ -230,6 +230,7 @@ impl Shard {
             fences_flushed: 0,
             search: HistorySearch::default(),
             is_superseded: false,
+            unreadable: None,
             paused: None,
             outgoing: None,
             incoming: None,

@@ -254,9 +254,10 @@ impl Shard {
         };
         let record = match chunk {
             SnapshotChunk::Begin if number == 0 => Record::Begin,
-            SnapshotChunk::Keys(keys) if number > 0 && incoming.store.load_chunk(&keys).is_ok() => {
-                Record::Keys(keys.into())
-            }
+            SnapshotChunk::Keys(keys) if number > 0 => match incoming.store.load_chunk(&keys) {
+                Ok(()) => Record::Keys(keys.into()),
+                Err(error) => return self.refuse_undecodable(error),
+            },
             SnapshotChunk::End(snapshot_meta) if number > 0 => return self.install(now, *snapshot_meta),
             _ => return,
         };

@@ -138,3 +138,40 @@ fn a_majority_of_clocks_that_are_set_is_followed() {
     group.wait();
     assert!(group.shards[0].store().is_empty());
 }
+
+#[test]
+fn members_expire_by_the_majority_when_the_leader_s_clock_jumps() {
+    for skew in [TWO_HOURS, -TWO_HOURS] {
+        let mut group = Group::new();
+        assert_eq!(group.call(0, "ZADD city 1 parked"), "1");
+        assert_eq!(group.call(0, "ED.ZADD city PX 500 2 moving"), "1");
+        group.skews.insert(0, skew);
+        group.pass(Duration::from_millis(500));
+        assert_eq!(group.call(0, "ZCARD city"), "2");
+        let before = group.shards[1].store().memory();
+        group.pass(Duration::from_millis(2 * SLACK_MS));
+        assert!(group.shards[1].store().memory() < before, "the leader logs the expiry unasked");
+        assert_eq!(group.call(0, "ZCARD city"), "1");
+    }
+}
+
+#[test]
+fn a_count_waits_for_a_mass_expiry_and_puts_do_not() {
+    let mut group = Group::new();
+    group.call(0, "ZADD city 1 parked");
+    let members: String = (0..5000).map(|member| format!(" 2 {member}")).collect();
+    group.call(0, &format!("ED.ZADD city PX 100{members}"));
+    group.pass(Duration::from_millis(100));
+    let (zcard, mut refusals) = (edkv_store::lookup(b"zcard").unwrap(), 0);
+    loop {
+        group.tick();
+        let (now, mut out) = (group.now, Writer::default());
+        if group.shards[0].execute(now, &mut out, |keys, out| keys.run(zcard, &[b"", b"city"], out)).is_ok() {
+            break assert_eq!(out.as_bytes(), b":1\r\n");
+        }
+        refusals += 1;
+        assert!(refusals < 100);
+        assert_eq!(group.call(0, &format!("ZADD city {refusals} parked")), "0");
+    }
+    assert!(refusals > 0);
+}

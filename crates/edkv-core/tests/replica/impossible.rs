@@ -1,7 +1,8 @@
 //! Peer messages that no replica can have sent are dropped. The fuzzer `peer_message` looks for more of them.
 
 use ed_raft::{AppendEntries, Body, Entry, Header, Message, NodeId, Payload, RoundId, Term};
-use edkv_core::replica::PeerMessage;
+use edkv_core::replica::{Output, PeerMessage};
+use edkv_store::DecodeError;
 
 use crate::group::Group;
 
@@ -37,6 +38,20 @@ fn an_entry_that_a_leader_could_have_made_is_taken() {
 #[test]
 fn an_effect_that_no_store_can_read_is_kept_out_of_the_log() {
     assert!(!is_taken(0, 1, |term| data(term, b"\xff")));
+}
+
+#[test]
+fn an_effect_from_a_newer_build_halts_the_replica_and_malformed_bytes_do_not() {
+    for (effect, expected) in [(&b"\x63\x01k\0\0"[..], Some(DecodeError::UnknownKind(99))), (b"\0\x09k", None)] {
+        let (mut group, mut output) = (Group::new(), Output::default());
+        let message = append(&group, 0, 1, data(group.shards[0].replica().term(), effect));
+        group.shards[1].receive(group.now, NodeId(0), message);
+        group.shards[1].poll_ready(group.now, true, &mut group.limits[1], &mut output);
+        assert_eq!(output.unreadable, expected);
+        group.set(0, b"k", b"v").unwrap();
+        group.wait();
+        assert_eq!(group.shards[1].store().is_empty(), expected.is_some());
+    }
 }
 
 #[test]

@@ -76,6 +76,10 @@ pub(super) fn cross_slot() -> Stop {
 /// Removes a trailing `DURABLE` from an `ED.` command. Returns the arguments for the plain command `spec`, and whether
 /// `DURABLE` was there.
 pub(super) fn without_durable<'a>(spec: &Spec, args: Args<'a>) -> Result<(Args<'a>, bool), Stop> {
+    // Such a command has `DURABLE` among its own options.
+    if spec.has_receipt() {
+        return Ok((args, spec.asks_durable(args)));
+    }
     let required = spec.arity.unsigned_abs() as usize;
     let options = args.get(required..).unwrap_or_default();
     // The argument after `IFEQ` is a value, whatever it spells.

@@ -93,8 +93,10 @@ impl Session {
     pub(super) fn config(&mut self, args: Args) -> Result<(), Stop> {
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
             (b"get", _) => {}
-            // These settings only choose Redis's encoding of a hash, so no reply depends on them.
-            (b"set", [name, _]) if name.starts_with(b"hash-max-") => return self.reply_ok(args),
+            // These settings only choose Redis's encoding of a hash or a sorted set, so no reply depends on them.
+            (b"set", [name, _]) if name.starts_with(b"hash-max-") || name.starts_with(b"zset-max-") => {
+                return self.reply_ok(args);
+            }
             _ => return Err(bad_input("only CONFIG GET is supported; `edkv config set` changes a setting")),
         }
         let limit = self.context.memory.limit().to_string();

@@ -116,7 +116,8 @@ fn row(name: &'static str, arity: i32, flags: Flags, keys: Keys, method: Method)
 
 fn from_store(spec: &'static Spec) -> Command {
     let (flags, keys) = (if spec.writes { DATA | WRITE } else { DATA }, [spec.first_key, spec.last_key, spec.key_step]);
-    Command { name: spec.name, arity: spec.arity, flags, keys, handler: Handler::Store(spec) }
+    let handler = if spec.has_receipt() { Handler::WithReceipt(spec) } else { Handler::Store(spec) };
+    Command { name: spec.name, arity: spec.arity, flags, keys, handler }
 }
 
 /// The store's command `plain`, on one key and with a receipt.
@@ -153,14 +154,30 @@ impl Command {
         self.flags & flag != 0
     }
 
+    /// The keys among a request's arguments.
+    fn keys_in<'a>(&self, args: Args<'a>) -> Vec<&'a [u8]> {
+        match (self.handler, self.keys) {
+            (Handler::Store(spec), _) => spec.keys(args).collect(),
+            (_, NO_KEYS) => Vec::new(),
+            (_, [first, last, step]) => {
+                let end = if last < 0 { args.len() } else { last as usize + 1 };
+                args[first as usize..end].iter().copied().step_by(step as usize).collect()
+            }
+        }
+    }
+
     /// Writes the command's entry in the reply to `COMMAND`. No command is flagged `readonly`: clients would send it to
     /// followers, and only leaders answer reads.
     fn describe(&self, out: &mut Writer) {
         out.array(10);
         out.bulk(self.name);
         out.int(self.arity.into());
-        out.set(1);
+        let is_movable = matches!(self.handler, Handler::Store(spec) if spec.has_movable_keys());
+        out.set(1 + usize::from(is_movable));
         out.simple(if self.has(WRITE) { "write" } else { "fast" });
+        if is_movable {
+            out.simple("movablekeys");
+        }
         self.keys.into_iter().for_each(|position| out.int(position.into()));
         // ACL categories, tips, key specifications and subcommands are all empty.
         (0..4).for_each(|_| out.array(0));
@@ -193,14 +210,12 @@ impl Session {
             }
             (Some(b"docs"), _) => out.map(0),
             (Some(b"getkeys"), request @ [_, ..]) => {
-                let [first, last, step] = find(request)?.keys;
-                if first == 0 {
+                let keys = find(request)?.keys_in(request);
+                if keys.is_empty() {
                     return Err(bad_input("The command has no key arguments"));
                 }
-                let end = if last < 0 { request.len() } else { last as usize + 1 };
-                let keys = request[first as usize..end].iter().step_by(step as usize);
                 out.array(keys.len());
-                keys.for_each(|key| out.bulk(key));
+                keys.into_iter().for_each(|key| out.bulk(key));
             }
             _ => return Err(unknown_subcommand(args)),
         }

@@ -32,6 +32,28 @@ pub(crate) fn integer(text: &[u8]) -> Result<i64> {
     parsed.ok_or(Error::reply("ERR value is not an integer or out of range"))
 }
 
+/// An integer of at least `min`. Anything else gets `error`.
+pub(crate) fn integer_from(min: usize, text: &[u8], error: &'static str) -> Result<usize> {
+    let number = integer(text).ok().and_then(|number| usize::try_from(number).ok());
+    number.filter(|&number| number >= min).ok_or(Error::reply(error))
+}
+
+/// The `[count [flag]]` of `HRANDFIELD` or `ZRANDMEMBER`: the count, and whether the flag is there.
+pub(crate) fn random_count(args: &[&[u8]], flag: &str) -> Result<(Option<i64>, bool)> {
+    /// Redis refuses a very large count with this error. In edkv the work limit is reached first.
+    const MAX_REPEATS: i64 = 1 << 20;
+    let count = args.first().map(|count| integer(count)).transpose()?;
+    let has_flag = match args {
+        [_, option] if keyword(option).as_str() == flag => true,
+        [] | [_] => false,
+        _ => return Err(Error::SYNTAX),
+    };
+    if count.is_some_and(|count| count < -MAX_REPEATS) {
+        return Err(Error::reply("ERR value is out of range"));
+    }
+    Ok((count, has_flag))
+}
+
 /// The names and values of `MSET` or `HSET`.
 pub(crate) fn pairs<'a>(args: &'a [&'a [u8]], command: &str) -> Result<&'a [[&'a [u8]; 2]]> {
     match args.as_chunks() {

@@ -57,7 +57,7 @@ impl Error {
         Self::Reply(Cow::Borrowed(text))
     }
 
-    fn arity(name: &str) -> Self {
+    pub(crate) fn arity(name: &str) -> Self {
         Self::Reply(format!("ERR wrong number of arguments for '{name}' command").into())
     }
 }

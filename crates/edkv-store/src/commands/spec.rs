@@ -2,11 +2,13 @@
 //!
 //! To add a command, write its function, and add a row to the `COMMANDS` of its type's folder.
 
+use std::ops::Range;
+
 use edkv_wire::resp::Writer;
 
 use super::{Call, Error, Result, expiry, keys};
 use crate::transaction::Transaction;
-use crate::types::{hash, string};
+use crate::types::{hash, string, zset};
 
 /// One data command. Positions and counts include the command's name, as they do in the reply to `COMMAND`.
 #[derive(Clone, Copy, Debug)]
@@ -17,17 +19,22 @@ pub struct Spec {
     pub arity: i32,
     /// Whether this is a write command. A read command may also log the deletion of an expired key.
     pub writes: bool,
-    /// The position of the first key.
+    /// The position of the first key, or 0 if no key has a fixed position.
     pub first_key: i32,
     /// The position of the last key, or -1 if the keys run to the last argument.
     pub last_key: i32,
     /// The distance from one key to the next.
     pub key_step: i32,
+    more_keys: Option<FromArgs<Range<usize>>>,
+    asks_durable: Option<FromArgs<bool>>,
     function: fn(Call) -> Result,
 }
 
+/// A function of a command's arguments, the name included.
+type FromArgs<T> = fn(&[&[u8]]) -> T;
+
 /// The rows of each type, with the most used first, because [`lookup`] searches in order.
-const GROUPS: &[&[Spec]] = &[string::COMMANDS, keys::COMMANDS, hash::COMMANDS, expiry::COMMANDS];
+const GROUPS: &[&[Spec]] = &[string::COMMANDS, keys::COMMANDS, hash::COMMANDS, expiry::COMMANDS, zset::COMMANDS];
 
 /// Every data command.
 pub static COMMANDS: &[Spec] = &flatten::<{ count(GROUPS) }>(GROUPS);
@@ -64,7 +71,17 @@ pub fn fits_arity(arity: i32, count: usize) -> bool {
 
 /// A row for a read command whose only key is its first argument.
 pub(crate) const fn read(name: &'static str, arity: i32, function: fn(Call) -> Result) -> Spec {
-    Spec { name, arity, writes: false, first_key: 1, last_key: 1, key_step: 1, function }
+    Spec {
+        name,
+        arity,
+        writes: false,
+        first_key: 1,
+        last_key: 1,
+        key_step: 1,
+        more_keys: None,
+        asks_durable: None,
+        function,
+    }
 }
 
 /// A row for a write command whose only key is its first argument.
@@ -78,10 +95,36 @@ impl Spec {
         Self { first_key, last_key, key_step, ..self }
     }
 
+    /// Adds keys whose positions depend on the other arguments.
+    pub(crate) const fn more_keys(self, positions: FromArgs<Range<usize>>) -> Self {
+        Self { more_keys: Some(positions), ..self }
+    }
+
+    /// Makes this an `ED.` command, whose reply the server pairs with a receipt.
+    pub(crate) const fn with_receipt(self, asks_durable: FromArgs<bool>) -> Self {
+        Self { asks_durable: Some(asks_durable), ..self }
+    }
+
+    /// Whether only [`Self::keys`] can find all the keys. `COMMAND` calls this `movablekeys`.
+    pub fn has_movable_keys(&self) -> bool {
+        self.more_keys.is_some()
+    }
+
+    /// Whether this is an `ED.` command. The store writes only the plain reply, and the caller adds the receipt.
+    pub fn has_receipt(&self) -> bool {
+        self.asks_durable.is_some()
+    }
+
+    /// Whether `args` have the option `DURABLE`, for a command that [has a receipt](Self::has_receipt).
+    pub fn asks_durable(&self, args: &[&[u8]]) -> bool {
+        self.asks_durable.is_some_and(|asks_durable| asks_durable(args))
+    }
+
     /// The keys among `args`, which begin with the command's name.
     pub fn keys<'a, 'k>(&self, args: &'a [&'k [u8]]) -> impl Iterator<Item = &'k [u8]> + use<'a, 'k> {
         let end = usize::try_from(self.last_key).map_or(args.len(), |last| last + 1);
-        args.iter().copied().take(end).skip(self.first_key as usize).step_by(self.key_step as usize)
+        let fixed = args.iter().take(end).skip(self.first_key.max(1) as usize).step_by(self.key_step.max(1) as usize);
+        fixed.chain(&args[self.more_keys.map_or(0..0, |positions| positions(args))]).copied()
     }
 
     pub(crate) fn run(&self, transaction: &mut Transaction, args: &[&[u8]], out: &mut Writer) -> Result {

@@ -80,6 +80,11 @@ impl Leaf {
         buckets[find(buckets, key)].as_ref().map(|slot| &slot.record)
     }
 
+    pub(crate) fn get_mut(&mut self, key: Key) -> Option<&mut Record> {
+        let buckets = make_mut(self.buckets.as_mut()?);
+        buckets[find(buckets, key)].as_mut().map(|slot| &mut slot.record)
+    }
+
     pub(crate) fn insert(&mut self, key: Key, record: Record) -> Option<Record> {
         let slot = Slot { hash: key.hash, record };
         if let Some(buckets) = &mut self.buckets {

@@ -16,7 +16,7 @@ use triomphe::Arc;
 use self::leaf::Leaf;
 pub(crate) use self::leaf::Slot;
 use self::prefetch::{Prefetch, WHOLE, fetch};
-use crate::record::{Record, allocation};
+use crate::record::{Indexed, NEVER, Record, allocation};
 
 const BITS_PER_LEVEL: u32 = 4;
 const FANOUT: usize = 1 << BITS_PER_LEVEL;
@@ -25,7 +25,6 @@ const MAX_LEAF_RECORDS: usize = 224;
 /// Enough for a trillion keys. Leaves at this depth do not split, so the trie never runs out of hash bits.
 const MAX_DEPTH: u32 = 8;
 const BRANCH_MEMORY: usize = allocation(size_of::<[Node; FANOUT]>());
-const NEVER: u64 = u64::MAX;
 
 /// A keyed hash: without the seed, a client cannot choose keys that collide.
 #[derive(Clone, Copy)]
@@ -119,10 +118,23 @@ impl Table {
         old
     }
 
+    /// Edits the record at `key` in place, if it is [indexed](Record::Indexed). Whatever is shared is copied first.
+    pub(crate) fn edit<T>(&mut self, key: Key, edit: impl FnOnce(&mut Indexed) -> T) -> Option<T> {
+        let Some(Record::Indexed(_)) = self.get(key) else { return None };
+        let (result, _) = self.root.edit(key, 0, |record| {
+            let memory_before = record.memory();
+            let Record::Indexed(indexed) = record else { unreachable!("checked above") };
+            let result = edit(std::sync::Arc::make_mut(indexed));
+            self.memory = self.memory + record.memory() - memory_before;
+            result
+        });
+        Some(result)
+    }
+
     fn insert(&mut self, key: Key, record: Record) -> Option<Record> {
         self.len += 1;
         self.memory += record.memory();
-        let expires_at = record.expires_at().unwrap_or(NEVER);
+        let expires_at = record.expiries().0;
         let (mut node, mut depth) = (&mut self.root, 0);
         loop {
             // Store only on a change: any store invalidates the cache line on the other cores.
@@ -196,9 +208,10 @@ impl Table {
         self.root.earliest.checked_add(1)
     }
 
-    /// Finds up to `limit` expired records in the leaf with the earliest bound, and corrects the bounds on its path.
+    /// Finds up to `limit` records that have expired, or hold expired elements. Searches only the leaf with the
+    /// earliest bound, and corrects the bounds on its path.
     ///
-    /// The new bounds ignore the returned records, so the caller must delete or rewrite each of them.
+    /// The new bounds ignore the returned records that have expired whole, so the caller must delete those.
     pub(crate) fn take_expired(&mut self, now_ms: u64, limit: usize) -> Vec<Record> {
         let mut found = Vec::new();
         self.root.take_expired(now_ms, limit, &mut found);
@@ -256,6 +269,21 @@ impl Node {
         self.contents = Contents::Branch(Arc::new(children));
     }
 
+    /// Edits a record that exists. Also returns the record's new earliest expiry.
+    fn edit<T>(&mut self, key: Key, depth: u32, edit: impl FnOnce(&mut Record) -> T) -> (T, u64) {
+        let (result, earliest) = match &mut self.contents {
+            Contents::Leaf(leaf) => {
+                let record = leaf.get_mut(key).expect("the record exists");
+                (edit(record), record.expiries().0)
+            }
+            Contents::Branch(children) => {
+                Arc::make_mut(children)[child(key.hash.get(), depth)].edit(key, depth + 1, edit)
+            }
+        };
+        self.earliest = self.earliest.min(earliest);
+        (result, earliest)
+    }
+
     fn remove(&mut self, key: Key, depth: u32, memory: &mut usize) -> Option<Record> {
         let (old, emptied) = match &mut self.contents {
             Contents::Leaf(leaf) => (resize(leaf, memory, |leaf| leaf.remove(key)), leaf.len() == 0),
@@ -275,12 +303,10 @@ impl Node {
     fn take_expired(&mut self, now_ms: u64, limit: usize, found: &mut Vec<Record>) {
         self.earliest = match &mut self.contents {
             Contents::Leaf(leaf) => leaf.slots().fold(NEVER, |earliest, Slot { record, .. }| {
-                let expires_at = record.expires_at().unwrap_or(NEVER);
-                if expires_at >= now_ms || found.len() == limit {
-                    return earliest.min(expires_at);
-                }
-                found.push(record.clone());
-                earliest
+                let (first, last) = record.expiries();
+                let is_taken = first < now_ms && found.len() < limit;
+                found.extend(is_taken.then(|| record.clone()));
+                if is_taken && last < now_ms { earliest } else { earliest.min(first) }
             }),
             Contents::Branch(children) => {
                 let children = Arc::make_mut(children);

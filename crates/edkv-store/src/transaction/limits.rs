@@ -44,21 +44,29 @@ impl Growth {
 /// Redis's error for a write that exceeds the memory limit.
 pub const OUT_OF_MEMORY: &str = "OOM command not allowed when used memory > 'maxmemory'.";
 
-/// The command needs a log entry, and the window is full. Nothing was changed and no reply was written.
+/// The command cannot run yet, and should be tried again. Nothing was changed and no reply was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the window is full")]
-pub struct NeedsWindow;
+pub enum MustWait {
+    /// The command needs a log entry, and the window is full.
+    #[error("the window is full")]
+    Window,
+    /// The reply depends on more expired members than one command may remove. [`Store::expire`] removes them.
+    ///
+    /// [`Store::expire`]: crate::Store::expire
+    #[error("many members have just expired")]
+    Expiry,
+}
 
 /// Why a whole transaction is rolled back.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub(crate) enum Abort {
     #[error(transparent)]
-    Window(NeedsWindow),
+    Wait(MustWait),
     #[error(transparent)]
     Work(#[from] TooMuchWork),
     #[error("{0}")]
     Growth(&'static str),
-    #[error("ERR key or field name exceeds maximum allowed size ({MAX_KEY_BYTES} bytes)")]
+    #[error("ERR key, field or member name exceeds maximum allowed size ({MAX_KEY_BYTES} bytes)")]
     Key,
     #[error("ERR string exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
     Value,
@@ -66,6 +74,8 @@ pub(crate) enum Abort {
     Effect,
     #[error("{0}; nothing was changed")]
     Reply(Overflow),
+    #[error("ERR this command needs storage format {0}; finish upgrading the cluster first")]
+    Format(u32),
 }
 
 /// Checks a key and the length of its string, or a field's name and the length of its value.

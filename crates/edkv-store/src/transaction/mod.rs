@@ -11,14 +11,14 @@ use edkv_wire::MAX_KEY_BYTES;
 use edkv_wire::resp::Writer;
 
 pub(crate) use self::limits::{Abort, check_sizes};
-pub use self::limits::{Context, Growth, NeedsWindow, OUT_OF_MEMORY};
+pub use self::limits::{Context, Growth, MustWait, OUT_OF_MEMORY};
 pub(crate) use self::queue::SharedQueue;
 pub(crate) use self::undo::Undo;
 use crate::commands::{Error, Spec};
-use crate::effect::{Change, Effect, Kind, MAX_EFFECT_BYTES, encode};
+use crate::effect::{Change, Effect, FORMAT_VERSION, Kind, MAX_EFFECT_BYTES, encode};
 use crate::keyspace::Keyspace;
 use crate::record::Record;
-use crate::table::Key;
+use crate::table::{Key, Table};
 use crate::work::{self, Work};
 
 /// The capacity that the buffers keep between transactions. Small, because a node may have a thousand stores.
@@ -58,6 +58,7 @@ pub struct Transaction<'a> {
     /// The length of the output whose work has been paid for.
     reply_paid: usize,
     work: Work,
+    format_version: u32,
     depends_on: u64,
     /// The bytes of values that were copied without being logged. They count towards the effect's size limit. Otherwise
     /// a small `MULTI` could fill the memory of every replica.
@@ -83,6 +84,7 @@ impl<'a> Transaction<'a> {
             reply_start,
             reply_paid: reply_start,
             work: Work::LIMIT,
+            format_version: FORMAT_VERSION,
             depends_on: 0,
             copied: 0,
             old_versions: 0,
@@ -112,6 +114,11 @@ impl<'a> Transaction<'a> {
         self.work = work;
     }
 
+    /// Refuses any change that is newer than this [format](FORMAT_VERSION). Call this before the first command.
+    pub fn limit_format(&mut self, version: u32) {
+        self.format_version = version;
+    }
+
     /// Whether the work limit has been reached.
     pub fn is_out_of_work(&self) -> bool {
         matches!(self.abort, Some(Abort::Work(_)))
@@ -138,21 +145,40 @@ impl<'a> Transaction<'a> {
 
     /// Deletes expired keys, until `budget` of them are gone or a tenth as many leaves have been searched.
     pub(crate) fn expire(&mut self, budget: usize) {
-        // Every record from `take_expired` must be deleted, so ask only for as many as surely fit in the effect.
+        // Every expired key from `take_expired` must be deleted, so ask only for as many as surely fit in the effect.
         let mut left = budget.min(MAX_EFFECT_BYTES / (2 * MAX_KEY_BYTES));
         for _ in 0..left.div_ceil(10) {
             if left == 0 || !self.may_have_expired_keys() {
                 return;
             }
             for record in self.keyspace.table.take_expired(self.context.now_ms, left) {
-                self.append(Change::delete(record.key()));
-                left -= 1;
+                left = left.saturating_sub(self.expire_record(record, left));
             }
             if self.scratch.effect.len() > self.context.room {
-                self.abort = Some(Abort::Window(NeedsWindow));
+                self.abort = Some(Abort::Wait(MustWait::Window));
                 return;
             }
         }
+    }
+
+    /// Deletes an expired key, or some expired elements of a collection. Returns how much of `budget` that used.
+    fn expire_record(&mut self, record: Record, budget: usize) -> usize {
+        const ELEMENTS_PER_KEY: usize = 2;
+        let (now_ms, mut body) = (self.context.now_ms, Vec::new());
+        let (Record::Indexed(indexed), false) = (&record, record.is_expired(now_ms)) else {
+            self.append(Change::delete(record.key()));
+            return 1;
+        };
+        let max_bytes = MAX_KEY_BYTES.saturating_sub(self.scratch.effect.len());
+        let (kind, count) = indexed.collection.encode_expired(now_ms, budget * ELEMENTS_PER_KEY, max_bytes, &mut body);
+        if count == 0 {
+            return budget;
+        }
+        let (key, expires_at) = (indexed.key.clone(), indexed.expires_at);
+        // While `record` shares the collection, an edit would have to copy nodes.
+        drop(record);
+        self.append(Change { kind, key: &key, expires_at, body: &body });
+        count.div_ceil(ELEMENTS_PER_KEY)
     }
 
     pub(crate) fn now_ms(&self) -> u64 {
@@ -214,6 +240,9 @@ impl<'a> Transaction<'a> {
     /// Applies one change and adds it to the effect, if the limits allow.
     pub(crate) fn write(&mut self, change: Change) -> Result<(), Abort> {
         check_sizes(change.key, if change.kind == Kind::String { change.body.len() } else { 0 })?;
+        if change.kind.format_version() > self.format_version {
+            return Err(Abort::Format(change.kind.format_version()));
+        }
         // Fail at once. Waiting for the window could hide the error for as long as the disk is full.
         if let Growth::MustShrink(error) = self.context.growth
             && self.context.room == 0
@@ -224,7 +253,7 @@ impl<'a> Transaction<'a> {
         let memory_room =
             if matches!(change.kind, Kind::Delete | Kind::Clear) { usize::MAX } else { self.context.memory_room };
         if self.context.room == 0 || change.body.len() > memory_room {
-            return Err(Abort::Window(NeedsWindow));
+            return Err(Abort::Wait(MustWait::Window));
         }
         // One edit keeps at most one version of its hash alive, but a `MULTI` can hold many edits.
         if self.old_versions > MAX_EFFECT_BYTES {
@@ -239,8 +268,8 @@ impl<'a> Transaction<'a> {
         }
         match self.scratch.effect.len() {
             size if size + self.copied > MAX_EFFECT_BYTES => Err(Abort::Effect),
-            size if size > self.context.room => Err(Abort::Window(NeedsWindow)),
-            size if size + self.copied + self.old_versions > memory_room => Err(Abort::Window(NeedsWindow)),
+            size if size > self.context.room => Err(Abort::Wait(MustWait::Window)),
+            size if size + self.copied + self.old_versions > memory_room => Err(Abort::Wait(MustWait::Window)),
             _ => Ok(()),
         }
     }
@@ -251,11 +280,20 @@ impl<'a> Transaction<'a> {
         encode(&change, effect);
         let encoded = || self.last_string.insert(Arc::from(&effect[start..])).clone();
         let key = self.keyspace.table.key(change.key);
-        let undo = change.apply(&mut self.keyspace.table, key, encoded);
-        if !matches!(self.context.growth, Growth::UpTo(_)) {
+        let table = &mut self.keyspace.table;
+        let undo = if matches!(self.context.growth, Growth::UpTo(_)) {
+            change.apply(table, key, encoded)
+        } else {
+            let size = |table: &Table| match change.kind == Kind::Clear {
+                true => table.memory() as isize,
+                false => table.get(key).map_or(0, Record::data_size) as isize,
+            };
+            let size_before = size(table);
+            let undo = change.apply(table, key, encoded);
+            self.growth += size(table) - size_before;
             self.has_stored_value |= change.stores_value();
-            self.growth += undo.growth(&self.keyspace.table);
-        }
+            undo
+        };
         let kept_before = undos.last().map_or(0, Undo::memory);
         let undo = match undos.last_mut() {
             Some(last) => last.merge(undo),
@@ -284,7 +322,7 @@ impl<'a> Transaction<'a> {
         }
     }
 
-    pub(crate) fn finish(mut self, out: &mut Writer) -> Result<Outcome, NeedsWindow> {
+    pub(crate) fn finish(mut self, out: &mut Writer) -> Result<Outcome, MustWait> {
         let effect = match self.abort.or_else(|| self.excess_growth()) {
             None => Ok(self.keep()),
             Some(abort) => self.roll_back(abort, out).map(|()| None),
@@ -305,11 +343,11 @@ impl<'a> Transaction<'a> {
         Some(whole.unwrap_or_else(|| effect.as_slice().into()))
     }
 
-    fn roll_back(&mut self, abort: Abort, out: &mut Writer) -> Result<(), NeedsWindow> {
+    fn roll_back(&mut self, abort: Abort, out: &mut Writer) -> Result<(), MustWait> {
         self.scratch.undos.drain(..).rev().for_each(|undo| undo.play(&mut self.keyspace.table));
         out.truncate(self.reply_start);
-        if let Abort::Window(needs_window) = abort {
-            return Err(needs_window);
+        if let Abort::Wait(reason) = abort {
+            return Err(reason);
         }
         out.error(abort);
         Ok(())

@@ -1,9 +1,12 @@
 //! The undo of one change.
 
 use std::num::NonZeroU64;
+use std::sync::Arc;
 
-use crate::record::Record;
+use crate::effect::Change;
+use crate::record::{Record, allocation, unpack};
 use crate::table::{Key, Table};
+use crate::work;
 
 /// What is needed to roll back one change.
 #[derive(Clone)]
@@ -14,6 +17,8 @@ pub(crate) enum Undo {
     Created { hash: NonZeroU64, record: Record },
     /// The key held `record`. `bytes` of the record are kept alive only by this undo.
     Replaced { hash: NonZeroU64, record: Record, bytes: usize },
+    /// The key was edited in place. Applying the encoded `inverse` change restores it.
+    Edited { hash: NonZeroU64, inverse: Arc<[u8]> },
     /// The shard held this table.
     Cleared(Box<Table>),
 }
@@ -36,6 +41,16 @@ impl Undo {
         }
     }
 
+    /// The undo of an edit in place.
+    pub(crate) fn inverse(key: Key, inverse: &Change) -> Self {
+        Self::Edited { hash: key.hash, inverse: inverse.to_shared() }
+    }
+
+    /// The [work] of [`Self::play`].
+    pub(crate) fn cost(&self, table: &Table) -> usize {
+        if let Self::Edited { inverse, .. } = self { unpack(inverse).cost(table) } else { work::CHANGE }
+    }
+
     /// Rolls the change back. All later changes to `table` must have been rolled back already.
     pub(crate) fn play(self, table: &mut Table) {
         match self {
@@ -44,20 +59,11 @@ impl Undo {
             Self::Replaced { hash, record, .. } => {
                 _ = table.set(Key { hash, bytes: record.key() }, Some(record.clone()))
             }
-            Self::Cleared(old) => *table = *old,
-        }
-    }
-
-    /// How many bytes of data the change added. It must be the last change to `table`.
-    pub(crate) fn growth(&self, table: &Table) -> isize {
-        match self {
-            Self::Nothing => 0,
-            Self::Created { record, .. } => record.data_size() as isize,
-            Self::Replaced { hash, record, .. } => {
-                let new = table.get(Key { hash: *hash, bytes: record.key() });
-                new.map_or(0, Record::data_size) as isize - record.data_size() as isize
+            Self::Edited { hash, inverse } => {
+                let change = unpack(&inverse);
+                change.apply(table, Key { hash, bytes: change.key }, || inverse.clone());
             }
-            Self::Cleared(old) => -(old.memory() as isize),
+            Self::Cleared(old) => *table = *old,
         }
     }
 
@@ -65,14 +71,16 @@ impl Undo {
     pub(crate) fn memory(&self) -> usize {
         match self {
             Self::Replaced { bytes, .. } => *bytes,
+            Self::Edited { inverse, .. } => allocation(inverse.len()),
             Self::Cleared(old) => old.memory(),
             Self::Nothing | Self::Created { .. } => 0,
         }
     }
 
-    /// Merges the undo of the `next` change into this undo, if both are for one key. Otherwise returns `next`.
+    /// Drops the undo of the `next` change, if this undo restores the same key whole. Otherwise returns `next`.
     pub(crate) fn merge(&mut self, next: Self) -> Option<Self> {
-        if self.key().is_none() || self.key() != next.key() {
+        let restores_whole_key = matches!(self, Self::Created { .. } | Self::Replaced { .. });
+        if !restores_whole_key || self.key() != next.key() {
             return Some(next);
         }
         if let Self::Replaced { record, bytes, .. } = self {
@@ -83,7 +91,7 @@ impl Undo {
 
     pub(crate) fn key_hash(&self) -> Option<NonZeroU64> {
         match self {
-            Self::Created { hash, .. } | Self::Replaced { hash, .. } => Some(*hash),
+            Self::Created { hash, .. } | Self::Replaced { hash, .. } | Self::Edited { hash, .. } => Some(*hash),
             Self::Nothing | Self::Cleared(_) => None,
         }
     }
@@ -91,6 +99,7 @@ impl Undo {
     fn key(&self) -> Option<&[u8]> {
         match self {
             Self::Created { record, .. } | Self::Replaced { record, .. } => Some(record.key()),
+            Self::Edited { inverse, .. } => Some(unpack(inverse).key),
             Self::Nothing | Self::Cleared(_) => None,
         }
     }

@@ -5,11 +5,12 @@
 
 pub(crate) mod hash;
 pub(crate) mod string;
+pub(crate) mod zset;
 
 use std::sync::Arc;
 
 use crate::effect::{Change, Kind};
-use crate::record::Record;
+use crate::record::{NEVER, Record};
 use crate::table::{Key, Reader, Table};
 use crate::transaction::Undo;
 use crate::work;
@@ -18,6 +19,7 @@ use crate::work;
 pub(crate) enum Value<'a> {
     String(&'a [u8]),
     Hash(hash::Fields<'a>),
+    SortedSet(&'a zset::SortedSet),
 }
 
 /// The value of a [`Record::Indexed`]. A clone shares its elements with the original.
@@ -25,6 +27,7 @@ pub(crate) enum Value<'a> {
 pub(crate) enum Collection {
     /// Each field is a string record whose key is the field's name.
     Hash(Table),
+    SortedSet(zset::SortedSet),
 }
 
 impl<'a> Value<'a> {
@@ -33,7 +36,9 @@ impl<'a> Value<'a> {
         match change.kind {
             Kind::String => Self::String(change.body),
             Kind::Fields => Self::Hash(hash::Fields::Packed(change.body)),
-            Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear => unreachable!("no record is packed from these"),
+            Kind::Members | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear => {
+                unreachable!("no record is packed from these")
+            }
         }
     }
 
@@ -42,6 +47,7 @@ impl<'a> Value<'a> {
         match self {
             Self::String(_) => "string",
             Self::Hash(_) => "hash",
+            Self::SortedSet(_) => "zset",
         }
     }
 }
@@ -50,6 +56,7 @@ impl Collection {
     pub(crate) fn value(&self) -> Value<'_> {
         match self {
             Self::Hash(table) => Value::Hash(hash::Fields::Indexed(table)),
+            Self::SortedSet(set) => Value::SortedSet(set),
         }
     }
 
@@ -57,6 +64,38 @@ impl Collection {
     pub(crate) fn memory(&self) -> usize {
         match self {
             Self::Hash(table) => table.memory(),
+            Self::SortedSet(set) => set.memory(),
+        }
+    }
+
+    /// See [`Record::data_size`].
+    pub(crate) fn data_size(&self) -> usize {
+        match self {
+            Self::Hash(table) => table.memory(),
+            Self::SortedSet(set) => set.data_size(),
+        }
+    }
+
+    /// The expiry of the first element to expire, and of the last.
+    pub(crate) fn expiries(&self) -> (u64, u64) {
+        match self {
+            Self::Hash(_) => (NEVER, NEVER),
+            Self::SortedSet(set) => set.expiries(),
+        }
+    }
+
+    /// Appends the removal of up to `limit` expired elements to the body of a change, until `body` has `max_bytes`.
+    /// Returns the kind of that change, and the number of elements.
+    pub(crate) fn encode_expired(
+        &self,
+        now_ms: u64,
+        limit: usize,
+        max_bytes: usize,
+        body: &mut Vec<u8>,
+    ) -> (Kind, usize) {
+        match self {
+            Self::Hash(_) => (Kind::Fields, 0),
+            Self::SortedSet(set) => (Kind::Members, zset::effect::encode_expired(set, now_ms, limit, max_bytes, body)),
         }
     }
 
@@ -64,6 +103,7 @@ impl Collection {
     pub(crate) fn reader(&self) -> Reader {
         match self {
             Self::Hash(table) => table.clone().into_reader(),
+            Self::SortedSet(set) => set.records().clone().into_reader(),
         }
     }
 
@@ -71,6 +111,7 @@ impl Collection {
     pub(crate) fn encode_element(&self, element: &Record, body: &mut Vec<u8>) -> Kind {
         match self {
             Self::Hash(_) => hash::effect::encode_field(element, body),
+            Self::SortedSet(_) => zset::effect::encode_member(element, body),
         }
     }
 }
@@ -83,7 +124,13 @@ impl Change<'_> {
         match self.kind {
             Kind::String => Undo::replace(table, key, Some(Record::Packed(encoded()))),
             Kind::Fields => hash::effect::apply(self, table, key),
-            Kind::Expiry => Undo::replace_sharing(table, key, table.get(key).map(relabel), 0),
+            Kind::Members => zset::effect::apply(self, table, key),
+            Kind::Expiry => {
+                match table.edit(key, |record| std::mem::replace(&mut record.expires_at, self.expires_at)) {
+                    Some(old) => Undo::inverse(key, &Change::expiry(self.key, old)),
+                    None => Undo::replace(table, key, table.get(key).map(relabel)),
+                }
+            }
             Kind::Copy => Undo::replace(table, key, table.get(table.key(self.body)).map(relabel)),
             Kind::Delete => Undo::replace(table, key, None),
             Kind::Clear => Undo::Cleared(Box::new(std::mem::replace(table, Table::new(table.hasher())))),
@@ -98,6 +145,7 @@ impl Change<'_> {
             Kind::Expiry => work::repack(get(self.key)),
             Kind::Copy => work::repack(get(self.body)) + work::lookup(self.body),
             Kind::Fields => hash::effect::cost(self.body, get(self.key)),
+            Kind::Members => zset::effect::cost(self.body, get(self.key)),
         };
         work::CHANGE + 8 * self.key.len() + 3 * self.body.len() + rewriting
     }
@@ -106,6 +154,7 @@ impl Change<'_> {
     pub(crate) fn has_valid_body(&self) -> bool {
         match self.kind {
             Kind::Fields => hash::effect::is_valid(self.body),
+            Kind::Members => zset::effect::is_valid(self.body),
             Kind::String | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear => true,
         }
     }
@@ -115,6 +164,7 @@ impl Change<'_> {
         match self.kind {
             Kind::String | Kind::Copy => true,
             Kind::Fields => hash::effect::sets_a_field(self.body),
+            Kind::Members => zset::effect::sets_a_member(self.body),
             Kind::Expiry | Kind::Delete | Kind::Clear => false,
         }
     }

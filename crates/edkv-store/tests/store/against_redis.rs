@@ -1,16 +1,15 @@
 //! Random commands, well and badly formed, go to the store and to a real `redis-server`, and the replies must agree
 //! to the byte. Times are far in the future or in the past, so that the two clocks need not agree.
 
-use std::io::{Read, Write};
-use std::os::unix::net::UnixStream;
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use edkv_store::{COMMANDS, Spec};
-use edkv_wire::resp::{Protocol, Reply, encode_request};
+use edkv_wire::resp::Protocol;
 use fastrand::Rng;
 
+use crate::against_valkey::is_compared_with_valkey;
 use crate::leader::{Leader, split};
+use crate::reference::Reference;
 
 /// Commands whose reply holds a random choice, a size in memory, or a remaining lifetime.
 const NOT_COMPARABLE: [&str; 4] = ["hrandfield", "memory", "ttl", "pttl"];
@@ -20,47 +19,6 @@ const NUMBERS: &str = "0 1 2 7 -1 -3 -20 x 01 +1";
 const VALUES: &str = "0 1 -5 x hello  1.5 -0.25 2e2 inf nan 007";
 const EXTREMES: &str = "9223372036854775807 -9223372036854775807 -9223372036854775808 9223372036854775808";
 const DEADLINES: &str = "0 -1 x 9000000000000 9000000000499 9000000000500";
-
-struct Redis {
-    process: Child,
-    socket: UnixStream,
-}
-
-impl Redis {
-    fn start(directory: &std::path::Path) -> Self {
-        let process = Command::new("redis-server")
-            .args(["--port", "0", "--save", "", "--unixsocket", "socket"])
-            .current_dir(directory)
-            .stdout(Stdio::null())
-            .spawn()
-            .expect("this test needs redis-server 7.0, which `cargo xtask compat` installs");
-        let deadline = Instant::now() + Duration::from_secs(60);
-        let connect = || UnixStream::connect(directory.join("socket"));
-        while connect().is_err() && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        Self { process, socket: connect().unwrap() }
-    }
-
-    fn run(&mut self, args: &[&[u8]]) -> Vec<u8> {
-        let (mut request, mut reply, mut buffer) = (Vec::new(), Vec::new(), [0; 4096]);
-        encode_request(&mut request, args);
-        self.socket.write_all(&request).unwrap();
-        while Reply::parse(&reply).unwrap().is_none() {
-            let len = self.socket.read(&mut buffer).unwrap();
-            assert!(len > 0, "redis-server hung up");
-            reply.extend_from_slice(&buffer[..len]);
-        }
-        reply
-    }
-}
-
-impl Drop for Redis {
-    fn drop(&mut self) {
-        _ = self.process.kill();
-        _ = self.process.wait();
-    }
-}
 
 /// For each argument after the first key, the words that it may be.
 fn grammar(command: &str) -> &'static [&'static str] {
@@ -105,7 +63,7 @@ fn rounded(reply: &[u8]) -> Option<String> {
 }
 
 struct Pair {
-    redis: Redis,
+    redis: Reference,
     leader: Leader,
 }
 
@@ -137,11 +95,10 @@ impl Pair {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn replies_are_those_of_redis() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut pair = Pair { redis: Redis::start(directory.path()), leader: Leader::new() };
+    let mut pair = Pair { redis: Reference::start("redis-server"), leader: Leader::new() };
     let mut random = Rng::with_seed(1);
     let specs: Vec<_> =
-        COMMANDS.iter().filter(|spec| !NOT_COMPARABLE.contains(&spec.name) && spec.name != "delifeq").collect();
+        COMMANDS.iter().filter(|spec| !NOT_COMPARABLE.contains(&spec.name) && !is_compared_with_valkey(spec)).collect();
     for (protocol, version) in [(Protocol::Resp2, b"2"), (Protocol::Resp3, b"3")] {
         pair.redis.run(&[b"HELLO", version]);
         pair.leader.out.set_protocol(protocol);

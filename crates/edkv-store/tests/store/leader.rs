@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use edkv_store::{Context, Effect, Growth, NeedsWindow, Outcome, Scan, Snapshot, Store, lookup};
+use edkv_store::{Context, Effect, Growth, MustWait, Outcome, Scan, Snapshot, Store, lookup};
 use edkv_wire::resp::{Reply, Writer};
 
 pub(crate) struct Leader {
@@ -50,7 +50,7 @@ impl Leader {
         self.reply(outcome)
     }
 
-    fn reply(&mut self, outcome: Result<Outcome, NeedsWindow>) -> String {
+    fn reply(&mut self, outcome: Result<Outcome, MustWait>) -> String {
         let Ok(outcome) = outcome else {
             assert!(self.out.is_empty());
             return "needs window".into();
@@ -86,7 +86,7 @@ pub(crate) fn split(line: &str) -> Vec<&[u8]> {
     line.split(' ').map(str::as_bytes).collect()
 }
 
-fn parse(bytes: &[u8]) -> Reply {
+pub(crate) fn parse(bytes: &[u8]) -> Reply {
     let (reply, len) = Reply::parse(bytes).unwrap().unwrap();
     assert_eq!(len, bytes.len(), "more than one reply");
     reply
@@ -96,7 +96,7 @@ fn show_bytes(bytes: &[u8]) -> String {
     show(&parse(bytes))
 }
 
-fn show(reply: &Reply) -> String {
+pub(crate) fn show(reply: &Reply) -> String {
     match reply {
         Reply::Simple(text) => text.clone(),
         Reply::Error(error) => error.to_string(),

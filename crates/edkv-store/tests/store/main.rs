@@ -1,9 +1,11 @@
 //! The store, through its public interface.
 
 mod against_redis;
+mod against_valkey;
 mod leader;
 mod limits;
 mod model;
+mod reference;
 mod scanning;
 mod specs;
 mod speculation;

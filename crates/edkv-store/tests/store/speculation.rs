@@ -122,7 +122,7 @@ fn a_truncated_effect_is_refused_whole() {
     let (_, effect) = &leader.uncommitted[0];
     let mut follower = Store::new(2);
     let truncated = Effect::from(&effect[..effect.len() - 1]);
-    assert!(matches!(follower.commit(1, &truncated), Err(CommitError::Malformed(_))));
+    assert!(matches!(follower.commit(1, &truncated), Err(CommitError::Decode(_))));
     assert!(follower.load_chunk(&truncated).is_err());
     assert!(follower.is_empty());
 }

@@ -142,6 +142,14 @@ impl Writer {
         self.string(b'$', bytes.as_ref());
     }
 
+    /// A floating-point number, already formatted. RESP2 has no such type, and gets a string.
+    pub fn double(&mut self, text: &str) {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(text),
+            Protocol::Resp3 => self.line(b',', text),
+        }
+    }
+
     /// A receipt, as a string.
     #[inline]
     pub fn receipt(&mut self, receipt: Receipt) {

@@ -13,6 +13,7 @@ mod command_line;
 mod dev;
 mod disk;
 mod disk_space;
+mod dispatch;
 mod first_cluster;
 mod handovers;
 mod heavy_commands;

@@ -6,7 +6,7 @@ use edkv_wire::resp::{Protocol, Writer};
 
 use super::effect::Field;
 use super::value::{Fields, Pair, as_pair};
-use crate::commands::arguments::{integer, keyword, pairs};
+use crate::commands::arguments::{integer, pairs, random_count};
 use crate::commands::arithmetic::{Float, NOT_A_FLOAT, add};
 use crate::commands::{Call, Error, Result, Spec, bulk_or_nil, read, write};
 use crate::effect::{Change, encode};
@@ -196,13 +196,12 @@ fn write_pair(out: &mut Writer, (name, value): Pair) {
 }
 
 fn hscan(mut call: Call) -> Result {
-    let cursor = str::from_utf8(call.args[1]).ok().and_then(|cursor| cursor.parse().ok());
-    let cursor = cursor.ok_or(Error::reply("ERR invalid cursor"))?;
+    let cursor = Scan::cursor(call.args[1])?;
     let record = hash(&mut call)?;
     let (fields, work) = (fields_of(record.as_ref())?, call.transaction.work());
     // Redis does not look at the options if the key is missing.
     let options = if matches!(fields, Fields::Packed([])) { &[] } else { &call.args[2..] };
-    let scan @ Scan { type_name: None, .. } = Scan::from_options(options)? else { return Err(Error::SYNTAX) };
+    let (scan, _) = Scan::of_elements(options, None)?;
     let mut found = Vec::new();
     let next = match fields {
         Fields::Indexed(table) => scan.step(table, cursor, work, Record::memory, |field| found.push(as_pair(field)))?,
@@ -221,17 +220,7 @@ fn hscan(mut call: Call) -> Result {
 }
 
 fn hrandfield(mut call: Call) -> Result {
-    /// Redis refuses a very large count with this error. In edkv the work limit is reached first.
-    const MAX_REPEATS: i64 = 1 << 20;
-    let count = call.args.get(1).map(|count| integer(count)).transpose()?;
-    let with_values = match call.args {
-        [_, _, option] if keyword(option).as_str() == "withvalues" => true,
-        [_] | [_, _] => false,
-        _ => return Err(Error::SYNTAX),
-    };
-    if count.is_some_and(|count| count < -MAX_REPEATS) {
-        return Err(Error::reply("ERR value is out of range"));
-    }
+    let (count, with_values) = random_count(&call.args[1..], "withvalues")?;
     let record = hash(&mut call)?;
     let picks = pick(fields_of(record.as_ref())?, count.unwrap_or(1), call.transaction)?;
     if count.is_none() {

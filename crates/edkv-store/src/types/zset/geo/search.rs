@@ -1,0 +1,215 @@
+//! Finding the members in an area, nearest first: a best-first search of a quadtree.
+//!
+//! The quadtree is not stored. Each of its cells is a prefix of the geohash, and so a range of ranks in the sorted set.
+//! A priority queue holds cells by their least possible distance, and members by their exact distance. A member that
+//! reaches the front of the queue is nearer than all that remain. So finding k members opens about k + log n cells,
+//! however many members the area holds.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+
+use super::point::{EARTH_RADIUS, Point, Rectangle, SCORE_END};
+use crate::types::zset::tree::Tree;
+use crate::types::zset::value::Member;
+use crate::work::{ELEMENT, TooMuchWork, Work};
+
+/// Measuring this many members is about as much work as splitting their cell.
+const MAX_UNSPLIT: usize = 16;
+/// The [work](crate::work) of splitting a cell: three searches of the tree, and bounds for the four quarters.
+const SPLIT_COST: usize = 16 * ELEMENT;
+/// Metres by which a bound is loosened, to cover rounding. The haversine formula is least exact near the antipode.
+const ROUNDING: f64 = 0.25;
+
+/// Lengths are in metres.
+pub(super) enum Shape {
+    Circle {
+        radius: f64,
+    },
+    Box {
+        width: f64,
+        height: f64,
+    },
+    /// The edges are straight lines on a map of longitude against latitude.
+    Polygon {
+        vertices: Vec<Point>,
+        bounds: Rectangle,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Order {
+    Nearest,
+    Farthest,
+    Score,
+}
+
+/// Yields the members within `shape`, in `order`.
+pub(super) struct Search<'a> {
+    tree: &'a Tree,
+    centre: Point,
+    shape: &'a Shape,
+    order: Order,
+    queue: BinaryHeap<Candidate>,
+}
+
+/// Members that are yet to be yielded or ruled out.
+struct Candidate {
+    /// No member of `ranks` has a lower priority. The lowest is served first.
+    priority: f64,
+    ranks: Range<usize>,
+    /// Known if all these members are at one point, which is within the shape.
+    distance: Option<f64>,
+}
+
+impl<'a> Search<'a> {
+    pub(super) fn new(tree: &'a Tree, centre: Point, shape: &'a Shape, order: Order) -> Self {
+        let [start, end] = [0.0, SCORE_END].map(|score| tree.partition_point(|member| member.score < score));
+        let everything = (start < end).then_some(Candidate { priority: 0.0, ranks: start..end, distance: None });
+        Self { tree, centre, shape, order, queue: everything.into_iter().collect() }
+    }
+
+    /// The next member, with its distance from the centre.
+    pub(super) fn next(&mut self, work: &mut Work) -> Result<Option<(&'a Member, f64)>, TooMuchWork> {
+        while let Some(Candidate { priority, mut ranks, distance }) = self.queue.pop() {
+            let Some(distance) = distance else {
+                self.open(ranks, work)?;
+                continue;
+            };
+            work.pay(ELEMENT)?;
+            let member = self.tree.at(ranks.next()).next();
+            if !ranks.is_empty() {
+                self.queue.push(Candidate { priority, ranks, distance: Some(distance) });
+            }
+            return Ok(member.map(|member| (member, distance)));
+        }
+        Ok(None)
+    }
+
+    /// Queues the members of a cell, or else its quarters.
+    fn open(&mut self, ranks: Range<usize>, work: &mut Work) -> Result<(), TooMuchWork> {
+        let tree = self.tree;
+        if ranks.len() <= MAX_UNSPLIT {
+            let mut members = ranks.clone().zip(tree.at(ranks));
+            return members.try_for_each(|(rank, member)| self.queue_point(rank..rank + 1, member.score, work));
+        }
+        work.pay(SPLIT_COST)?;
+        let [first, last] =
+            [ranks.start, ranks.end - 1].map(|rank| tree.at([rank]).map(|it| it.score as u64).sum::<u64>());
+        let Some(highest_difference) = (first ^ last).checked_ilog2() else {
+            return self.queue_point(ranks, first as f64, work);
+        };
+        // Skip the levels at which all the members are in one quarter.
+        let level = highest_difference / 2;
+        let (quarters, mut start) = (first >> (2 * level)..=last >> (2 * level), ranks.start);
+        for quarter in quarters.clone() {
+            let next = ((quarter + 1) << (2 * level)) as f64;
+            let end = if quarter == *quarters.end() { ranks.end } else { tree.partition_point(|it| it.score < next) };
+            if start < end {
+                self.queue_cell(start..end, Rectangle::cell(quarter << (2 * level), level));
+            }
+            start = end;
+        }
+        Ok(())
+    }
+
+    fn queue_cell(&mut self, ranks: Range<usize>, cell: Rectangle) {
+        let nearest = cell.min_distance(self.centre) - ROUNDING;
+        let may_overlap = match *self.shape {
+            Shape::Circle { radius } => nearest <= radius,
+            Shape::Box { width, height } => {
+                let (across, along) = cell.min_offsets(self.centre);
+                across - ROUNDING <= width / 2.0 && along - ROUNDING <= height / 2.0
+            }
+            Shape::Polygon { bounds, .. } => cell.overlaps(bounds),
+        };
+        let priority = match self.order {
+            Order::Nearest => nearest,
+            Order::Farthest => {
+                cell.min_distance(self.centre.antipode()) - ROUNDING - EARTH_RADIUS * std::f64::consts::PI
+            }
+            Order::Score => 0.0,
+        };
+        if may_overlap {
+            self.queue.push(Candidate { priority, ranks, distance: None });
+        }
+    }
+
+    /// Queues members that are all at the point `score`, if that is within the shape.
+    fn queue_point(&mut self, ranks: Range<usize>, score: f64, work: &mut Work) -> Result<(), TooMuchWork> {
+        work.pay(ELEMENT)?;
+        let (centre, point) = (self.centre, Point::from_score(score));
+        let distance = centre.distance(point);
+        let is_inside = match self.shape {
+            Shape::Circle { radius } => distance <= *radius,
+            Shape::Box { width, height } => {
+                point.meridian_distance(centre) <= height / 2.0
+                    && point.distance(Point { longitude: centre.longitude, ..point }) <= width / 2.0
+            }
+            Shape::Polygon { vertices, .. } => {
+                work.pay(8 * vertices.len())?;
+                is_in_polygon(point, vertices)
+            }
+        };
+        let priority = match self.order {
+            Order::Nearest => distance,
+            Order::Farthest => -distance,
+            Order::Score => 0.0,
+        };
+        if is_inside {
+            self.queue.push(Candidate { priority, ranks, distance: Some(distance) });
+        }
+        Ok(())
+    }
+}
+
+impl Shape {
+    /// A polygon, and its centre: the mean of its vertices on the sphere.
+    pub(super) fn polygon(vertices: Vec<Point>) -> (Self, Point) {
+        let corner = |pick: fn(f64, f64) -> f64| {
+            let outermost = |a: Point, b: &Point| Point {
+                longitude: pick(a.longitude, b.longitude),
+                latitude: pick(a.latitude, b.latitude),
+            };
+            vertices.iter().fold(vertices[0], outermost)
+        };
+        let bounds = Rectangle { south_west: corner(f64::min), north_east: corner(f64::max) };
+        let [x, y, z] = vertices.iter().fold([0.0; 3], |[x, y, z], vertex| {
+            let (longitude, latitude) = (vertex.longitude.to_radians(), vertex.latitude.to_radians());
+            [x + latitude.cos() * longitude.cos(), y + latitude.cos() * longitude.sin(), z + latitude.sin()]
+        });
+        let centre = Point { longitude: y.atan2(x).to_degrees(), latitude: z.atan2(x.hypot(y)).to_degrees() };
+        (Self::Polygon { vertices, bounds }, centre)
+    }
+}
+
+/// Whether a line due east from `point` crosses an odd number of edges.
+fn is_in_polygon(point: Point, vertices: &[Point]) -> bool {
+    let is_crossed = |&(from, to): &(&Point, &Point)| {
+        let fraction = (point.latitude - from.latitude) / (to.latitude - from.latitude);
+        (from.latitude > point.latitude) != (to.latitude > point.latitude)
+            && point.longitude < from.longitude + fraction * (to.longitude - from.longitude)
+    };
+    vertices.iter().zip(vertices.iter().cycle().skip(1)).filter(is_crossed).count() % 2 == 1
+}
+
+/// Reversed, because [`BinaryHeap`] serves the greatest first. Equal priorities are served in order of rank.
+impl Ord for Candidate {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.priority.total_cmp(&self.priority).then(other.ranks.start.cmp(&self.ranks.start))
+    }
+}
+
+impl PartialOrd for Candidate {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Candidate {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Candidate {}

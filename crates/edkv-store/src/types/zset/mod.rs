@@ -1,0 +1,64 @@
+//! Sorted sets, with an expiry for each member, and the `GEO` commands on top of them.
+//!
+//! A write logs only the members that it changes, and edits the set in place. Its undo is the inverse change.
+//! [`access`] has the rules for expired members.
+
+mod access;
+mod combine;
+pub(super) mod effect;
+mod geo;
+mod members;
+mod ranges;
+mod score;
+mod tree;
+mod value;
+
+pub(crate) use self::value::SortedSet;
+use crate::commands::{Spec, read, write};
+
+pub(crate) const COMMANDS: &[Spec] = &[
+    write("ed.geoadd", -5, geo::geoadd).with_receipt(members::asks_durable),
+    write("geoadd", -5, geo::geoadd),
+    read("geosearch", -7, geo::geosearch),
+    write("ed.zadd", -4, members::zadd).with_receipt(members::asks_durable),
+    write("zadd", -4, members::zadd),
+    read("geodist", -4, geo::geodist),
+    read("geohash", -2, geo::geohash),
+    read("geopos", -2, geo::geopos),
+    write("georadius", -6, geo::georadius).more_keys(geo::store_key::<6>),
+    read("georadius_ro", -6, geo::georadius_ro),
+    write("georadiusbymember", -5, geo::georadiusbymember).more_keys(geo::store_key::<5>),
+    read("georadiusbymember_ro", -5, geo::georadiusbymember_ro),
+    write("geosearchstore", -8, geo::geosearchstore).keys_at(1, 2, 1),
+    read("zcard", 2, ranges::zcard),
+    read("zcount", 4, ranges::zcount),
+    read("zdiff", -3, combine::zdiff).keys_at(0, 0, 0).more_keys(combine::counted_keys::<1>),
+    write("zdiffstore", -4, combine::zdiffstore).more_keys(combine::counted_keys::<2>),
+    write("zincrby", 4, members::zincrby),
+    read("zinter", -3, combine::zinter).keys_at(0, 0, 0).more_keys(combine::counted_keys::<1>),
+    read("zintercard", -3, combine::zintercard).keys_at(0, 0, 0).more_keys(combine::counted_keys::<1>),
+    write("zinterstore", -4, combine::zinterstore).more_keys(combine::counted_keys::<2>),
+    read("zlexcount", 4, ranges::zlexcount),
+    write("zmpop", -4, ranges::zmpop).keys_at(0, 0, 0).more_keys(combine::counted_keys::<1>),
+    read("zmscore", -3, members::zmscore),
+    write("zpopmax", -2, ranges::zpopmax),
+    write("zpopmin", -2, ranges::zpopmin),
+    read("zrandmember", -2, members::zrandmember),
+    read("zrange", -4, ranges::zrange),
+    read("zrangebylex", -4, ranges::zrangebylex),
+    read("zrangebyscore", -4, ranges::zrangebyscore),
+    write("zrangestore", -5, ranges::zrangestore).keys_at(1, 2, 1),
+    read("zrank", -3, members::zrank),
+    write("zrem", -3, members::zrem),
+    write("zremrangebylex", 4, ranges::zremrangebylex),
+    write("zremrangebyrank", 4, ranges::zremrangebyrank),
+    write("zremrangebyscore", 4, ranges::zremrangebyscore),
+    read("zrevrange", -4, ranges::zrevrange),
+    read("zrevrangebylex", -4, ranges::zrevrangebylex),
+    read("zrevrangebyscore", -4, ranges::zrevrangebyscore),
+    read("zrevrank", -3, members::zrevrank),
+    read("zscan", -3, members::zscan),
+    read("zscore", 3, members::zscore),
+    read("zunion", -3, combine::zunion).keys_at(0, 0, 0).more_keys(combine::counted_keys::<1>),
+    write("zunionstore", -4, combine::zunionstore).more_keys(combine::counted_keys::<2>),
+];
