@@ -6,8 +6,7 @@ use std::time::Duration;
 use ed_raft::Time;
 
 use super::load::{Sample, Traffic};
-use super::target::Target;
-use super::tuning::{FAIR_STEP_BYTES, INTERVAL, PACKET_BYTES, TARGET_QUEUE};
+use super::tuning::{FAIR_STEP_BYTES, INTERVAL, PACKET_BYTES};
 
 /// The most bytes that any one shard may have in flight. All shards have the same limit, so a busy shard cannot take
 /// the part of a quiet one.
@@ -20,7 +19,6 @@ pub(super) struct Limit {
     pub(super) round_trip: Duration,
     /// The bytes that all shards together had in flight in that round trip.
     pub(super) in_flight: u64,
-    target: Target,
     /// Since when every sample has met a queue.
     queued_since: Option<Time>,
     adjusted_at: Time,
@@ -45,14 +43,13 @@ impl Limit {
     /// Takes in one round trip. A limit that has grown to `most` is lifted.
     pub(super) fn observe(&mut self, sample: Sample, most: u64) {
         let (bytes, answered_at) = (sample.in_flight as f64, sample.sent_at + sample.round_trip);
-        self.queued_since = (sample.queue > 2 * TARGET_QUEUE).then(|| self.queued_since.unwrap_or(answered_at));
+        self.queued_since = (sample.queue > 2 * sample.target).then(|| self.queued_since.unwrap_or(answered_at));
         self.sum = Sum {
             bytes: self.sum.bytes + bytes,
             round_trip: self.sum.round_trip + bytes * sample.round_trip.as_secs_f64(),
             queue: self.sum.queue + bytes * sample.queue.as_secs_f64(),
             most_in_flight: self.sum.most_in_flight.max(sample.in_flight),
         };
-        self.target.observe(answered_at, sample.in_flight, self.bytes.is_some());
         // Only what was sent after the last adjustment shows its effect.
         if sample.sent_at >= self.adjusted_at {
             self.adjust(answered_at, sample, most);
@@ -69,15 +66,12 @@ impl Limit {
         }
     }
 
-    fn adjust(&mut self, now: Time, Sample { traffic, slow_flushes, .. }: Sample, most: u64) {
+    fn adjust(&mut self, now: Time, Sample { traffic, target, slow_flushes, .. }: Sample, most: u64) {
         let Sum { bytes, round_trip, queue, most_in_flight } = std::mem::take(&mut self.sum);
         (self.adjusted_at, self.queue) = (now, Duration::from_secs_f64(queue / bytes.max(1.0)));
         (self.in_flight, self.round_trip) = (bytes as u64, Duration::from_secs_f64(round_trip / bytes.max(1.0)));
-        // A round trip of more than an interval is spent in a full link, which has no fixed costs to make up for.
-        let is_in_nodes = traffic == Traffic::Live && self.round_trip < INTERVAL;
-        let target = slow_flushes + if is_in_nodes { self.target.queue() } else { TARGET_QUEUE };
         // By Little's law, this part of the bytes in flight would have met just the target.
-        let ratio = ((round_trip - queue + bytes * target.as_secs_f64()) / round_trip).clamp(0.0, 4.0);
+        let ratio = ((round_trip - queue + bytes * (target + slow_flushes).as_secs_f64()) / round_trip).clamp(0.0, 4.0);
         let is_standing = self.queued_since.is_some_and(|since| now - since >= INTERVAL);
         if self.bytes.is_none_or(|limit| 2 * most_in_flight >= limit) {
             self.used_at = now;
@@ -89,7 +83,7 @@ impl Limit {
             // A limit that nobody came near caused no queue.
             Some(limit) if ratio < 1.0 => limit.min(2 * most_in_flight) as f64 * ratio.sqrt(),
             // The ratio is near 1 wherever round trips are long, and catching up has to grow from the least.
-            Some(limit) if traffic == Traffic::CatchUp && self.queue < TARGET_QUEUE * 3 / 4 => {
+            Some(limit) if traffic == Traffic::CatchUp && self.queue < target * 3 / 4 => {
                 limit as f64 * ratio.max(2.0).sqrt()
             }
             // A lull in a flood shows nothing about how much more would fit. Only a longer one lifts the limit.

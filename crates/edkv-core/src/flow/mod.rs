@@ -5,7 +5,7 @@
 //!
 //! 1. A replication thread keeps a *limit* for each peer, on the bytes that one shard may have in flight. Once in each
 //!    round trip it estimates for how long those bytes queued, and scales the limit so that the next bytes will queue for
-//!    [`TARGET_QUEUE`], or for longer if the usual load needs that: see `Target`.
+//!    [`TARGET_QUEUE`].
 //! 2. There is no limit until a queue has stood for an [`INTERVAL`]. A hiccup delays no write.
 //! 3. While a shard's uncommitted tail is at the limit of a quorum, its writers wait. One slow follower delays nobody.
 //! 4. A connection that writes less than the others does not wait: see [`WriteRate`].
@@ -24,7 +24,6 @@ mod load;
 mod packets;
 mod rounds;
 mod scaler;
-mod target;
 pub mod tuning;
 
 use std::collections::BTreeMap;

@@ -6,6 +6,10 @@ use std::time::Duration;
 /// node's threads run dry between round trips, and carry less.
 pub const TARGET_QUEUE: Duration = Duration::from_millis(4);
 
+/// The same where one thread runs both clients and replication. There the thread's own priorities keep queues short, and
+/// each round's fixed cost is taken from clients, so rounds are twice as far apart.
+pub const SHARED_TARGET_QUEUE: Duration = TARGET_QUEUE.saturating_mul(2);
+
 /// A queue that ends within this time is a hiccup, which the window absorbs. It is also the delay that is put down to
 /// the network's jitter, and the span over which connections' rates are compared.
 pub const INTERVAL: Duration = Duration::from_millis(100);

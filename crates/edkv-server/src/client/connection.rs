@@ -21,6 +21,7 @@ use crate::commands::{self, Session};
 use crate::memory::Account;
 use crate::net::buffer::ReadBuffer;
 use crate::observe::audit::Who;
+use crate::threads::priority;
 
 /// A connection reads and runs at most this much input before it yields to the others on its thread.
 pub(crate) const READ_BYTES: usize = 32 << 10;
@@ -48,7 +49,7 @@ pub(crate) async fn serve(
     let mut connection =
         Connection { stream, input, session, account, pacer, queued: None, thread: None, at_end: false };
     while poll_fn(|cx| connection.poll_within_budget(cx)).await? == Next::Yield {
-        tokio::task::yield_now().await;
+        priority::yield_with_backlog().await;
     }
     Ok(())
 }

@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use super::balancer::Plan;
 use super::load::{Meter, PollTime};
 use crate::clock;
-use crate::threads::{self, EventLoop};
+use crate::threads::{EventLoop, priority};
 
 /// How many connections may wait for the thread that will serve them.
 const MAX_WAITING: usize = 256;
@@ -96,7 +96,7 @@ impl Thread {
             }
             let poll = PollTime::new(previous, began);
             previous = poll.ended;
-            threads::count_client_time(poll.ended - began);
+            priority::count_client_time(poll.ended - began);
             self.count(poll);
             let to = meter.count(poll).and_then(|reading| self.plan.borrow_mut().place(reading.need));
             to.map_or(Poll::Pending, |to| Poll::Ready(Ok(Some(to))))

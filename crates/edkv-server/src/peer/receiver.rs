@@ -15,7 +15,7 @@ use crate::clock;
 
 use crate::net::buffer::ReadBuffer;
 use crate::state::{LocalHost, MAX_WORKERS, Workers};
-use crate::threads::TimeSlice;
+use crate::threads::priority::TimeSlice;
 
 const READ_BYTES: usize = 256 << 10;
 

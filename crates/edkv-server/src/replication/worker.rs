@@ -20,8 +20,8 @@ use crate::peer::Links;
 
 use super::Replication;
 use crate::state::{BRIEF_WAIT, Leadership};
-
-use crate::threads::{TimeSlice, busy_period};
+use crate::threads::busy_period;
+use crate::threads::priority::{self, TimeSlice};
 
 pub(super) struct Worker {
     shared: Replication,
@@ -151,7 +151,7 @@ impl Worker {
         let workers_in_use = workers.scaler.lock().in_use();
         let (flush, bytes) = self.shared.log.last_flush();
         let load = if self.utilization.as_of(now.time) > TARGET_UTILIZATION { Load::new } else { Load::starved };
-        let load = load(busy_period::longest(now.time), flush, bytes);
+        let load = load(busy_period::longest(now.time), flush, bytes).shared(priority::is_shared());
         let transfers = self.shards.values().filter(|assigned| assigned.is_transferring).count();
         let heartbeat = self.shared.cluster.settings().timing.heartbeat_interval();
         Round { now, heartbeat, workers_in_use, load, transfers, leaving: Vec::new() }

@@ -1,14 +1,14 @@
 //! Starts threads and their event loops, and sets their scheduler time slices.
 
 pub(crate) mod busy_period;
+pub(crate) mod priority;
 
-use std::cell::Cell;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
-use tokio::task::{LocalSet, spawn_local, yield_now};
+use tokio::task::{LocalSet, spawn_local};
 
 /// A thread's scheduler time slice. Linux's default of about 3 ms is three times a put's whole latency budget, and in a
 /// virtual machine Linux often wakes a thread on a busy core although others are idle.
@@ -95,37 +95,5 @@ impl EventLoop {
         };
         // The thread never exits, so this cannot fail.
         let _ = self.0.send(Box::new(move || drop(spawn_local(accept(start())))));
-    }
-}
-
-thread_local! {
-    /// The total time that this thread has spent polling client connections.
-    static CLIENT_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
-
-pub(crate) fn count_client_time(time: Duration) {
-    CLIENT_TIME.set(CLIENT_TIME.get() + time);
-}
-
-/// Lets a replication task share a thread with clients, as on one core. The task runs for an [urgent](Slice::URGENT)
-/// slice, or for as long as clients ran during its last yield. So a put waits little, and clients cannot starve
-/// replication.
-pub(crate) struct TimeSlice {
-    /// `None` on a thread that has served no client, where the task never needs to yield.
-    ends: Option<Instant>,
-}
-
-impl TimeSlice {
-    pub(crate) fn begin() -> Self {
-        Self { ends: (!CLIENT_TIME.get().is_zero()).then(|| Instant::now() + Slice::URGENT.0) }
-    }
-
-    /// Yields to the thread's other tasks, if the slice is over.
-    pub(crate) async fn pause_if_over(&mut self) {
-        if self.ends.is_some_and(|ends| Instant::now() >= ends) {
-            let before = CLIENT_TIME.get();
-            yield_now().await;
-            self.ends = Some(Instant::now() + Slice::URGENT.0.max(CLIENT_TIME.get() - before));
-        }
     }
 }
