@@ -9,7 +9,7 @@ use std::time::Duration;
 use ed_raft::Time;
 use serde::{Deserialize, Serialize};
 
-use super::tuning::{FLUSH_BYTES, INTERVAL, SHARED_TARGET_QUEUE, SYNC_INTERVAL, TARGET_QUEUE};
+use super::tuning::{FLUSH_BYTES, INTERVAL, SHARED_TARGET_QUEUE, SHORTEST_BATCH, TARGET_QUEUE};
 
 /// How busy a node is. It is part of each replica's report to its leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ impl Load {
 
     /// The least time between two rounds that somebody waits for. A busy node cannot spare the time for many small ones.
     pub fn sync_interval(self) -> Duration {
-        self.busy.clamp(SYNC_INTERVAL, self.target_queue() / 2)
+        self.busy.clamp(SHORTEST_BATCH, self.target_queue() / 2)
     }
 }
 

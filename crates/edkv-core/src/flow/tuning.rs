@@ -32,8 +32,9 @@ pub const FLUSH_BYTES: u64 = 4 << 20;
 /// Writes that nobody waits for are sent at multiples of this, so that all shards share a packet and a flush.
 pub const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The least time between two rounds that somebody waits for. A lone sync waits for none, and a burst shares them.
-pub const SYNC_INTERVAL: Duration = Duration::from_micros(250);
+/// Work that comes more often than this could as well be done in batches. So this is the least time between two rounds
+/// that somebody waits for, and a connection that is served more often is no reason for another client thread.
+pub const SHORTEST_BATCH: Duration = Duration::from_micros(250);
 
 /// The most snapshots that one replication thread sends at once.
 pub const MAX_TRANSFERS: usize = 2;
@@ -49,11 +50,7 @@ pub const SCALE_DOWN_AFTER: Duration = Duration::from_secs(2);
 /// A client thread polls before it sleeps only while it works for this share of the time anyway, which bounds the waste.
 pub const POLL_ABOVE: f32 = 0.3;
 
-/// A connection that is served more often than this could as well be served less often, with larger batches. So its
-/// thread needs no help, however busy it looks.
-pub const AMPLE_GAP: Duration = Duration::from_micros(250);
-
-/// But no batching makes commands cheaper. A client thread should spend at most this share on running them.
+/// A client thread should spend at most this share of its time on running commands, which no batching makes cheaper.
 pub const MOST_RUNNING: f32 = 0.5;
 
 /// One poll of a connection counts as work for this long at most. One that took longer was probably kept off its core.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use edkv_core::flow::Scaler;
-use edkv_core::flow::tuning::{AMPLE_GAP, LONGEST_POLL, MOST_RUNNING};
+use edkv_core::flow::tuning::{LONGEST_POLL, MOST_RUNNING, SHORTEST_BATCH};
 
 thread_local! {
     /// The time that the current poll has spent running commands, as opposed to reading and writing.
@@ -31,7 +31,7 @@ impl PollTime {
     pub(super) fn new(previous: Instant, began: Instant) -> Self {
         let ended = Instant::now();
         let [worked, running] = [ended - began, RUNNING.take()].map(|time| time.min(LONGEST_POLL));
-        let if_batched = worked.mul_f32((ended - previous).div_duration_f32(AMPLE_GAP).min(1.0));
+        let if_batched = worked.mul_f32((ended - previous).div_duration_f32(SHORTEST_BATCH).min(1.0));
         Self { ended, worked, needed: if_batched.max(running.div_f32(MOST_RUNNING)) }
     }
 }

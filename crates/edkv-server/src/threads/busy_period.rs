@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use ed_raft::Time;
-use edkv_core::flow::tuning::SYNC_INTERVAL;
+use edkv_core::flow::tuning::SHORTEST_BATCH;
 
 use crate::clock;
 
@@ -24,10 +24,10 @@ pub(crate) fn on_park() {
     PERIOD.set(BusyPeriod { parked_at: clock::now().time, ..PERIOD.get() });
 }
 
-/// A loop also parks just to poll for events. Only a park of [`SYNC_INTERVAL`] or more ends a busy period.
+/// A loop also parks just to poll for events. Only a park of [`SHORTEST_BATCH`] or more ends a busy period.
 pub(crate) fn on_unpark() {
     let (period, now) = (PERIOD.get(), clock::now().time);
-    if now - period.parked_at >= SYNC_INTERVAL {
+    if now - period.parked_at >= SHORTEST_BATCH {
         PERIOD.set(BusyPeriod { began: now, previous: period.parked_at - period.began, ..period });
     }
 }

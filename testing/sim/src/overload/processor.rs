@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ed_raft::Time;
-use edkv_core::flow::tuning::{SYNC_INTERVAL, TARGET_UTILIZATION};
+use edkv_core::flow::tuning::{SHORTEST_BATCH, TARGET_UTILIZATION};
 use edkv_core::flow::{Load, Utilization};
 
 use super::network::Queue;
@@ -24,7 +24,7 @@ impl Processor {
     /// When the work on so many `bytes`, which arrives at `now`, is done.
     pub(super) fn work(&mut self, now: Time, bytes: u64) -> Time {
         let free_at = self.queue.empty_at;
-        if now - free_at >= SYNC_INTERVAL {
+        if now - free_at >= SHORTEST_BATCH {
             (self.previous_spell, self.awake_since) = (free_at - self.awake_since, now);
         }
         let done_at = self.queue.pass(now, bytes);
