@@ -66,6 +66,11 @@ impl Replica {
         self.core.disk.next_write(&hard, &self.core.log, self.core.config.batch_bytes)
     }
 
+    /// Has the commit index stored even if nothing else is to be. Otherwise it is stored with the next entries.
+    pub fn store_commit_index(&mut self) {
+        self.core.disk.rewrite();
+    }
+
     /// Reports that every write up to `id` is on disk. The report may come late, even after the log was truncated.
     pub fn flushed(&mut self, now: Time, id: WriteId) {
         self.core.disk.complete(id);
@@ -157,12 +162,14 @@ impl Replica {
     }
 
     /// Frees [retained](Self::retained_bytes) entries beyond `bytes`, for a host that is short of memory. A follower
-    /// that needed them gets a snapshot. Does nothing during a snapshot transfer, since that follower would need a
-    /// second snapshot.
+    /// that needed them gets a snapshot.
     pub fn limit_retained(&mut self, bytes: u64) {
-        if !self.as_leader().is_ok_and(Leader::has_transfer) {
-            self.core.log.forget_beyond(self.last_retained(), bytes);
-        }
+        self.core.log.forget_beyond(self.last_retained(), bytes);
+    }
+
+    /// Whether it retains the entries that follow a snapshot, without which the snapshot's follower would need another.
+    pub fn has_transfer(&self) -> bool {
+        self.as_leader().is_ok_and(Leader::has_transfer)
     }
 
     fn last_retained(&self) -> Index {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use ed_raft::{HistoryId, NodeId};
 use edkv_cluster::{ClusterId, Placement};
+use edkv_store::Store;
 use serde_bytes::ByteBuf;
 
 use super::files::{Identity, load_placement};
@@ -22,6 +23,7 @@ pub struct Newcomer {
     cluster_name: Option<String>,
     token: u64,
     loaded: Loaded,
+    room_for_keys: fn(Option<u64>) -> u64,
 }
 
 /// The backup keys received for one claim.
@@ -29,14 +31,26 @@ pub struct Newcomer {
 struct Loaded {
     id: ClusterId,
     requests: u64,
-    chunks: BTreeMap<u32, Vec<Vec<u8>>>,
+    /// By shard. As stores, they take the memory that they will take when the node serves.
+    stores: BTreeMap<u32, Store>,
 }
 
 impl Newcomer {
     /// If `cluster_name` is given, `node` joins only a cluster of that name. `entropy` must be fresh.
     pub fn new(node: &str, cluster_name: Option<&str>, entropy: u64) -> Self {
         let cluster_name = cluster_name.map(str::to_owned);
-        Self { node: node.to_owned(), cluster_name, token: entropy, loaded: Loaded::default() }
+        Self {
+            node: node.to_owned(),
+            cluster_name,
+            token: entropy,
+            loaded: Loaded::default(),
+            room_for_keys: |_| u64::MAX,
+        }
+    }
+
+    /// Has it refuse a backup whose keys take more memory than `room_for_keys` allows under the cluster's `max_memory`.
+    pub fn limited_by(self, room_for_keys: fn(Option<u64>) -> u64) -> Self {
+        Self { room_for_keys, ..self }
     }
 
     /// The node's current stage. A sealed node starts with the placement from [`load_placement`].
@@ -55,8 +69,18 @@ impl Newcomer {
                 self.check(&placement)?;
                 self.save(volume, Stage::Claimed(claim), placement)
             }
-            (Request::Keys { id, number, chunks }, Stage::Claimed(claim), _) if id == claim.id => {
-                self.loaded_for(id).add(number, chunks).map(|()| stage)
+            (Request::Keys { id, number, chunks }, Stage::Claimed(claim), Some(placement)) if id == claim.id => {
+                let (room, seed) = ((self.room_for_keys)(placement.settings.max_memory), self.token);
+                self.loaded_for(id).add(number, chunks, seed)?;
+                if self.loaded.stores.values().map(|store| store.memory() as u64).sum::<u64>() > room {
+                    self.loaded = Loaded::default();
+                    return Err(Error::BadRequest(format!(
+                        "its part of the backup takes over {} MiB, which is all that max_memory leaves for keys; cancel \
+                         the init, and raise max_memory or add nodes",
+                        room >> 20
+                    )));
+                }
+                Ok(stage)
             }
             (Request::Create { id, keys }, Stage::Claimed(claim), Some(placement)) if id == claim.id => {
                 if self.loaded_for(id).requests != keys {
@@ -152,13 +176,13 @@ impl Newcomer {
     /// Writes the first replicas. Any existing log is from an interrupted creation and has never voted, so it is
     /// erased.
     fn create(&mut self, volume: &impl Volume, placement: &Placement) -> Result<(), Error> {
-        let (number, mut chunks) = (self.check(placement)?, std::mem::take(&mut self.loaded).chunks);
+        let (number, mut stores) = (self.check(placement)?, std::mem::take(&mut self.loaded).stores);
         edkv_log::erase(&*volume.disk(false)?)?;
         let (mut log, _) = volume.open_log(&owner(placement, number))?;
         let replicas = placement.groups_on(number).map(|shard| FirstReplica {
             shard,
             voters: placement.group(shard).replicas.iter().copied().map(NodeId).collect(),
-            chunks: chunks.remove(&shard).unwrap_or_default(),
+            chunks: stores.remove(&shard).into_iter().flat_map(into_chunks),
         });
         Ok(create_replicas(&mut log, HistoryId(placement.cluster_id.0), replicas)?)
     }
@@ -184,14 +208,22 @@ impl Newcomer {
     }
 }
 
+fn into_chunks(store: Store) -> impl Iterator<Item = Vec<u8>> {
+    let (mut snapshot, mut chunk) = (store.snapshot(), Vec::new());
+    std::iter::from_fn(move || snapshot.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk)))
+}
+
 impl Loaded {
     /// Every run of one init sends the same requests in the same order, so an out-of-sequence request can be dropped.
-    fn add(&mut self, number: u64, chunks: Vec<(u32, ByteBuf)>) -> Result<(), Error> {
+    fn add(&mut self, number: u64, chunks: Vec<(u32, ByteBuf)>, seed: u64) -> Result<(), Error> {
         let checked = chunks.iter().try_for_each(|(_, chunk)| edkv_store::validate(chunk));
         checked.map_err(|error| Error::BadRequest(error.to_string()))?;
         if number == self.requests {
             self.requests += 1;
-            chunks.into_iter().for_each(|(shard, chunk)| self.chunks.entry(shard).or_default().push(chunk.into_vec()));
+            for (shard, chunk) in chunks {
+                let store = self.stores.entry(shard).or_insert_with(|| Store::new(seed));
+                store.load_chunk(&chunk).expect("it has been validated");
+            }
         }
         Ok(())
     }

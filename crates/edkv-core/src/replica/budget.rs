@@ -10,6 +10,8 @@ use super::{DISK_FULL, Now, Shard};
 
 /// A member's report expires after this many leases. A member that crashed while full must not block writes for ever.
 pub(super) const REPORT_LEASES: u32 = 5;
+/// How much may commit before the commit index is worth a write of its own.
+const MAX_COMMIT_LAG_BYTES: u64 = 32 << 10;
 const FOLLOWER_OUT_OF_MEMORY: &str = "OOM command not allowed when a follower's used memory > 'maxmemory'.";
 
 /// A replica's memory use, in bytes. Memory that entries share with keys counts twice.
@@ -23,8 +25,10 @@ pub struct Usage {
     pub unflushed: u64,
     /// The entries kept for lagging followers.
     pub retained: u64,
-    /// The keys received so far of an incoming snapshot.
+    /// The keys of an incoming snapshot, including those that have not arrived yet.
     pub incoming: u64,
+    /// The same as `keys`, if the shard has other replicas. The keys would stay until a whole snapshot had arrived.
+    pub replaceable: u64,
 }
 
 /// The current memory limits of one replica. Each `Option` is `None` while the node has enough memory. Otherwise most
@@ -42,35 +46,58 @@ pub struct Budget {
     /// Writes are blocked while a snapshot of a shard larger than this is being read. The host sets this when the
     /// process exceeds its total budget, usually because snapshots keep old values alive.
     pub snapshot: Option<u64>,
-    /// Whether a replica that already has keys may start to receive a snapshot.
-    pub may_receive_snapshot: bool,
+    /// What the snapshots that arrive at the node may take between them, beside the keys that they will replace.
+    pub free_for_snapshots: u64,
+    /// How much of that is taken, by this replica too.
+    pub incoming: u64,
 }
 
 impl Default for Budget {
     fn default() -> Self {
         let (window, unflushed, retained, snapshot) = Default::default();
-        Self { free_for_keys: u64::MAX, window, unflushed, retained, snapshot, may_receive_snapshot: true }
+        Self {
+            free_for_keys: u64::MAX,
+            window,
+            unflushed,
+            retained,
+            snapshot,
+            free_for_snapshots: u64::MAX,
+            incoming: 0,
+        }
     }
 }
 
 impl Shard {
     /// The replica's current memory use.
     pub fn usage(&self) -> Usage {
-        let retained = self.replica.retained_bytes();
+        let (keys, retained) = (self.store.memory() as u64, self.replica.retained_bytes());
         Usage {
-            keys: self.store.memory() as u64,
+            keys,
             window: self.leading.map_or(0, |_| self.replica.log_bytes() - retained + self.store.undo_memory() as u64),
             unflushed: self.replica.unflushed_bytes(),
             retained,
-            incoming: self.incoming.as_ref().map_or(0, |incoming| incoming.store.memory() as u64),
+            incoming: self.incoming.as_ref().map_or(0, |it| it.expected_bytes.max(it.store.memory() as u64)),
+            replaceable: if self.replica.membership().members().len() > 1 { keys } else { 0 },
         }
     }
 
     /// Sets the memory limits, which apply until the next call.
     pub fn set_budget(&mut self, budget: Budget) {
         self.budget = budget;
-        if let Some(bytes) = budget.retained {
+        // The entries that follow a snapshot go last, and not at all while writes wait for the snapshot instead.
+        if let Some(bytes) = budget.retained
+            && (!self.replica.has_transfer() || (budget.snapshot.is_some() && !self.keeps_too_much_alive()))
+        {
             self.replica.limit_retained(bytes);
+        }
+    }
+
+    /// A start holds every entry beyond the stored commit index, and also the values that those entries replace. The
+    /// windows bound that only if the stored index keeps up in shards that have gone quiet.
+    pub(super) fn store_lagging_commit_index(&mut self) {
+        if self.uncommitted_on_disk > self.replica.uncommitted_bytes() + MAX_COMMIT_LAG_BYTES {
+            self.replica.store_commit_index();
+            self.gather_writes();
         }
     }
 
@@ -93,14 +120,27 @@ impl Shard {
     /// The most bytes that a write may allocate. While a snapshot is being read, a write frees nothing. So over budget,
     /// writes proceed only as fast as the snapshot releases old values.
     pub(super) fn memory_room(&self) -> usize {
-        if self.budget.snapshot.is_some_and(|limit| self.store.memory() as u64 > limit) && self.store.has_snapshot() {
+        if self.keeps_too_much_alive() {
             return 0;
         }
         self.budget.window.map_or(usize::MAX, |limit| limit.saturating_sub(self.usage().window) as usize)
     }
 
-    /// Drops an append's entries if the log is paused, or if the unflushed or unapplied backlog leaves no memory for
-    /// them.
+    fn keeps_too_much_alive(&self) -> bool {
+        self.budget.snapshot.is_some_and(|limit| self.store.memory() as u64 > limit) && self.store.has_snapshot()
+    }
+
+    /// Whether to accept a snapshot of `bytes`. Any number may arrive that fit beside the old keys. A single one need
+    /// only fit once its old keys are gone, or a node that is just over its share could never catch up.
+    pub(super) fn has_room_for_snapshot(&self, bytes: u64) -> bool {
+        let others = self.budget.incoming.saturating_sub(self.usage().incoming);
+        // Two stores of the same keys differ a little in size.
+        let replaced = if others == 0 { self.data_bytes() / 8 * 9 } else { 0 };
+        bytes.saturating_add(others).saturating_sub(replaced) <= self.budget.free_for_snapshots
+    }
+
+    /// Drops an append's entries if the log is paused, or if a checkpoint or the unflushed or unapplied backlog leaves
+    /// no memory for them.
     pub(super) fn drop_excess_entries(&self, message: &mut Message) {
         let Body::AppendEntries(AppendEntries { entries, .. }) = &mut message.body else { return };
         let would_pass = |held: u64, limit: u64| held + entries.iter().map(Entry::size).sum::<u64>() > limit;
@@ -109,7 +149,7 @@ impl Shard {
         let retained = self.budget.retained.filter(|_| !self.is_store_current());
         if self.budget.unflushed.is_some_and(|limit| would_pass(self.replica.unflushed_bytes(), limit))
             || retained.is_some_and(|limit| would_pass(self.replica.retained_bytes(), limit))
-            || (self.disk_limits.pause.is_some() && has_data())
+            || ((self.disk_limits.pause.is_some() || self.keeps_too_much_alive()) && has_data())
         {
             entries.clear();
         }

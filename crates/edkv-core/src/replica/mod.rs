@@ -50,7 +50,7 @@ use self::records::Record;
 pub use self::records::{FirstReplica, RecoveryError, Start, create_replicas};
 use self::reports::Reports;
 pub use self::reports::{Report, Shortage};
-use self::snapshot_transfer::{ChunkCounts, Incoming, Outgoing};
+use self::snapshot_transfer::{ChunkCounts, Incoming, Outgoing, Postponed};
 pub use self::snapshot_transfer::{SnapshotChunk, TransferId};
 use self::waiting::Waiter;
 pub use self::waiting::{Awaited, DurabilityQuery, DurabilityResult, Wait};
@@ -176,12 +176,15 @@ pub struct Shard {
     /// The snapshot being sent to a follower. A shard sends one at a time.
     outgoing: Option<Outgoing>,
     incoming: Option<Incoming>,
+    postponed: Option<Postponed>,
     chunk_counts: ChunkCounts,
     /// The blocked clients.
     waiters: Vec<Waiter>,
     /// The output gathered since the last poll.
     output: Output,
     last_write: WriteId,
+    /// The size of the entries beyond the commit index, as of that write.
+    uncommitted_on_disk: u64,
     urgency: Urgency,
     /// The number of writes that met a full window.
     backpressure: u64,
@@ -357,6 +360,7 @@ impl Shard {
         let expire_at = self.expire(now);
         let next_chunk_at = self.drive_transfers(now, may_transfer, limits);
         self.gather_writes();
+        self.store_lagging_commit_index();
         self.send_within(now, limits);
         let (mut messages, mut peer_messages) = (take(&mut self.output.messages), take(&mut self.output.peer_messages));
         peer_messages.splice(..0, messages.drain(..).map(|message| self.wrap(message)));
@@ -373,7 +377,7 @@ impl Shard {
 
     fn gather_writes(&mut self) {
         while let Some((id, write)) = self.replica.poll_write() {
-            self.last_write = id;
+            (self.last_write, self.uncommitted_on_disk) = (id, self.replica.uncommitted_bytes());
             self.output.log.push(LogEntry::Record(Record::Write(write)));
         }
     }

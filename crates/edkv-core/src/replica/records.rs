@@ -40,13 +40,13 @@ impl Record<'_> {
 const CREATE_BATCH_BYTES: usize = 1 << 20;
 
 /// The initial state of a shard's replica. Every voter must be given the same state.
-pub struct FirstReplica {
+pub struct FirstReplica<Chunks = Vec<Vec<u8>>> {
     /// The shard's number.
     pub shard: u32,
     /// The initial members.
     pub voters: Vec<NodeId>,
     /// The initial keys, as snapshot chunks.
-    pub chunks: Vec<Vec<u8>>,
+    pub chunks: Chunks,
 }
 
 /// Writes replicas for [`Shard::recover`] to start from, each as a committed snapshot of `history`. Never create a
@@ -54,7 +54,7 @@ pub struct FirstReplica {
 pub fn create_replicas(
     log: &mut Log,
     history: HistoryId,
-    replicas: impl IntoIterator<Item = FirstReplica>,
+    replicas: impl IntoIterator<Item = FirstReplica<impl IntoIterator<Item = Vec<u8>>>>,
 ) -> edkv_log::Result<()> {
     let mut batch = Batch::new();
     for FirstReplica { shard, voters, chunks } in replicas {
@@ -234,10 +234,12 @@ impl Shard {
             paused: None,
             outgoing: None,
             incoming: None,
+            postponed: None,
             chunk_counts: Default::default(),
             waiters: Vec::new(),
             output: Output::default(),
             last_write: WriteId::default(),
+            uncommitted_on_disk: 0,
             urgency: Urgency::Idle,
             backpressure: 0,
             throttled: 0,
@@ -254,6 +256,7 @@ impl Shard {
             shard.store_fence(Fence { history: None, ..shard.fence });
         }
         shard.update_store(Work::UNLIMITED);
+        shard.uncommitted_on_disk = shard.replica.uncommitted_bytes();
         Ok(shard)
     }
 }

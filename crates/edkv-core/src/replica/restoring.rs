@@ -19,7 +19,7 @@ impl Shard {
         }
         if self.chunks_restored(generation).is_err() {
             let (me, transfer) = (self.replica.id(), TransferId(generation.0));
-            self.expect_chunks(now, me, transfer);
+            self.expect_chunks(now, me, transfer, 0);
             self.receive_chunk(now, me, transfer, 0, SnapshotChunk::Begin);
             self.schedule(Urgency::Immediate);
         }

@@ -82,9 +82,18 @@ pub(super) struct Incoming {
     pub(super) from: NodeId,
     pub(super) transfer: TransferId,
     pub(super) store: Store,
+    /// The size of the leader's keys when the transfer began.
+    pub(super) expected_bytes: u64,
     pub(super) received: u64,
     pub(super) reported: u64,
     pub(super) progressed_at: Time,
+}
+
+/// A transfer whose first chunk the follower has not answered, because there is no memory for the rest.
+pub(super) struct Postponed {
+    from: NodeId,
+    transfer: TransferId,
+    offered_at: Time,
 }
 
 /// Counts the chunks of all the snapshots that a replica has received.
@@ -151,6 +160,12 @@ impl Shard {
         let timeout: Duration = self.replica.config().lease * TIMEOUT_IN_LEASES;
         if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > timeout) {
             self.output.garbage.push(Box::new(stalled));
+        }
+        if let Some(Postponed { from, transfer, offered_at }) = self.postponed.take()
+            && now.time - offered_at < timeout
+        {
+            self.receive_chunk(now, from, transfer, 0, SnapshotChunk::Begin);
+            self.postponed.iter_mut().for_each(|postponed| postponed.offered_at = offered_at);
         }
         let is_over = |outgoing: &mut Outgoing| {
             !self.replica.is_awaiting_snapshot(outgoing.source.to) || now.time - outgoing.progressed_at > timeout
@@ -242,12 +257,16 @@ impl Shard {
         chunk: SnapshotChunk,
     ) {
         let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
-        let has_room = self.budget.may_receive_snapshot || self.store.is_empty();
         // The disk paces each transfer, but a series of restarted transfers could queue chunks without limit. A few
         // unflushed chunks are allowed, because a refusal costs the leader a whole timeout.
         let has_flushed = self.chunk_counts.logged - self.chunk_counts.flushed < CHUNKS_IN_FLIGHT;
-        if number == 0 && !is_known && has_room && has_flushed && self.replica.leader() == Some(from) {
-            self.expect_chunks(now, from, transfer);
+        if number == 0 && !is_known && has_flushed && self.replica.leader() == Some(from) {
+            let bytes = self.reports.data_bytes_of(from).unwrap_or(0);
+            self.postponed =
+                (!self.has_room_for_snapshot(bytes)).then_some(Postponed { from, transfer, offered_at: now.time });
+            if self.postponed.is_none() {
+                self.expect_chunks(now, from, transfer, bytes);
+            }
         }
         let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.progress() == (transfer, number)) else {
             return;
@@ -266,9 +285,10 @@ impl Shard {
         self.output.log.push(LogEntry::Record(record));
     }
 
-    pub(super) fn expect_chunks(&mut self, now: Now, from: NodeId, transfer: TransferId) {
+    pub(super) fn expect_chunks(&mut self, now: Now, from: NodeId, transfer: TransferId, expected_bytes: u64) {
         let store = Store::new(self.rng.u64(..));
-        let incoming = Incoming { from, transfer, store, received: 0, reported: 0, progressed_at: now.time };
+        let incoming =
+            Incoming { from, transfer, store, expected_bytes, received: 0, reported: 0, progressed_at: now.time };
         self.output.garbage.extend(self.incoming.replace(incoming).map(|old| Box::new(old) as _));
     }
 

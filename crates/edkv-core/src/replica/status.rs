@@ -62,6 +62,10 @@ impl Shard {
         Some(match self.serving(now) {
             _ if self.is_superseded => "the shard has a new history, so this replica's keys are being set aside",
             _ if self.is_fenced() => "a recovery is pending, and this replica takes no part in the old history",
+            _ if self.postponed.is_some() => {
+                "this replica needs a snapshot, and waits for the memory to hold it; if this lasts, raise max_memory, \
+                 delete keys, or move shards off the node"
+            }
             _ if replica.suspects_data_loss() => {
                 "half or more of its replicas have lost their disks, so synced data may be gone and it will not serve"
             }

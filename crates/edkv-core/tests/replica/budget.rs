@@ -77,6 +77,40 @@ fn entries_kept_for_a_follower_are_given_up_and_it_gets_a_snapshot() {
 }
 
 #[test]
+fn a_snapshot_waits_until_the_follower_has_memory_for_it() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    (0..10).for_each(|key| group.set(0, &[key], &LARGE).unwrap());
+    group.wait();
+    group.shards[0].set_budget(Budget { retained: Some(0), ..Budget::default() });
+    // This also has the leader report its size.
+    group.shards[0].set_shortage(Shortage::default());
+    group.cut_off.clear();
+    for (free_for_snapshots, incoming, keys) in [(900_000, 0, 0), (2_000_000, 1_000_000, 0), (2_000_000, 0, 10)] {
+        group.shards[2].set_budget(Budget { free_for_snapshots, incoming, ..Budget::default() });
+        group.wait();
+        assert_eq!(group.shards[2].store().len(), keys);
+        assert_eq!(group.shards[2].usage().incoming, 0);
+        assert!(!group.shards[0].store().has_snapshot(), "the leader keeps nothing alive meanwhile");
+    }
+}
+
+#[test]
+fn past_the_budget_a_follower_takes_no_entries_until_its_checkpoint_has_been_read() {
+    let mut group = Group::new();
+    group.set(0, b"first", &LARGE).unwrap();
+    group.wait();
+    let snapshot = group.shards[1].store().snapshot();
+    group.shards[1].set_budget(Budget { snapshot: Some(10), ..Budget::default() });
+    group.set(0, b"second", b"v").unwrap();
+    group.wait();
+    assert_eq!([1, 2].map(|node| group.shards[node].store().len()), [1, 2]);
+    drop(snapshot);
+    group.wait();
+    assert_eq!(group.shards[1].store().len(), 2);
+}
+
+#[test]
 fn no_write_waits_for_the_snapshot_of_a_follower_whose_disk_has_hung() {
     let mut group = Group::new();
     group.cut_off.insert(2);

@@ -293,17 +293,16 @@ impl Drop for Account {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicI64;
-
     use super::*;
-    use crate::Allocator;
+    use crate::{Allocator, Gauges};
 
     const MIB: usize = 1 << 20;
 
     /// Accounts that have 24 MiB between them.
     fn accounts<const N: usize>() -> [Arc<Account>; N] {
-        static HEAP: AtomicI64 = AtomicI64::new(0);
-        let memory = Arc::new(Memory::new(Allocator { heap_bytes: &HEAP, release: || () }, Some(1)));
+        static GAUGES: Gauges = Gauges::new();
+        let memory =
+            Arc::new(Memory::new(Allocator { gauges: &GAUGES, resident_bytes: || 0, release: || () }, Some(1)));
         std::array::from_fn(|_| Account::open(&memory, false).unwrap())
     }
 

@@ -3,7 +3,8 @@
 //! `max_memory` is divided into [`Shares`]. Memory is charged to its owner, which is a replica ([`Usage`]) or a client's
 //! connection ([`accounts`]), and an owner that finds its share used up is held, refused or dropped. Two figures check
 //! those sums, so that nothing escapes by being forgotten: the allocator's count of the heap, and the kernel's count of
-//! the resident pages ([`monitor`]).
+//! the resident pages. Both are checked by the thread that allocates. The [`monitor`] only does ahead of time what a
+//! put would otherwise have to.
 //!
 //! A put reads these counters, and writes to none until its shard has changed by [`UNCOUNTED_BYTES`].
 
@@ -12,7 +13,7 @@ mod monitor;
 mod shares;
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize};
 
 use edkv_core::replica::{Budget, Usage};
 use edkv_wire::status::MemoryStatus;
@@ -21,7 +22,7 @@ use parking_lot::{Condvar, Mutex};
 pub(crate) use self::accounts::Account;
 use self::accounts::Accounts;
 pub(crate) use self::monitor::monitor_for_ever;
-use self::shares::Shares;
+use self::shares::{Shares, Totals};
 
 /// How far a replica's usage may drift before a client's thread, and not only its replication worker, updates the totals.
 pub(crate) const UNCOUNTED_BYTES: u64 = 16 << 10;
@@ -31,10 +32,39 @@ const BYTES_PER_REPLAY: u64 = 12 << 20;
 /// What a node needs of the process's allocator.
 #[derive(Clone, Copy)]
 pub struct Allocator {
-    /// The bytes that are allocated and not freed, give or take a little for each thread.
-    pub heap_bytes: &'static AtomicI64,
+    /// The figures that both sides use.
+    pub gauges: &'static Gauges,
+    /// The process's resident memory, by the kernel's count.
+    pub resident_bytes: fn() -> u64,
     /// Gives free memory back to the system. It may take tens of milliseconds.
     pub release: fn(),
+}
+
+/// What a node and its allocator tell each other, in bytes.
+#[repr(align(64))]
+pub struct Gauges {
+    /// What is allocated and not freed, give or take a little for each thread.
+    pub heap: AtomicI64,
+    /// Set by the node. A thread that would take the resident memory past this releases free memory first. 0 is no limit.
+    pub ceiling: AtomicU64,
+    /// The resident memory after the last release.
+    pub after_release: AtomicU64,
+    /// The part of that which was not allocated: the program, and gaps between blocks.
+    pub stranded: AtomicU64,
+}
+
+impl Gauges {
+    /// All zero.
+    #[expect(clippy::new_without_default, reason = "only a static is of use")]
+    pub const fn new() -> Self {
+        let (heap, ceiling) = (AtomicI64::new(0), AtomicU64::new(0));
+        Self { heap, ceiling, after_release: AtomicU64::new(0), stranded: AtomicU64::new(0) }
+    }
+}
+
+/// The most memory that the keys of a restore may take, under this setting.
+pub(crate) fn room_for_restore(max_memory: Option<u64>) -> u64 {
+    Shares::of(max_memory.unwrap_or_else(monitor::default_limit)).keys_and_copy()
 }
 
 pub(crate) struct Memory {
@@ -42,14 +72,17 @@ pub(crate) struct Memory {
     /// What `max_memory` is when it is not set.
     default_limit: u64,
     limit: AtomicU64,
-    /// Resident memory that the allocator can neither use nor give back, beyond what [`Shares::overhead`] allows for.
-    fragmented: AtomicU64,
     replica_count: AtomicU64,
     /// The sum over all replicas.
     replicas: UsageCell,
+    /// The largest [`Usage::replaceable`], and the address of that replica's cell. If the replica shrinks, the next largest
+    /// takes over when it is next charged, within a heartbeat.
+    largest: (AtomicU64, AtomicUsize),
     accounts: Accounts,
     /// Short, because each thing in it took far longer to build than it will to drop.
     garbage: (Mutex<Vec<Box<dyn Send>>>, Condvar),
+    /// Whether there is garbage that has not been freed. It changes under the lock of `garbage`.
+    is_freeing: AtomicBool,
 }
 
 /// A [`Usage`] that threads share.
@@ -60,20 +93,23 @@ pub(crate) struct UsageCell([AtomicU64; 5]);
 impl UsageCell {
     fn get(&self) -> Usage {
         let [keys, window, unflushed, retained, incoming] = self.0.each_ref().map(|part| part.load(Relaxed));
-        Usage { keys, window, unflushed, retained, incoming }
+        Usage { keys, window, unflushed, retained, incoming, replaceable: 0 }
     }
 }
 
 impl Memory {
     pub(crate) fn new(allocator: Allocator, max_memory: Option<u64>) -> Self {
         let default_limit = monitor::default_limit();
-        let (fragmented, replica_count, replicas, accounts, garbage) = Default::default();
-        let limit = AtomicU64::new(max_memory.unwrap_or(default_limit));
-        Self { allocator, default_limit, limit, fragmented, replica_count, replicas, accounts, garbage }
+        let (limit, replica_count, replicas, largest, accounts, garbage, is_freeing) = Default::default();
+        let memory =
+            Self { allocator, default_limit, limit, replica_count, replicas, largest, accounts, garbage, is_freeing };
+        memory.set_limit(max_memory);
+        memory
     }
 
     pub(crate) fn set_limit(&self, max_memory: Option<u64>) {
         self.limit.store(max_memory.unwrap_or(self.default_limit), Relaxed);
+        self.allocator.gauges.ceiling.store(self.shares().ceiling(), Relaxed);
     }
 
     /// Notes that the node has gained replicas, or lost them.
@@ -84,7 +120,12 @@ impl Memory {
     /// Brings one replica's part of the totals up to date, where it is out by more than `uncounted`. Hold its lock.
     #[inline]
     pub(crate) fn charge(&self, counted: &UsageCell, usage: Usage, uncounted: u64) {
-        let Usage { keys, window, unflushed, retained, incoming } = usage;
+        let Usage { keys, window, unflushed, retained, incoming, replaceable } = usage;
+        let (largest, me) = (self.largest.0.load(Relaxed), std::ptr::from_ref(counted).addr());
+        if replaceable.abs_diff(largest) > uncounted && (replaceable > largest || self.largest.1.load(Relaxed) == me) {
+            self.largest.0.store(replaceable, Relaxed);
+            self.largest.1.store(me, Relaxed);
+        }
         for (place, bytes) in [keys, window, unflushed, retained, incoming].into_iter().enumerate() {
             let before = counted.0[place].load(Relaxed);
             if bytes.abs_diff(before) > uncounted {
@@ -103,12 +144,13 @@ impl Memory {
     /// The limits on each replica, as things stand.
     #[inline]
     pub(crate) fn budget(&self) -> Budget {
-        let (shares, mut heap_bytes) = (self.shares(), self.heap_bytes());
-        // Connections answer for their own memory: greedy ones must not make the others' writes wait.
-        if heap_bytes > shares.heap() {
-            heap_bytes = heap_bytes.saturating_sub(self.accounts.total());
-        }
-        shares.budget(self.replicas.get(), self.replica_count.load(Relaxed), heap_bytes)
+        self.shares().budget(Totals {
+            usage: self.replicas.get(),
+            replicas: self.replica_count.load(Relaxed),
+            // Connections answer for their own memory: greedy ones must not make the others' writes wait.
+            heap: self.heap_bytes().saturating_sub(self.accounts.total()),
+            is_freeing: self.is_freeing.load(Relaxed),
+        })
     }
 
     /// How many replicas a start may load side by side. It has the clients' share to do that in.
@@ -119,7 +161,9 @@ impl Memory {
     /// Frees `garbage` on a thread that waits for no disk, and that no client waits for.
     pub(crate) fn discard(&self, garbage: Vec<Box<dyn Send>>) {
         if !garbage.is_empty() {
-            self.garbage.0.lock().extend(garbage);
+            let mut waiting = self.garbage.0.lock();
+            waiting.extend(garbage);
+            self.is_freeing.store(true, Relaxed);
             self.garbage.1.notify_one();
         }
     }
@@ -128,6 +172,7 @@ impl Memory {
     pub(crate) fn free_for_ever(&self) {
         loop {
             let mut waiting = self.garbage.0.lock();
+            self.is_freeing.store(!waiting.is_empty(), Relaxed);
             self.garbage.1.wait_while(&mut waiting, |waiting| waiting.is_empty());
             let garbage = std::mem::take(&mut *waiting);
             drop((waiting, garbage));
@@ -138,9 +183,9 @@ impl Memory {
         let (shares, replicas) = (self.shares(), self.replicas.get());
         MemoryStatus {
             max_process_bytes: shares.process(),
-            resident_bytes: monitor::resident_bytes(),
+            resident_bytes: (self.allocator.resident_bytes)(),
             heap_bytes: self.heap_bytes(),
-            max_key_bytes: shares.keys - shares.fragmented.min(shares.keys),
+            max_key_bytes: shares.for_keys(),
             client_bytes: self.accounts.total(),
             window_bytes: replicas.window,
             retained_bytes: replicas.retained,
@@ -159,11 +204,13 @@ impl Memory {
 
     #[inline]
     fn shares(&self) -> Shares {
-        Shares::of(self.limit(), self.fragmented.load(Relaxed))
+        let Gauges { after_release, stranded, .. } = self.allocator.gauges;
+        let shares = Shares::of(self.limit()).with_largest_replica(self.largest.0.load(Relaxed));
+        shares.with_stranded(stranded.load(Relaxed), after_release.load(Relaxed))
     }
 
     #[inline]
     fn heap_bytes(&self) -> u64 {
-        self.allocator.heap_bytes.load(Relaxed).max(0) as u64
+        self.allocator.gauges.heap.load(Relaxed).max(0) as u64
     }
 }

@@ -1,49 +1,30 @@
-//! The thread that compares the budget with what the kernel says that the process holds.
+//! The thread that gives free memory back to the system before the process reaches its ceiling, where a put would have to.
 
 use std::fs;
 use std::path::Path;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::Memory;
 
 /// While memory is plentiful it is given back seldom, because what is needed again costs a fault for every page.
 const RELEASE_EVERY: Duration = Duration::from_secs(10);
-/// When it is not, this often, or as soon as the process has grown by a sixteenth of its overhead.
-const RELEASE_WHEN_SHORT_EVERY: Duration = Duration::from_millis(100);
-/// The thread looks again before the process, growing by so many bytes a second, could reach its bound.
-const FASTEST_GROWTH: f64 = 4e9;
-const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How often the thread looks whether memory is short.
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
-/// Gives free memory back to the system, measures what cannot be given back, and drops the connections that no longer
-/// fit because the keys have grown or `max_memory` has been lowered.
+/// Gives free memory back to the system, and drops the connections that no longer fit because the keys have grown or
+/// `max_memory` has been lowered.
 pub(crate) fn monitor_for_ever(memory: &Memory) {
-    let (mut released_at, mut left, mut last_excess) = (Instant::now(), 0, 0);
+    let mut released_at = Instant::now();
     loop {
         memory.review_accounts();
-        let (shares, began, resident) = (memory.shares(), Instant::now(), resident_bytes());
-        let (is_short, waited) = (resident > shares.heap(), began - released_at);
-        let is_wanted = waited >= RELEASE_WHEN_SHORT_EVERY || resident > left + shares.overhead / 16;
-        if (is_short && is_wanted) || waited >= RELEASE_EVERY {
+        let shares = memory.shares();
+        let is_short = (memory.allocator.resident_bytes)() > shares.heap() || shares.fragmented > 0;
+        if is_short || released_at.elapsed() >= RELEASE_EVERY {
             (memory.allocator.release)();
-            (released_at, left) = (began, resident_bytes());
-            let unused = if left > shares.heap() { left.saturating_sub(memory.heap_bytes()) } else { 0 };
-            // Of two readings the lower counts, since memory may have been freed just after the release.
-            let excess = unused.saturating_sub(shares.overhead);
-            memory.fragmented.store(excess.min(std::mem::replace(&mut last_excess, excess)), Relaxed);
-        } else if !is_short {
-            memory.fragmented.store(0, Relaxed);
+            released_at = Instant::now();
         }
-
-        let to_the_bound = Duration::from_secs_f64(shares.heap().saturating_sub(resident) as f64 / FASTEST_GROWTH);
-        std::thread::sleep(to_the_bound.max(began.elapsed()).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
+        std::thread::sleep(REVIEW_EVERY);
     }
-}
-
-/// The process's resident memory, or 0 without `/proc`.
-pub(super) fn resident_bytes() -> u64 {
-    kibibytes("/proc/self/status", "VmRSS:").unwrap_or(0)
 }
 
 /// Three quarters of the machine's memory, or of the tightest limit of a control group that holds this process.

@@ -4,76 +4,120 @@ use edkv_core::replica::{Budget, Usage};
 
 const MIB: u64 = 1 << 20;
 
-/// The parts of `max_memory`, in bytes. All but the keys and the slack have a floor, which the largest request needs on its way to
-/// the disks. So below 192 MiB they add up to more than `max_memory`.
+/// The parts of `max_memory`, in bytes. All but the keys have a floor, which the largest request needs on its way to the
+/// disks. So below 192 MiB they add up to more than `max_memory`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shares {
-    pub(super) keys: u64,
+    keys: u64,
+    /// For a second copy of one replica's keys: a snapshot that arrives, or old versions that a checkpoint keeps alive.
+    copy: u64,
     /// For requests, replies, and all else that connections hold.
     pub(super) clients: u64,
     /// For the windows of all shards together.
-    pub(super) log: u64,
-    /// For the program, its threads, the allocator's gaps, and the copies of entries that go to peers and the disk.
-    pub(super) overhead: u64,
-    /// For nobody. Every other share is enforced a little late, and freed memory stays resident for a moment.
-    slack: u64,
-    /// By how much the overhead has passed its share. It comes out of the keys' share.
+    log: u64,
+    /// Half is for the program and the allocator's gaps, and half for the copies of entries that go to peers and the disk.
+    overhead: u64,
+    /// By how much the largest replica has passed `copy`. It comes out of the keys' share.
+    oversize: u64,
+    /// By how much the program and the gaps have passed their half. So does this.
     pub(super) fragmented: u64,
+}
+
+/// What a node holds, apart from its connections.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Totals {
+    /// The sum over all replicas.
+    pub(super) usage: Usage,
+    pub(super) replicas: u64,
+    /// By the allocator's count, which misses nothing.
+    pub(super) heap: u64,
+    /// Whether the heap holds garbage, which no replica counts any longer.
+    pub(super) is_freeing: bool,
 }
 
 impl Shares {
     #[inline]
-    pub(super) fn of(max_memory: u64, fragmented: u64) -> Self {
+    pub(super) fn of(max_memory: u64) -> Self {
         let sixteenths = |count: u64, floor: u64| (max_memory / 16 * count).max(floor);
         Self {
             keys: sixteenths(9, 0),
+            copy: sixteenths(1, 8 * MIB),
             clients: sixteenths(2, 24 * MIB),
             log: sixteenths(1, 4 * MIB),
             overhead: sixteenths(3, 32 * MIB),
-            slack: sixteenths(1, 0),
-            fragmented,
+            oversize: 0,
+            fragmented: 0,
         }
+    }
+
+    #[inline]
+    pub(super) fn with_largest_replica(self, bytes: u64) -> Self {
+        Self { oversize: bytes.saturating_sub(self.copy), ..self }
+    }
+
+    /// New keys may well fill the gaps, so gaps count only in a process that a release has left short of memory.
+    #[inline]
+    pub(super) fn with_stranded(self, bytes: u64, resident: u64) -> Self {
+        let fragmented = if resident > self.heap() { bytes.saturating_sub(self.overhead / 2) } else { 0 };
+        Self { fragmented, ..self }
     }
 
     /// The bound on the whole process.
     pub(super) fn process(self) -> u64 {
-        self.heap() + self.overhead + self.slack
+        self.heap() + self.overhead
+    }
+
+    /// See [`Gauges::ceiling`](super::Gauges::ceiling). Above it is room for blocks that are allocated, and not yet touched.
+    pub(super) fn ceiling(self) -> u64 {
+        self.heap() + self.overhead / 3
     }
 
     /// The most that the allocator should have handed out.
     #[inline]
     pub(super) fn heap(self) -> u64 {
-        self.keys + self.clients + self.log
+        self.keys_and_copy() + self.clients + self.log
+    }
+
+    /// The most that keys may take which the node did not get to refuse.
+    #[inline]
+    pub(super) fn keys_and_copy(self) -> u64 {
+        self.keys + self.copy
+    }
+
+    /// The most that writes may make the keys take.
+    #[inline]
+    pub(super) fn for_keys(self) -> u64 {
+        self.keys.saturating_sub(self.oversize + self.fragmented)
     }
 
     /// What connections may hold in all. They borrow half of what the keys leave unused.
+    #[inline]
     pub(super) fn for_clients(self, key_bytes: u64) -> u64 {
-        self.clients + self.free_for_keys(key_bytes) / 2
+        self.clients + self.for_keys().saturating_sub(key_bytes) / 2
     }
 
+    /// The limits on each replica.
     #[inline]
-    fn free_for_keys(self, key_bytes: u64) -> u64 {
-        self.keys.saturating_sub(key_bytes + self.fragmented)
-    }
-
-    /// The limits on each of `replicas`, which use `total` between them, in a process whose heap is `heap_bytes`.
-    #[inline]
-    pub(super) fn budget(self, total: Usage, replicas: u64, heap_bytes: u64) -> Budget {
+    pub(super) fn budget(self, Totals { usage, replicas, heap, is_freeing }: Totals) -> Budget {
         // Keys beyond their share, as after `max_memory` is lowered, do not go away if writes wait.
-        let excess = heap_bytes.saturating_sub(self.heap() + total.keys.saturating_sub(self.keys));
+        let allowed =
+            (self.heap() - self.for_clients(usage.keys)).saturating_sub(self.fragmented).max(usage.keys + self.log);
+        let excess = heap.saturating_sub(allowed);
         let log = if excess > 0 { self.log / 4 } else { self.log };
         // The equal parts make half of a share, so that the shards that keep to theirs leave turns for the others.
         let part = |used: u64, share: u64| (used >= share).then(|| share / 2 / replicas.max(1));
+        let garbage = if is_freeing { heap.saturating_sub(usage.keys) } else { 0 };
         Budget {
-            free_for_keys: self.free_for_keys(total.keys),
-            window: part(total.window, log),
+            free_for_keys: self.for_keys().saturating_sub(usage.keys),
+            window: part(usage.window + garbage.min(excess), log),
             // Twice the windows, so that a follower whose disk keeps up with one leader's drops nothing.
-            unflushed: part(total.unflushed, 2 * log),
-            retained: part(total.retained, log),
+            unflushed: part(usage.unflushed, 2 * log),
+            retained: part(usage.retained, log),
             // Smaller windows keep a busy heap near its bound. Only if they fail is a snapshot to blame, and then not
             // that of a small shard, which can keep no more than its own size alive.
             snapshot: (excess > self.overhead / 3).then_some(self.log),
-            may_receive_snapshot: excess == 0 || total.incoming == 0,
+            free_for_snapshots: self.keys_and_copy().saturating_sub(usage.keys),
+            incoming: usage.incoming + garbage,
         }
     }
 }
@@ -82,28 +126,52 @@ impl Shares {
 mod tests {
     use super::*;
 
+    fn budget(shares: Shares, usage: Usage, heap_mib: u64) -> Budget {
+        shares.budget(Totals { usage, replicas: 64, heap: heap_mib * MIB, is_freeing: false })
+    }
+
+    fn keys(mib: u64) -> Usage {
+        Usage { keys: mib * MIB, ..Usage::default() }
+    }
+
     #[test]
     fn the_shares_add_up_to_the_figures_in_the_documents() {
-        let bounds = [32, 64, 128, 192, 4096].map(|mib| Shares::of(mib * MIB, 0).process() / MIB);
-        assert_eq!(bounds, [80, 100, 144, 192, 4096]);
+        let bounds = [32, 64, 128, 192, 4096].map(|mib| Shares::of(mib * MIB).process() / MIB);
+        assert_eq!(bounds, [86, 104, 144, 192, 4096]);
     }
 
     #[test]
     fn only_a_share_that_is_used_up_limits_a_replica() {
-        let shares = Shares::of(256 * MIB, 0);
-        let calm = shares.budget(Usage { keys: 60 * MIB, ..Usage::default() }, 64, 100 * MIB);
-        assert_eq!(calm, Budget { free_for_keys: 84 * MIB, ..Budget::default() });
-        let busy = shares.budget(Usage { window: 16 * MIB, ..Usage::default() }, 64, 100 * MIB);
+        let shares = Shares::of(256 * MIB);
+        let calm = budget(shares, keys(60), 100);
+        assert_eq!(calm, Budget { free_for_keys: 84 * MIB, free_for_snapshots: 100 * MIB, ..Budget::default() });
+        let busy = budget(shares, Usage { window: 16 * MIB, ..Usage::default() }, 100);
         assert_eq!((busy.window, busy.retained), (Some(128 << 10), None));
     }
 
     #[test]
     fn memory_that_no_owner_counts_exceeds_the_budget_but_keys_alone_do_not() {
-        let shares = Shares::of(256 * MIB, 0);
-        assert!(shares.budget(Usage::default(), 1, 214 * MIB).snapshot.is_some());
-        let busy = shares.budget(Usage { window: 4 * MIB, ..Usage::default() }, 1, 194 * MIB);
+        let shares = Shares::of(256 * MIB);
+        assert!(budget(shares, keys(144), 194).snapshot.is_some());
+        let busy = budget(shares, Usage { window: 4 * MIB, ..keys(144) }, 178);
         assert!(busy.window.is_some() && busy.snapshot.is_none());
-        let overfull = shares.budget(Usage { keys: 500 * MIB, ..Usage::default() }, 1, 510 * MIB);
-        assert_eq!(overfull, Budget { free_for_keys: 0, ..Budget::default() });
+        assert_eq!(
+            budget(shares, keys(500), 510),
+            Budget { free_for_keys: 0, free_for_snapshots: 0, ..Budget::default() }
+        );
+    }
+
+    #[test]
+    fn keys_leave_room_for_a_second_copy_of_the_largest_replica() {
+        let free =
+            |mib| budget(Shares::of(256 * MIB).with_largest_replica(mib * MIB), keys(80), 90).free_for_keys / MIB;
+        assert_eq!([16, 40, 80].map(free), [64, 40, 0]);
+    }
+
+    #[test]
+    fn large_writes_and_snapshots_wait_for_deleted_keys_to_be_freed() {
+        let totals = Totals { usage: keys(60), replicas: 1, heap: 200 * MIB, is_freeing: true };
+        let budget = Shares::of(256 * MIB).budget(totals);
+        assert!(budget.window.is_some() && budget.incoming > budget.free_for_snapshots);
     }
 }

@@ -1,55 +1,58 @@
 //! The global allocator: mimalloc, behind a [`cache`] of small blocks, with a count of allocated bytes.
+//! Medium blocks come from [`pages`] instead.
 //!
 //! [`tune`] changes two of mimalloc's defaults:
 //!
 //! - mimalloc returns freed memory to the system after a second, on whichever thread next allocates. That thread
 //!   usually has a put to answer, and the return can take tens of milliseconds. So a node returns memory on a dedicated
-//!   thread.
+//!   thread, and an allocating thread does so only at the ceiling ([`resident`]).
 //! - mimalloc gives a page back to the thread that first filled the page, as soon as that thread frees a block there.
 //!   But a node parks threads when load falls, and the free space in their pages would be unusable. So a page goes to
 //!   whichever thread next needs one.
 
 mod cache;
+mod pages;
+mod resident;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::c_long;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 
-use edkv_server::Allocator;
-use libmimalloc_sys::{mi_collect, mi_malloc, mi_option_set, mi_option_t, mi_realloc, mi_zalloc};
+use edkv_server::{Allocator, Gauges};
+use libmimalloc_sys::{mi_malloc, mi_option_set, mi_option_t, mi_realloc, mi_zalloc};
 use mimalloc::MiMalloc;
 
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
 
-/// Aligned so that no other variable shares its cache line.
-#[repr(align(64))]
-struct HeapBytes(AtomicI64);
-static HEAP_BYTES: HeapBytes = HeapBytes(AtomicI64::new(0));
+static GAUGES: Gauges = Gauges::new();
 
 thread_local! {
-    /// This thread's net allocation since it last updated [`HEAP_BYTES`].
-    static UNCOUNTED: Cell<i64> = const { Cell::new(0) };
+    /// What this thread has allocated, and what it has freed, since it last told [`GAUGES`].
+    static UNCOUNTED: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
 }
 
 /// A thread updates the shared count only in steps of this size, to avoid contention.
-const MAX_UNCOUNTED: i64 = 128 << 10;
+const MAX_UNCOUNTED: usize = 128 << 10;
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
 /// `mi_option_page_reclaim_on_free`, which the bindings do not name.
 const RECLAIM_ON_FREE: mi_option_t = 35;
 const NEVER: c_long = -1;
-/// One day. "Never" would disable [`mi_collect`] too.
+/// One day. "Never" would disable `mi_collect` too.
 const LONG_DELAY_MS: c_long = 24 * 60 * 60 * 1000;
 
 struct Counting;
 
-/// The block size that mimalloc uses for `size` bytes: four size classes for each power of two, and then steps of 64
-/// KiB.
+/// The block size for `size` bytes. mimalloc has four size classes for each power of two, and then steps of 64 KiB.
 #[inline]
 fn block_bytes(size: usize) -> usize {
-    let step = (size.next_power_of_two() / 8).clamp(8, 64 << 10);
+    let step = if pages::SIZES.contains(&size) {
+        pages::STEP_BYTES
+    } else {
+        (size.next_power_of_two() / 8).clamp(8, 64 << 10)
+    };
     (size + step - 1) & !(step - 1)
 }
 
@@ -60,20 +63,29 @@ fn is_plain(layout: Layout) -> bool {
 }
 
 #[inline]
+fn is_paged(size: usize, layout: Layout) -> bool {
+    pages::SIZES.contains(&size) && layout.align() <= pages::STEP_BYTES
+}
+
+#[inline]
 fn is_cached(layout: Layout) -> bool {
     layout.size() <= cache::MAX_BLOCK_BYTES && is_plain(layout)
 }
 
+/// Call before allocating. Returns once there is room, as far as releasing free memory can make it.
 #[inline]
-fn count(bytes: i64) {
-    let mut uncounted = UNCOUNTED.get() + bytes;
-    if uncounted.abs() >= MAX_UNCOUNTED {
-        HEAP_BYTES.0.fetch_add(std::mem::take(&mut uncounted), Ordering::Relaxed);
+fn count(allocating: usize, freeing: usize) {
+    let (allocated, freed) = UNCOUNTED.get();
+    let (allocated, freed) = (allocated + allocating, freed + freeing);
+    if allocated.max(freed) < MAX_UNCOUNTED {
+        return UNCOUNTED.set((allocated, freed));
     }
-    UNCOUNTED.set(uncounted);
+    UNCOUNTED.set((0, 0));
+    GAUGES.heap.fetch_add(allocated as i64 - freed as i64, Ordering::Relaxed);
+    resident::make_room(allocated as u64, allocating >= MAX_UNCOUNTED);
 }
 
-// SAFETY: every block is mimalloc's, and a plain one has all of `block_bytes`, so it fits any plain layout of its size
+// SAFETY: a block's layout tells whether it is mimalloc's or of `pages`. A plain one has all of `block_bytes`, so it fits any plain layout of its size
 // class. Neither counting nor the cache allocates or panics.
 //
 // Nothing here is inlined: with thin LTO, LLVM 22 crashes if it is.
@@ -82,9 +94,10 @@ unsafe impl GlobalAlloc for Counting {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let bytes = block_bytes(layout.size());
-        count(bytes as i64);
+        count(bytes, 0);
         match is_cached(layout).then(|| cache::take(layout.size())).flatten() {
             Some(block) => block,
+            None if is_paged(layout.size(), layout) => pages::take(bytes),
             None if is_plain(layout) => unsafe { mi_malloc(bytes).cast() },
             None => unsafe { MiMalloc.alloc(layout) },
         }
@@ -92,23 +105,43 @@ unsafe impl GlobalAlloc for Counting {
 
     #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if is_paged(layout.size(), layout) {
+            let block = unsafe { self.alloc(layout) };
+            if !block.is_null() {
+                unsafe { block.write_bytes(0, layout.size()) };
+            }
+            return block;
+        }
         let bytes = block_bytes(layout.size());
-        count(bytes as i64);
+        count(bytes, 0);
         unsafe { if is_plain(layout) { mi_zalloc(bytes).cast() } else { MiMalloc.alloc_zeroed(layout) } }
     }
 
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        count(-(block_bytes(layout.size()) as i64));
-        if !(is_cached(layout) && unsafe { cache::keep(block, layout.size()) }) {
+        let bytes = block_bytes(layout.size());
+        count(0, bytes);
+        if is_paged(layout.size(), layout) {
+            unsafe { pages::keep(block, bytes) }
+        } else if !(is_cached(layout) && unsafe { cache::keep(block, layout.size()) }) {
             unsafe { MiMalloc.dealloc(block, layout) }
         }
     }
 
     #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        if is_paged(layout.size(), layout) || is_paged(size, layout) {
+            let moved = unsafe { self.alloc(Layout::from_size_align_unchecked(size, layout.align())) };
+            if !moved.is_null() {
+                unsafe {
+                    moved.copy_from_nonoverlapping(block, size.min(layout.size()));
+                    self.dealloc(block, layout);
+                }
+            }
+            return moved;
+        }
         let bytes = block_bytes(size);
-        count(bytes as i64 - block_bytes(layout.size()) as i64);
+        count(bytes, block_bytes(layout.size()));
         unsafe {
             if is_plain(layout) {
                 mi_realloc(block.cast(), bytes).cast()
@@ -127,12 +160,8 @@ pub(crate) fn tune() -> Allocator {
         mi_option_set(PURGE_DELAY, LONG_DELAY_MS);
         mi_option_set(RECLAIM_ON_FREE, NEVER);
     }
-    let release = || {
-        cache::release();
-        // SAFETY: it has no preconditions, and touches only memory that is free.
-        unsafe { mi_collect(true) }
-    };
-    Allocator { heap_bytes: &HEAP_BYTES.0, release }
+    resident::open();
+    Allocator { gauges: &GAUGES, resident_bytes: resident::bytes, release: resident::release }
 }
 
 #[cfg(test)]
@@ -140,7 +169,7 @@ mod tests {
     #[test]
     #[expect(unsafe_code, reason = "mimalloc has no safe wrapper of this")]
     fn blocks_are_counted_at_their_real_size() {
-        for size in [8, 64, 65, 130, 1000, 4097, 65_600] {
+        for size in [8, 64, 65, 130, 1000, 4097, 16_384] {
             // SAFETY: it has no preconditions.
             assert_eq!(super::block_bytes(size), unsafe { libmimalloc_sys::mi_good_size(size) }, "{size}");
         }
@@ -155,6 +184,22 @@ mod tests {
         let default = |option| unsafe { libmimalloc_sys::mi_option_get(option) };
         assert_eq!(default(super::PURGE_DELAY), 1000);
         assert_eq!([-1, 0, 1].map(|beside| default(super::RECLAIM_ON_FREE + beside)), [10_000, 0, 2]);
+    }
+
+    #[test]
+    fn a_release_spoils_no_block_that_is_in_use_and_a_reused_block_is_zeroed() {
+        let sizes = [16 << 10, (16 << 10) + 1, 70_000, 512 << 10, (512 << 10) + 1];
+        for round in 1..=4 {
+            let mut blocks: Vec<_> = sizes.repeat(4).into_iter().map(|size| vec![0; size]).collect();
+            assert!(blocks.iter().flatten().all(|&byte| byte == 0));
+            blocks.iter_mut().for_each(|block| block.fill(round));
+            let mut kept: Vec<_> = blocks.into_iter().step_by(2).collect();
+            if round % 2 == 0 {
+                super::pages::release();
+            }
+            kept.iter_mut().for_each(|block| block.extend_from_within(..));
+            assert!(kept.iter().flatten().all(|&byte| byte == round));
+        }
     }
 
     /// A block reused for a size that it cannot hold, or handed out twice, would corrupt another block's bytes.

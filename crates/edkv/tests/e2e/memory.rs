@@ -1,7 +1,4 @@
 //! `max_memory` bounds the process. Each test reads the peak from `/proc`.
-//!
-//! The node enforces the bound by delaying work and dropping connections, which takes a moment, so the tests allow 50%
-//! more.
 
 use std::io::Write;
 use std::net::TcpStream;
@@ -17,9 +14,9 @@ use edkv_wire::{ErrorReply, MAX_VALUE_BYTES, key_for_shard};
 use crate::support::{EDKV, Records, Router, address, bulk, led_by_a0, ok, single, start, wait_until};
 
 const MIB: usize = 1 << 20;
-/// With this `max_memory`, the keys may take 40 MiB and the process 100.
+/// With this `max_memory`, the keys may take 36 MiB and the process 104.
 const LIMIT: Option<u64> = Some(64 << 20);
-const MOST_MIB: u64 = 150;
+const MOST_MIB: u64 = 104;
 
 fn assert_peaks_within_bound(cluster: &Cluster, during: &str) -> Result<()> {
     for node in cluster.nodes() {
@@ -250,7 +247,7 @@ fn connections_that_keep_memory_make_way_even_if_they_look_busy() -> Result<()> 
 
 #[test]
 fn a_start_does_not_hold_a_snapshot_beside_the_keys_that_it_replaced() -> Result<()> {
-    let cluster = start(Options { max_memory: Some(192 << 20), shards: 1, ..led_by_a0() })?;
+    let cluster = start(Options { max_memory: Some(384 << 20), shards: 1, ..led_by_a0() })?;
     let (node, mut router) = (cluster.node("c0"), Router::new(&cluster));
     let records = |version| Records { numbers: 0..96, version, value_bytes: MIB };
     router.save(&records(0))?;
@@ -259,6 +256,10 @@ fn a_start_does_not_hold_a_snapshot_beside_the_keys_that_it_replaced() -> Result
     router.save(&records(1))?;
     node.start()?;
     cluster.wait_ready()?;
+    // To take the snapshot needed room for both copies. The start does not get that.
+    let lowering = ["config", "set", "max_memory", "192MiB", "--addr", &address(&cluster, "a0")];
+    ensure!(Command::new(EDKV).args(lowering).output()?.status.success());
+    wait_until("the new limit", || Ok(node.status()?.max_memory_bytes == 192 << 20))?;
     node.kill();
     node.start()?;
     cluster.wait_ready()?;

@@ -77,7 +77,8 @@ impl Volume for Directories {
 
 /// Waits until the node is sealed, and returns its placement. Listeners that are bound meanwhile stay bound.
 pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -> Result<Placement, Error> {
-    let newcomer = Newcomer::new(&options.node, cluster_name(options), clock::entropy());
+    let newcomer = Newcomer::new(&options.node, cluster_name(options), clock::entropy())
+        .limited_by(crate::memory::room_for_restore);
     let (directories, unusable) = (Directories::of(options), |error: io::Error| options.data_error(error.into()));
     let is_sealed =
         matches!(newcomer.stage(&directories).map_err(|error| options.data_error(error))?, Stage::Sealed(_));

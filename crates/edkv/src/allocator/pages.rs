@@ -1,0 +1,112 @@
+//! Medium blocks, each made of whole pages, so that each can be released by itself.
+//!
+//! mimalloc packs such blocks into runs of up to 4 MiB, one for each size and each thread, and releases only a run that is
+//! empty and that no thread owns. A buffer passes through many sizes as it grows, so a node's threads stranded a third of a
+//! small `max_memory` that way. Here all threads share one list of free blocks for each size.
+//!
+//! Addresses are kept for their size for good. To unmap blocks one by one would use up the kernel's limit on mappings.
+
+use std::ptr;
+use std::sync::Mutex;
+
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+
+/// Where the system's pages are larger, a release leaves those that a block shares with its neighbours.
+pub(super) const STEP_BYTES: usize = 4 << 10;
+/// Rounding would waste too much of a smaller block. mimalloc gives each larger one a run of its own.
+pub(super) const SIZES: std::ops::RangeInclusive<usize> = (16 << 10) + 1..=512 << 10;
+const CLASSES: usize = *SIZES.end() / STEP_BYTES + 1;
+/// How much address space is mapped at a time.
+const REGION_BYTES: usize = 64 << 20;
+
+/// The free blocks of each size: those that are resident, and those that have been released.
+static FREE: [Mutex<[List; 2]>; CLASSES] = [const { Mutex::new([List::EMPTY; 2]) }; CLASSES];
+/// The addresses that no block has had yet.
+static UNUSED: Mutex<std::ops::Range<usize>> = Mutex::new(0..0);
+
+/// A stack of addresses. It takes its memory straight from mimalloc, since a `Vec` would come back here.
+struct List {
+    blocks: usize,
+    len: usize,
+    capacity: usize,
+}
+
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+impl List {
+    const EMPTY: Self = Self { blocks: 0, len: 0, capacity: 0 };
+
+    fn blocks(&self) -> *mut usize {
+        ptr::with_exposed_provenance_mut(self.blocks)
+    }
+
+    /// With no memory for a longer list, the block is lost.
+    fn push(&mut self, block: usize) {
+        if self.len == self.capacity {
+            let capacity = 2 * self.capacity + 8;
+            // SAFETY: `blocks` is null or mimalloc's, and only this list points to it.
+            let blocks = unsafe { libmimalloc_sys::mi_realloc(self.blocks().cast(), capacity * size_of::<usize>()) };
+            if blocks.is_null() {
+                return;
+            }
+            (self.blocks, self.capacity) = (blocks.expose_provenance(), capacity);
+        }
+        // SAFETY: `len` is less than `capacity`.
+        unsafe { self.blocks().add(self.len).write(block) };
+        self.len += 1;
+    }
+
+    fn pop(&mut self) -> Option<usize> {
+        self.len = self.len.checked_sub(1)?;
+        // SAFETY: `push` wrote this place.
+        Some(unsafe { self.blocks().add(self.len).read() })
+    }
+}
+
+/// A block of `bytes`, which is a multiple of [`STEP_BYTES`] within [`SIZES`]. It is null if the system has no more.
+pub(super) fn take(bytes: usize) -> *mut u8 {
+    let free = FREE[bytes / STEP_BYTES].lock().ok().and_then(|mut lists| lists.iter_mut().find_map(List::pop));
+    ptr::with_exposed_provenance_mut(free.or_else(|| take_unused(bytes)).unwrap_or(0))
+}
+
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+fn take_unused(bytes: usize) -> Option<usize> {
+    let mut unused = UNUSED.lock().ok()?;
+    if unused.len() < bytes {
+        let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+        // SAFETY: the kernel chooses the address, so the mapping replaces none. The advice changes no byte.
+        let region = unsafe { mmap_anonymous(ptr::null_mut(), REGION_BYTES, access, flags) }.ok()?;
+        _ = unsafe { madvise(region, REGION_BYTES, Advice::LinuxNoHugepage) };
+        *unused = region.expose_provenance()..region.addr() + REGION_BYTES;
+    }
+    unused.start += bytes;
+    Some(unused.start - bytes)
+}
+
+/// Takes a block back.
+///
+/// # Safety
+///
+/// [`take`] must have returned it for `bytes`, and it must be used no more.
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+pub(super) unsafe fn keep(block: *mut u8, bytes: usize) {
+    if let Ok(mut lists) = FREE[bytes / STEP_BYTES].lock() {
+        lists[0].push(block.expose_provenance());
+    }
+}
+
+/// Gives the memory of the free blocks back to the system. No list is locked during a call to the kernel.
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+pub(super) fn release() {
+    let page = rustix::param::page_size();
+    for (class, lists) in FREE.iter().enumerate() {
+        let count = lists.lock().map_or(0, |lists| lists[0].len);
+        for block in (0..count).map_while(|_| lists.lock().ok()?[0].pop()) {
+            let (start, end) = (block.next_multiple_of(page), (block + class * STEP_BYTES) / page * page);
+            // SAFETY: the pages lie within a block that is free, and is on no list.
+            _ = unsafe {
+                madvise(ptr::with_exposed_provenance_mut(start), end.saturating_sub(start), Advice::LinuxDontNeed)
+            };
+            _ = lists.lock().map(|mut lists| lists[1].push(block));
+        }
+    }
+}
