@@ -49,6 +49,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - [Writing new segments over old ones](writing-new-segments-over-old-ones.md): a flush is cheaper if no file grows.
 - [Pacing checkpoints](pacing-checkpoints.md): evenly, so that shards do not all write theirs together.
 - [One budget for memory](one-budget-for-memory.md): `max_memory` bounds the process, by shares that the allocator and the kernel check.
+- [Keeping to `max_memory`](keeping-to-max-memory.md): the allocating thread releases memory, and a snapshot waits for room.
 - [A new run at every start](a-new-run-at-every-start.md): so that the witness never vouches for an old copy of a disk.
 - [Outdated witnesses](outdated-witnesses.md): a disk lists its earlier runs, so that it may return to an earlier host.
 - [Living within the disk](living-within-the-disk.md): a reserve file, and limits that follow from the live data and the free space.

@@ -945,6 +945,12 @@ Found by torture's `greedy`, in three runs of eight on a busy machine. Held by `
   While memory was full, 13,024 of 10.3 million calls failed, the first after 5 s at a full window. Neither is explained. Earlier runs failed 12 to 23% there, but under another load, so the figures do not compare.
 - **A survey's late answer could undo a newer `MOVED`** in the Rust client (since mended), at the cost of one more redirection. That is probably why the scenario "a refused write is sent again" failed while an earlier design sent `ED.RESUME` after every kind of refusal.
 
+## Memory: six ways past `max_memory` on a full node
+
+Freed memory waited for a starved thread; the allocator stranded medium blocks; a follower held two copies of a shard; the entries after a snapshot had no limit; a start held a stale
+tail in every quiet shard; and snapshots and restores were loaded whether or not they fitted. [Keeping to `max_memory`](keeping-to-max-memory.md) has each, and `tests/e2e/full_memory.rs` the tests.
+That ends the two peaks above, and the slack below is gone.
+
 ## Memory: the shares left no slack
 
 The short form of `greedy` failed once in a whole run of the tests, with a peak of 257 MiB of 256. The shares added up to all of `max_memory`, though each is enforced a little late. A sixteenth now belongs
