@@ -4,9 +4,11 @@
 //! a chunk verifies only at its own position in its own file. The log records the file's size, which detects
 //! truncation.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, File};
@@ -41,6 +43,9 @@ pub struct Checkpoints {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) run: u64,
     pub(crate) recycled: RecycledFiles,
+    /// The id of each group's newest file, until that file is deleted or becomes the group's checkpoint. The file can
+    /// take its space long before the log writes the record that begins it.
+    pub(crate) created: Arc<Mutex<BTreeMap<Group, u64>>>,
 }
 
 impl Checkpoints {
@@ -50,6 +55,7 @@ impl Checkpoints {
         let name = Name::Checkpoint { group, run: self.run, id }.to_string();
         let (buffer, checksum) = header(&name);
         let file = self.recycled.create(&*self.disk, &name)?;
+        self.created.lock().insert(group, id);
         Ok(CheckpointWriter { file, disk: self.disk.clone(), unfinished: Some(name), buffer, size: 0, checksum })
     }
 }

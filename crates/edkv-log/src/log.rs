@@ -1,7 +1,7 @@
 //! The running log: group commit, with one frame and one flush for each write, and the bookkeeping that bounds the
 //! log's size.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -71,6 +71,8 @@ pub struct Log {
     other_maintenance: Arc<()>,
     recycled_segments: RecycledFiles,
     recycled_checkpoints: RecycledFiles,
+    /// Shared with [`Checkpoints::created`].
+    created_checkpoints: Arc<Mutex<BTreeMap<Group, u64>>>,
     /// Obsolete checkpoint files, for the next maintenance to delete.
     garbage: Vec<Name>,
     poisoned: bool,
@@ -130,6 +132,7 @@ impl Log {
             deleting_maintenance: Arc::default(),
             other_maintenance: Arc::default(),
             recycled_checkpoints: RecycledFiles::default(),
+            created_checkpoints: Arc::default(),
             garbage: Vec::new(),
             poisoned: false,
             _lock: lock,
@@ -227,6 +230,12 @@ impl Log {
     ) -> Result<Option<Space>> {
         let run = self.head.catalog.run;
         let written = |group, id| self.disk.open(&Checkpoint { run, id, size: 0 }.name(group).to_string())?.size();
+        let mut created = BTreeMap::new();
+        self.created_checkpoints.lock().retain(|&group, &mut id| {
+            let current = self.head.catalog.groups.get(&group).and_then(|stored| stored.checkpoint);
+            let is_current = current.is_some_and(|current| (current.run, current.id) == (run, id));
+            !is_current && written(group, id).map(|size| created.insert(group, size)).is_ok()
+        });
         let groups = self.head.catalog.groups.iter().map(|(&group, stored)| {
             let (size, checkpoint) = (size_of(group), stored.checkpoint.map_or(0, |checkpoint| checkpoint.size));
             GroupUse {
@@ -234,7 +243,10 @@ impl Log {
                 size: size.unwrap_or(StateSize { data: checkpoint, ..StateSize::default() }),
                 checkpoint,
                 first_record: stored.first_record,
-                written: stored.unfinished().map(|id| written(group, id).unwrap_or(0)),
+                written: created
+                    .get(&group)
+                    .copied()
+                    .or_else(|| Some(written(group, stored.unfinished()?).unwrap_or(0))),
                 may_begin: size.is_some_and(|size| !size.is_receiving),
             }
         });
@@ -295,6 +307,7 @@ impl Log {
             disk: Arc::new(self.disk.clone()),
             run: self.head.catalog.run,
             recycled: self.recycled_checkpoints.clone(),
+            created: self.created_checkpoints.clone(),
         }
     }
 

@@ -129,6 +129,27 @@ fn each_layout(test: impl Fn(usize, u64, u64)) {
     }
 }
 
+/// The records of a checkpoint can wait behind a slow flush, while another thread writes the whole file.
+#[test]
+fn checkpoints_that_the_log_has_not_heard_of_do_not_make_the_disk_full() {
+    let (mut host, mut batch) = (Host::new(8, Some(8 * SEGMENT), 0), Batch::new());
+    host.values.fill(3 * SEGMENT / 8 / VALUE);
+    for (group, &values) in (0..).zip(&host.values) {
+        batch.record(group, |bytes| bytes.extend(vec![Write::Add as u8; (values * VALUE) as usize]));
+    }
+    host.log.write([&batch]).unwrap();
+    host.review(false);
+    assert!(!host.space.is_full, "{:?}", host.space);
+
+    for (group, &values) in (0..).zip(&host.values) {
+        let mut writer = host.log.checkpoints().create(group, 1).unwrap();
+        writer.write(&vec![0; (values * VALUE) as usize]).unwrap();
+        writer.finish().unwrap();
+    }
+    host.review(false);
+    assert!(!host.space.is_full, "{:?}", host.space);
+}
+
 #[test]
 fn growth_is_refused_in_time_and_deletes_give_the_disk_back() {
     each_layout(|groups, capacity, seed| {
