@@ -142,6 +142,7 @@ Each page begins where the one before fell short.
 - [Simulating a cluster's life](simulating-a-clusters-life.md): the real `init` and `recover` among lost disks and killed commands, and a seeded bug for each rule.
 - [Checking ed-raft exhaustively](checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
 - [Checking a store that may lose puts](checking-a-store-that-may-lose-puts.md): losses are inferred from reads, and not taken from the store.
+- [Tiers of tests](tiers-of-tests.md): `cargo test` needs only Rust, and every other test names the task that runs it.
 - [Why `slow` failed, and why faults did not bite](why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - [Earlier names](earlier-names.md): we took the field's word wherever it has one. A table translates the older pages.
 

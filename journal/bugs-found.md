@@ -983,3 +983,14 @@ Held by `a_leader_whose_followers_were_killed_sends_no_client_to_them` and `a_fo
 ## Torture: `slow-handovers` could not fill its window
 
 Flow control keeps one heavy writer's tail short, so the scenario's one connection reached half a window only by luck. Now 64 new connections each send one value at once. The steps, the half-full window that each waits for, and the checks are unchanged.
+
+## Disk space: a checkpoint counted twice, and a disk with room refused puts
+
+A checkpoint's file is written without waiting for the record that begins it. Behind a slow flush, a space review saw the file's bytes as used and also as still needed, judged that the
+checkpoints could not fit, and refused puts for a second. Now the log knows of a file from its creation. Nothing was lost.
+
+Found by `small_disks_refuse_growth_restart_and_take_it_again_after_deletes`, which wants over 450 values to fit. Its first fill, run four at once on a busy machine, took only 370 to 385 in 4 runs of 40.
+Held by `checkpoints_that_the_log_has_not_heard_of_do_not_make_the_disk_full`.
+
+**Not fixed:** that fill still failed in 3 runs of 128, with 416, 440 and 449 values. In the one that was traced, the log took a refused write for a quota and counted 8 MiB of free space as none.
+Two runs that barely passed were refused for a moment because the data had grown by 1 to 8 MiB during one slow flush, so that the checkpoints did not all fit at once.
