@@ -13,9 +13,9 @@ if library == "redis-py":
 else:
     from glide_sync import GlideClusterClient, GlideClusterClientConfiguration, Logger, LogLevel, NodeAddress
 
-    Logger.set_logger_config(LogLevel.OFF)  # It would log to stdout.
+    Logger.set_logger_config(LogLevel.OFF)  # Glide would log to stdout.
     client = GlideClusterClient.create(GlideClusterClientConfiguration([NodeAddress(host, int(port))]))
-    os.dup2(os.open(os.devnull, os.O_WRONLY), 2)  # It repeats every error on stderr.
+    os.dup2(os.open(os.devnull, os.O_WRONLY), 2)  # Glide repeats every error on stderr.
 
 for key in itertools.cycle(keys):
     try:

@@ -1,4 +1,4 @@
-// Get, sync, charge, with ioredis.
+// A durable read (read, sync, then act) with ioredis.
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -9,7 +9,7 @@ const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
 export async function connect(host, port, { password, caFile, keyPrefix } = {}) {
   const tls = caFile && { ca: readFileSync(caFile) };
   const redisOptions = { password, tls, commandTimeout: 3000 };
-  // A timeout does not make ioredis look for another leader, so it must look all the time.
+  // A timeout does not make ioredis look for another leader, so it must refresh its slot map regularly.
   const redis = new Cluster([{ host, port }], { redisOptions, keyPrefix, slotsRefreshInterval: 2000 });
   return redis.on("error", console.error);
 }
@@ -23,7 +23,7 @@ export async function call(redis, command, key, ...rest) {
   return reply;
 }
 
-// What `read` returns, once no failover can erase it. It may read any keys that share a slot with `key`.
+// Returns the result of `read` once no failover can erase it. `read` may use any keys in the slot of `key`.
 export async function durably(redis, key, read) {
   for (let deadline = Date.now() + 30_000, failedReads = 0; ; await sleep(50)) {
     try {
@@ -34,8 +34,8 @@ export async function durably(redis, key, read) {
       await call(redis, "ED.SYNC", key, mark);
       return value;
     } catch (error) {
-      // After a loss or without a verdict, forget the value and start again. An error that is no reply may be a
-      // broken connection, but if `read` fails twice running while marks succeed, the error is its own.
+      // If the sync reports a loss or fails, discard the value and retry. An error that is not a reply may be a
+      // broken connection, but if `read` fails twice in a row while marks succeed, the error comes from `read`.
       const isReply = error instanceof ReplyError;
       if ((isReply ? !MAY_PASS.test(error.message) : failedReads > 1) || Date.now() > deadline) throw error;
       if (isReply) failedReads = 0;

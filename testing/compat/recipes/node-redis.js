@@ -1,4 +1,4 @@
-// Get, sync, charge, with node-redis.
+// A durable read (read, sync, then act) with node-redis.
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -12,7 +12,7 @@ export async function connect(host, port, { password, caFile, keyPrefix } = {}) 
     rootNodes: [{ socket: { host, port } }],
     defaults: { password, socket },
     keyPrefix,
-    // Or it would dial a crashed leader for five seconds before it looked for another.
+    // Without this, node-redis dials a crashed leader for five seconds before it looks for another.
     topologyRefreshOnReconnectionAttemptStrategy: 100,
   });
   await redis.on("error", console.error).connect();
@@ -25,7 +25,7 @@ export function call(redis, command, key, ...rest) {
   return redis.sendCommand(fullKey, false, [command, fullKey, ...rest]);
 }
 
-// What `read` returns, once no failover can erase it. It may read any keys that share a slot with `key`.
+// Returns the result of `read` once no failover can erase it. `read` may use any keys in the slot of `key`.
 export async function durably(redis, key, read) {
   for (let deadline = Date.now() + 30_000, failedReads = 0; ; await sleep(50)) {
     try {
@@ -36,8 +36,8 @@ export async function durably(redis, key, read) {
       await call(redis, "ED.SYNC", key, mark);
       return value;
     } catch (error) {
-      // After a loss or without a verdict, forget the value and start again. An error that is no reply may be a
-      // broken connection, but if `read` fails twice running while marks succeed, the error is its own.
+      // If the sync reports a loss or fails, discard the value and retry. An error that is not a reply may be a
+      // broken connection, but if `read` fails twice in a row while marks succeed, the error comes from `read`.
       const isReply = error instanceof ErrorReply;
       if ((isReply ? !MAY_PASS.test(error.message) : failedReads > 1) || Date.now() > deadline) throw error;
       if (isReply) failedReads = 0;

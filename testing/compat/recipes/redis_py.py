@@ -1,4 +1,4 @@
-"""Get, sync, charge, with redis-py."""
+"""A durable read (read, sync, then act) with redis-py."""
 
 import time
 
@@ -15,7 +15,7 @@ def connect(host, port, password=None, ca_file=None):
 
 
 def durably(redis, key, read):
-    """What `read` returns, once no failover can erase it. It may read any keys that share a slot with `key`."""
+    """Returns the result of `read` once no failover can erase it. `read` may use any keys in the slot of `key`."""
     deadline, failed_reads = time.monotonic() + 30, 0
     while True:
         try:
@@ -26,8 +26,8 @@ def durably(redis, key, read):
             redis.execute_command("ED.SYNC", key, mark)
             return value
         except (exceptions.ResponseError, *NO_REPLY) as error:
-            # After a loss or without a verdict, forget the value and start again. An error that is no reply may be a
-            # broken connection, but if `read` fails twice running while marks succeed, the error is its own.
+            # If the sync reports a loss or fails, discard the value and retry. An error that is not a reply may be a
+            # broken connection, but if `read` fails twice in a row while marks succeed, the error comes from `read`.
             is_reply = isinstance(error, exceptions.ResponseError)
             if not (error.status_code in MAY_PASS if is_reply else failed_reads < 2) or time.monotonic() > deadline:
                 raise

@@ -1,4 +1,4 @@
-//! Get, sync, charge, with redis-rs (features `cluster-async` and `tokio-rustls-comp`).
+//! A durable read (read, sync, then act) with redis-rs (features `cluster-async` and `tokio-rustls-comp`).
 
 use std::time::{Duration, Instant};
 
@@ -24,7 +24,7 @@ pub(crate) async fn connect(
     Ok(redis)
 }
 
-/// A timeout does not make redis-rs look for another leader, but a `MOVED` does. Asking nodes at random brings one.
+/// A timeout does not make redis-rs look for another leader, but a `MOVED` does. Asking random nodes provokes a `MOVED`.
 async fn keep_looking_for_leaders(mut redis: ClusterConnection) {
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
@@ -33,7 +33,7 @@ async fn keep_looking_for_leaders(mut redis: ClusterConnection) {
     }
 }
 
-/// What `read` returns, once no failover can erase it. It may read any keys that share a slot with `key`.
+/// Returns the result of `read` once no failover can erase it. `read` may use any keys in the slot of `key`.
 pub(crate) async fn durably<T>(
     redis: &mut ClusterConnection,
     key: &str,
@@ -47,7 +47,7 @@ pub(crate) async fn durably<T>(
     let deadline = Instant::now() + Duration::from_secs(30);
     loop {
         match attempt().await {
-            // After a loss or without a verdict, forget the value and start again.
+            // If the sync reports a loss or fails, discard the value and retry.
             Err(error) if may_pass(&error) && Instant::now() < deadline => {
                 tokio::time::sleep(Duration::from_millis(50)).await
             }

@@ -1,9 +1,9 @@
 //! Routing, batching and retries: every decision about a call, with no I/O.
 //!
 //! A call waits in a [`ShardQueue`]. Each shard has one queue for each [`CallKind`]. When a queue has calls to send,
-//! the queue becomes *due* on a [`Link`](link::Link) to the shard's leader, and wakes that link's task. The task takes the calls of
-//! all its due queues at once, which batches them without a timer. A queue that cannot send is not due, and so blocks
-//! no other queue. `watch` handles timeouts and leader discovery.
+//! the queue becomes *due* on a [`Link`](link::Link) to the shard's leader, and wakes that link's task. The task
+//! takes the calls of all its due queues at once, which batches them without a timer. A queue that cannot send is not
+//! due, and so blocks no other queue. `watch` handles timeouts and leader discovery.
 
 mod backoff;
 mod link;

@@ -1,8 +1,8 @@
 //! Unmodified Redis libraries, each set up as in its recipe under `testing/compat`.
 //!
-//! A library is worked by a *puppet*, which reads orders, one on each line, and answers each with a line:
+//! Each library runs inside a small program, a [`Puppet`], that reads one request per line and answers with one line:
 //!
-//! | Order | What it does |
+//! | Request | What the program does |
 //! |---|---|
 //! | `set key value` | the library's own `set` |
 //! | `count key` | adds 1 to a hash's field, in a `MULTI` |
