@@ -1,9 +1,9 @@
-//! The memory of clients' connections, which all come out of one share.
+//! The memory of client connections, which all draw on one share of `max_memory`.
 //!
-//! A connection asks before it grows a large buffer, and after each poll it reports all that it holds. When the share is
-//! used up, the greediest connection is *evicted*: it is woken, gives back what it can, and is closed if that is not
-//! enough. Greed is bytes times the time without progress, so a client that has stopped reading, or stopped in the middle
-//! of a request, goes before a busy one that holds more.
+//! A connection asks before it grows a large buffer, and reports its total after each poll. When the share is used up,
+//! the *greediest* connection is evicted: it is woken, frees what it can, and is closed if that is not enough. Greed is
+//! bytes multiplied by the time without progress. So a client that has stopped reading, or stopped in the middle of a
+//! request, is evicted before a busy client that holds more.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,17 +20,18 @@ use parking_lot::Mutex;
 use super::Memory;
 use crate::clock;
 
-/// What any connection is charged: its task, and buffers of [`INCLUDED_BYTES`]. One that holds no more is never evicted.
+/// The fixed charge of a connection: its task, and buffers up to [`INCLUDED_BYTES`]. A connection that holds no more is
+/// never evicted.
 const BASE_BYTES: u64 = 5 << 10;
 const INCLUDED_BYTES: u64 = 3 << 10;
-/// The same for the buffers of TLS.
+/// The extra fixed charge for TLS buffers.
 const TLS_BYTES: u64 = 16 << 10;
-/// Times without progress count as no less than the first of these, and no more than the second.
+/// The time without progress is clamped to this range when greed is computed.
 const STALLS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
-/// When there is room for no more connections, one that has done nothing for this long gives its place to a new one.
+/// At the limit on connections, a connection that has been idle for this long is closed to admit a new one.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
-/// Connections are ranked anew only after this long for each of them. Thousands of connections that are each refused
-/// hundreds of times would otherwise keep a thread ranking for minutes.
+/// A ranking by greed is reused for this long for each open connection. Otherwise thousands of connections, each
+/// refused hundreds of times, would keep a thread sorting for minutes.
 const RANKING_LASTS: Duration = Duration::from_micros(2);
 
 #[derive(Default)]
@@ -45,28 +46,28 @@ pub(super) struct Accounts {
 struct Open {
     charges: BTreeMap<u64, Arc<Charge>>,
     next_id: u64,
-    /// The part of the total that no eviction can free.
+    /// The sum of the fixed charges, which no eviction can free.
     base_bytes: u64,
-    /// The part that evicted connections are about to free.
+    /// The bytes that evicted connections are about to free.
     evicted_bytes: u64,
-    /// The greed and the id of each connection that could be evicted, greediest last, and until when that holds.
+    /// The greed and id of each connection that could be evicted, greediest last. Valid until `ranked_until`.
     ranking: Vec<(u128, u64)>,
     ranked_until: Time,
 }
 
-/// What other threads see of one connection.
+/// The part of an [`Account`] that other threads see.
 struct Charge {
-    /// Beyond its base.
+    /// The bytes beyond the fixed charge.
     bytes: AtomicU64,
     progressed_at: AtomicU64,
     holds_snapshot: AtomicBool,
-    /// Its part of [`Open::evicted_bytes`]. It is never 0 while the connection is evicted.
+    /// This connection's part of [`Open::evicted_bytes`]. Never 0 while the connection is evicted.
     evicted_bytes: AtomicU64,
     is_displaced: AtomicBool,
     task: Mutex<Waker>,
 }
 
-/// One connection's part of the share, until this is dropped.
+/// One connection's charge against the clients' share. Dropping the account releases the charge.
 pub(crate) struct Account {
     memory: Arc<Memory>,
     id: u64,
@@ -85,15 +86,16 @@ impl Accounts {
 }
 
 impl Open {
-    /// Tells an idle connection to close, if there is one. It takes the newest, because a client that leaks connections
-    /// has opened those, and the pools that were there before it have not.
+    /// Tells the newest idle connection to close, and returns whether there was one. The newest are the likeliest to
+    /// come from a client that leaks connections, and not from an established pool.
     fn displace_one(&self, now: Time) -> bool {
         let is_idle =
             |charge: &&Arc<Charge>| charge.stall(now) >= IDLE_AFTER && !charge.is_displaced.swap(true, Relaxed);
         self.charges.values().rev().find(is_idle).inspect(|charge| charge.task.lock().wake_by_ref()).is_some()
     }
 
-    /// Evicts connections that hold `bytes` between them. If too few are greedier than `asker`, it evicts none.
+    /// Evicts connections that hold `bytes` in total. Evicts none and returns false if those greedier than `asker` hold
+    /// less.
     fn evict_greediest(&mut self, bytes: u64, asker: Option<&Charge>, now: Time) -> bool {
         if now >= self.ranked_until {
             let greeds = self.charges.iter().map(|(&id, charge)| (charge.greed(now), id));
@@ -115,7 +117,7 @@ impl Open {
         true
     }
 
-    /// The connection, if it is still there to be evicted for `asker`.
+    /// Connection `id`, unless it is closed, already evicted, or `asker` itself.
     fn victim(&self, id: u64, asker: Option<&Charge>) -> Option<&Charge> {
         let charge = &**self.charges.get(&id)?;
         (!charge.is_evicted() && !asker.is_some_and(|asker| std::ptr::eq(asker, charge))).then_some(charge)
@@ -145,7 +147,8 @@ impl Charge {
 }
 
 impl Memory {
-    /// Evicts whoever no longer fits, though no connection has grown.
+    /// Evicts the connections that no longer fit because the share has shrunk, and backups whose snapshots are over
+    /// budget.
     pub(super) fn review_accounts(&self) {
         self.make_room(None);
         if self.budget().snapshot.is_some() {
@@ -159,7 +162,7 @@ impl Memory {
         self.shares().for_clients(self.key_bytes())
     }
 
-    /// Evicts the greediest connections until the others fit. Returns false if `asker` cannot keep what it is charged.
+    /// Evicts the greediest connections until the rest fit. Returns false if `asker` cannot keep its charge.
     fn make_room(&self, asker: Option<&Charge>) -> bool {
         let limit = self.limit_for_clients();
         if self.accounts.total() <= limit {
@@ -170,18 +173,18 @@ impl Memory {
         if excess > 0 && !open.evict_greediest(excess, asker, now) {
             return false;
         }
-        // An evicted connection frees nothing until its thread gets to it, so only so much is lent against that.
+        // An evicted connection frees nothing until its thread polls it, so the overdraft meanwhile is limited.
         self.accounts.total() <= limit + self.shares().clients / 2
     }
 }
 
 impl Account {
-    /// Opens an account, unless there are so many, all busy, that their bases would leave too little for any request.
+    /// Opens an account. Fails if the fixed charges would leave too little for requests, and no connection is idle.
     pub(crate) fn open(memory: &Arc<Memory>, has_tls: bool) -> Option<Arc<Self>> {
         let base_bytes = BASE_BYTES + if has_tls { TLS_BYTES } else { 0 };
         let mut open = memory.accounts.open.lock();
         let (bases, eighth) = (open.base_bytes + base_bytes, memory.limit_for_clients() / 8);
-        // A displaced connection may take a while to close, so there is a little room for those.
+        // A displaced connection takes a while to close, so an eighth of the share is allowed for those.
         if bases > 6 * eighth && (bases > 7 * eighth || !open.displace_one(clock::now().time)) {
             return None;
         }
@@ -200,36 +203,37 @@ impl Account {
         Some(Arc::new(Self { memory: memory.clone(), id, base_bytes, charge }))
     }
 
-    /// Has `task` woken if the connection is evicted.
+    /// Registers `task`, to be woken if the connection is evicted.
     pub(crate) fn wake_through(&self, task: Waker) {
         *self.charge.task.lock() = task;
     }
 
-    /// Notes that the client has begun or finished a request, or has taken some of a reply. That is no progress if it
-    /// keeps more than a little from one request to the next, as `kept_bytes`: a `PING` brings the end of those no nearer.
+    /// Notes that the client has begun or finished a request, or read some of a reply. Ignored if the session keeps
+    /// more than a few `kept_bytes` between requests, or a `PING` would let a client hold a large transaction for ever.
     pub(crate) fn note_progress(&self, now: Time, kept_bytes: usize) {
         if kept_bytes as u64 <= INCLUDED_BYTES {
             self.charge.progressed_at.store(now.0, Relaxed);
         }
     }
 
-    /// Tells this connection from every other that the node has had.
+    /// Unique among all the connections of this process.
     pub(crate) fn id(&self) -> u64 {
         self.id
     }
 
-    /// Whether a new connection has been given this one's place. Close it, once it waits for no verdict.
+    /// Whether this connection was chosen to make room for a new one. Close it once no command is waiting for
+    /// durability.
     pub(crate) fn is_displaced(&self) -> bool {
         self.charge.is_displaced.load(Relaxed)
     }
 
-    /// What all connections together may still take.
+    /// The bytes that are still free for all connections together.
     pub(crate) fn free_bytes(&self) -> usize {
         self.memory.limit_for_clients().saturating_sub(self.memory.accounts.total()) as usize
     }
 
-    /// Charges the connection for `bytes`, in place of all that it was charged before. Returns whether it may keep them.
-    /// Nobody can count the old versions that a snapshot keeps alive, so one may be kept only within the budget.
+    /// Sets the connection's charge to `bytes`, and returns whether it may keep them. The old values that a snapshot
+    /// keeps alive cannot be counted, so a connection that `holds_snapshot` is evicted when the heap is over budget.
     pub(crate) fn report(&self, bytes: usize, holds_snapshot: bool) -> bool {
         let (bytes, before) = ((bytes as u64).saturating_sub(INCLUDED_BYTES), self.charge.bytes.load(Relaxed));
         if bytes != before {
@@ -240,8 +244,8 @@ impl Account {
         fits && !self.charge.is_evicted()
     }
 
-    /// Like [`Self::report`], once a connection that could not keep its memory has given back what it can. If the answer
-    /// is no again, close it.
+    /// Like [`Self::report`], after a refused connection has freed what it can. If this refuses too, close the
+    /// connection.
     pub(crate) fn appeal(&self, bytes: usize, holds_snapshot: bool) -> bool {
         self.end_eviction(&mut self.memory.accounts.open.lock());
         self.report(bytes, holds_snapshot);
@@ -249,7 +253,7 @@ impl Account {
         fits && !(holds_snapshot && self.memory.budget().snapshot.is_some())
     }
 
-    /// Notes that the connection is being closed for want of memory.
+    /// Counts a connection that is closed for lack of memory.
     pub(crate) fn count_as_dropped(&self) {
         self.memory.accounts.dropped.fetch_add(1, Relaxed);
     }
@@ -306,7 +310,7 @@ mod tests {
         std::array::from_fn(|_| Account::open(&memory, false).unwrap())
     }
 
-    /// Progress that stays recent, however slowly the test runs.
+    /// Sets the time of the last progress so that it stays recent, however slowly the test runs.
     fn keep_busy(accounts: &[&Arc<Account>]) {
         accounts.iter().for_each(|account| account.note_progress(Time::NEVER, 0));
     }

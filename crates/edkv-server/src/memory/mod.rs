@@ -1,12 +1,11 @@
-//! The one budget of a node's memory. `docs/operations/sizing.md` tells it to operators.
+//! The accounting that enforces `max_memory`. `docs/operations/sizing.md` explains it to operators.
 //!
-//! `max_memory` is divided into [`Shares`]. Memory is charged to its owner, which is a replica ([`Usage`]) or a client's
-//! connection ([`accounts`]), and an owner that finds its share used up is held, refused or dropped. Two figures check
-//! those sums, so that nothing escapes by being forgotten: the allocator's count of the heap, and the kernel's count of
-//! the resident pages. Both are checked by the thread that allocates. The [`monitor`] only does ahead of time what a
-//! put would otherwise have to.
+//! `max_memory` is divided into [`Shares`]. Memory is charged to a replica ([`Usage`]) or to a client connection
+//! ([`accounts`]). When a share is used up, writes are blocked or refused, or connections are evicted. Two measurements
+//! catch memory that nothing was charged for: the allocator's count of the heap, and the kernel's count of resident
+//! pages. The allocating thread checks both. The [`monitor`] releases free memory early, so that a put seldom has to.
 //!
-//! A put reads these counters, and writes to none until its shard has changed by [`UNCOUNTED_BYTES`].
+//! A put reads these counters, and writes none until its shard's usage has changed by [`UNCOUNTED_BYTES`].
 
 mod accounts;
 mod monitor;
@@ -24,32 +23,33 @@ use self::accounts::Accounts;
 pub(crate) use self::monitor::monitor_for_ever;
 use self::shares::{Shares, Totals};
 
-/// How far a replica's usage may drift before a client's thread, and not only its replication worker, updates the totals.
+/// A client thread updates the totals only when a replica's usage has drifted by more than this. A worker always
+/// updates them.
 pub(crate) const UNCOUNTED_BYTES: u64 = 16 << 10;
-/// What loading one replica takes beyond its keys: a record, and the entries that are not yet applied.
+/// The memory that loading one replica needs beyond its keys: one record, and the entries that are not yet applied.
 const BYTES_PER_REPLAY: u64 = 12 << 20;
 
 /// What a node needs of the process's allocator.
 #[derive(Clone, Copy)]
 pub struct Allocator {
-    /// The figures that both sides use.
+    /// The counters that the node and the allocator share.
     pub gauges: &'static Gauges,
     /// The process's resident memory, by the kernel's count.
     pub resident_bytes: fn() -> u64,
-    /// Gives free memory back to the system. It may take tens of milliseconds.
+    /// Returns free memory to the operating system. This may take tens of milliseconds.
     pub release: fn(),
 }
 
-/// What a node and its allocator tell each other, in bytes.
+/// The counters that a node and its allocator share, in bytes.
 #[repr(align(64))]
 pub struct Gauges {
-    /// What is allocated and not freed, give or take a little for each thread.
+    /// Allocated and not freed. Each thread's latest changes may be missing.
     pub heap: AtomicI64,
     /// Set by the node. A thread that would take the resident memory past this releases free memory first. 0 is no limit.
     pub ceiling: AtomicU64,
     /// The resident memory after the last release.
     pub after_release: AtomicU64,
-    /// The part of that which was not allocated: the program, and gaps between blocks.
+    /// The part of `after_release` that was not allocated: the program itself, and fragmentation.
     pub stranded: AtomicU64,
 }
 
@@ -62,14 +62,14 @@ impl Gauges {
     }
 }
 
-/// The most memory that the keys of a restore may take, under this setting.
+/// The most memory that restored keys may take, under this `max_memory`.
 pub(crate) fn room_for_restore(max_memory: Option<u64>) -> u64 {
     Shares::of(max_memory.unwrap_or_else(monitor::default_limit)).keys_and_copy()
 }
 
 pub(crate) struct Memory {
     allocator: Allocator,
-    /// What `max_memory` is when it is not set.
+    /// The default of `max_memory`.
     default_limit: u64,
     limit: AtomicU64,
     replica_count: AtomicU64,
@@ -79,7 +79,8 @@ pub(crate) struct Memory {
     /// takes over when it is next charged, within a heartbeat.
     largest: (AtomicU64, AtomicUsize),
     accounts: Accounts,
-    /// Short, because each thing in it took far longer to build than it will to drop.
+    /// Values for the garbage thread to drop. The queue stays short, because dropping a value is far quicker than
+    /// building it.
     garbage: (Mutex<Vec<Box<dyn Send>>>, Condvar),
     /// Whether there is garbage that has not been freed. It changes under the lock of `garbage`.
     is_freeing: AtomicBool,
@@ -112,12 +113,13 @@ impl Memory {
         self.allocator.gauges.ceiling.store(self.shares().ceiling(), Relaxed);
     }
 
-    /// Notes that the node has gained replicas, or lost them.
+    /// Adds `change` to the number of replicas on the node.
     pub(crate) fn count_replicas(&self, change: i64) {
         self.replica_count.fetch_add(change as u64, Relaxed);
     }
 
-    /// Brings one replica's part of the totals up to date, where it is out by more than `uncounted`. Hold its lock.
+    /// Updates one replica's part of the totals, where that is off by more than `uncounted`. Call under the replica's
+    /// lock.
     #[inline]
     pub(crate) fn charge(&self, counted: &UsageCell, usage: Usage, uncounted: u64) {
         let Usage { keys, window, unflushed, retained, incoming, replaceable } = usage;
@@ -135,30 +137,30 @@ impl Memory {
         }
     }
 
-    /// The size of the entries that the replicas hold, and the disk does not yet.
+    /// The size of all replicas' entries that are not yet on disk.
     #[inline]
     pub(crate) fn unflushed_bytes(&self) -> u64 {
         self.replicas.get().unflushed
     }
 
-    /// The limits on each replica, as things stand.
+    /// The current limits on each replica.
     #[inline]
     pub(crate) fn budget(&self) -> Budget {
         self.shares().budget(Totals {
             usage: self.replicas.get(),
             replicas: self.replica_count.load(Relaxed),
-            // Connections answer for their own memory: greedy ones must not make the others' writes wait.
+            // Connections are evicted for their own memory, so theirs must not block other clients' writes.
             heap: self.heap_bytes().saturating_sub(self.accounts.total()),
             is_freeing: self.is_freeing.load(Relaxed),
         })
     }
 
-    /// How many replicas a start may load side by side. It has the clients' share to do that in.
+    /// How many replicas startup may load in parallel. The clients' share is free for that until the node serves.
     pub(crate) fn threads_for_replay(&self) -> usize {
         (self.shares().clients / BYTES_PER_REPLAY) as usize
     }
 
-    /// Frees `garbage` on a thread that waits for no disk, and that no client waits for.
+    /// Passes `garbage` to the garbage thread, so that no client or worker spends time dropping it.
     pub(crate) fn discard(&self, garbage: Vec<Box<dyn Send>>) {
         if !garbage.is_empty() {
             let mut waiting = self.garbage.0.lock();
@@ -168,7 +170,7 @@ impl Memory {
         }
     }
 
-    /// That thread.
+    /// The garbage thread.
     pub(crate) fn free_for_ever(&self) {
         loop {
             let mut waiting = self.garbage.0.lock();

@@ -1,4 +1,5 @@
-//! The thread that gives free memory back to the system before the process reaches its ceiling, where a put would have to.
+//! The memory thread. It releases free memory before the process reaches its ceiling, where a put would have to do
+//! that.
 
 use std::fs;
 use std::path::Path;
@@ -6,13 +7,13 @@ use std::time::{Duration, Instant};
 
 use super::Memory;
 
-/// While memory is plentiful it is given back seldom, because what is needed again costs a fault for every page.
+/// How often free memory is released while memory is plentiful. Reusing released memory costs a fault for each page.
 const RELEASE_EVERY: Duration = Duration::from_secs(10);
-/// How often the thread looks whether memory is short.
+/// How often the thread checks whether memory is short.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
-/// Gives free memory back to the system, and drops the connections that no longer fit because the keys have grown or
-/// `max_memory` has been lowered.
+/// Releases free memory, and evicts the connections that no longer fit because the keys have grown or `max_memory` was
+/// lowered.
 pub(crate) fn monitor_for_ever(memory: &Memory) {
     let mut released_at = Instant::now();
     loop {
@@ -27,14 +28,14 @@ pub(crate) fn monitor_for_ever(memory: &Memory) {
     }
 }
 
-/// Three quarters of the machine's memory, or of the tightest limit of a control group that holds this process.
+/// Three quarters of the machine's memory, or of this process's tightest cgroup limit if that is lower.
 pub(super) fn default_limit() -> u64 {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = limit_files(&groups).filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
     limits.chain(kibibytes("/proc/meminfo", "MemTotal:")).min().unwrap_or(1 << 60) / 4 * 3
 }
 
-/// The files that may limit the memory of a process whose `/proc/self/cgroup` is `groups`, in either version.
+/// The cgroup v1 and v2 files that may limit a process whose `/proc/self/cgroup` is `groups`.
 fn limit_files(groups: &str) -> impl Iterator<Item = String> {
     let hierarchies = groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
         ("", path) => Some(("", path, "memory.max")),
@@ -46,7 +47,7 @@ fn limit_files(groups: &str) -> impl Iterator<Item = String> {
     })
 }
 
-/// The bytes in a line such as `VmRSS:  1024 kB`.
+/// Reads a line such as `VmRSS: 1024 kB` from `file`, and returns the figure in bytes.
 fn kibibytes(file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(file).ok()?;
     let figure = text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?;

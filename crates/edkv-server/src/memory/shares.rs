@@ -1,25 +1,25 @@
-//! How `max_memory` is divided, and what follows when a share is used up. This is only arithmetic.
+//! The arithmetic that divides `max_memory` into shares, and turns their use into limits on each replica.
 
 use edkv_core::replica::{Budget, Usage};
 
 const MIB: u64 = 1 << 20;
 
-/// The parts of `max_memory`, in bytes. All but the keys have a floor, which the largest request needs on its way to the
-/// disks. So below 192 MiB they add up to more than `max_memory`.
+/// The parts of `max_memory`, in bytes. Every share but `keys` has a minimum that fits the largest request, so below
+/// 192 MiB the shares add up to more than `max_memory`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shares {
     keys: u64,
     /// For a second copy of one replica's keys: a snapshot that arrives, or old versions that a checkpoint keeps alive.
     copy: u64,
-    /// For requests, replies, and all else that connections hold.
+    /// For requests, replies, and everything else that connections hold.
     pub(super) clients: u64,
     /// For the windows of all shards together.
     log: u64,
-    /// Half is for the program and the allocator's gaps, and half for the copies of entries that go to peers and the disk.
+    /// Half is for the program and fragmentation, and half for the copies of entries that go to peers and the disk.
     overhead: u64,
-    /// By how much the largest replica has passed `copy`. It comes out of the keys' share.
+    /// The largest replica's size in excess of `copy`. It is taken from the keys' share.
     oversize: u64,
-    /// By how much the program and the gaps have passed their half. So does this.
+    /// The program and fragmentation in excess of their half of `overhead`. It is taken from the keys' share too.
     pub(super) fragmented: u64,
 }
 
@@ -29,7 +29,7 @@ pub(super) struct Totals {
     /// The sum over all replicas.
     pub(super) usage: Usage,
     pub(super) replicas: u64,
-    /// By the allocator's count, which misses nothing.
+    /// The heap by the allocator's count, which includes memory that nothing was charged for.
     pub(super) heap: u64,
     /// Whether the heap holds garbage, which no replica counts any longer.
     pub(super) is_freeing: bool,
@@ -55,7 +55,7 @@ impl Shares {
         Self { oversize: bytes.saturating_sub(self.copy), ..self }
     }
 
-    /// New keys may well fill the gaps, so gaps count only in a process that a release has left short of memory.
+    /// New keys can reuse fragmented memory, so fragmentation counts only if memory is still short after a release.
     #[inline]
     pub(super) fn with_stranded(self, bytes: u64, resident: u64) -> Self {
         let fragmented = if resident > self.heap() { bytes.saturating_sub(self.overhead / 2) } else { 0 };
@@ -78,19 +78,19 @@ impl Shares {
         self.keys_and_copy() + self.clients + self.log
     }
 
-    /// The most that keys may take which the node did not get to refuse.
+    /// The limit on keys that the node cannot refuse, such as those of a snapshot or a restore.
     #[inline]
     pub(super) fn keys_and_copy(self) -> u64 {
         self.keys + self.copy
     }
 
-    /// The most that writes may make the keys take.
+    /// The limit on keys for clients' writes.
     #[inline]
     pub(super) fn for_keys(self) -> u64 {
         self.keys.saturating_sub(self.oversize + self.fragmented)
     }
 
-    /// What connections may hold in all. They borrow half of what the keys leave unused.
+    /// The limit on all connections together. They may borrow half of the keys' unused share.
     #[inline]
     pub(super) fn for_clients(self, key_bytes: u64) -> u64 {
         self.clients + self.for_keys().saturating_sub(key_bytes) / 2
@@ -99,22 +99,22 @@ impl Shares {
     /// The limits on each replica.
     #[inline]
     pub(super) fn budget(self, Totals { usage, replicas, heap, is_freeing }: Totals) -> Budget {
-        // Keys beyond their share, as after `max_memory` is lowered, do not go away if writes wait.
+        // Ignore keys beyond their share, as after `max_memory` is lowered: blocking writes would not free them.
         let allowed =
             (self.heap() - self.for_clients(usage.keys)).saturating_sub(self.fragmented).max(usage.keys + self.log);
         let excess = heap.saturating_sub(allowed);
         let log = if excess > 0 { self.log / 4 } else { self.log };
-        // The equal parts make half of a share, so that the shards that keep to theirs leave turns for the others.
+        // The equal parts add up to half of the share, so that shards within their part leave room for the others.
         let part = |used: u64, share: u64| (used >= share).then(|| share / 2 / replicas.max(1));
         let garbage = if is_freeing { heap.saturating_sub(usage.keys) } else { 0 };
         Budget {
             free_for_keys: self.for_keys().saturating_sub(usage.keys),
             window: part(usage.window + garbage.min(excess), log),
-            // Twice the windows, so that a follower whose disk keeps up with one leader's drops nothing.
+            // Twice the windows' share, so that a follower whose disk keeps up with one leader's never drops entries.
             unflushed: part(usage.unflushed, 2 * log),
             retained: part(usage.retained, log),
-            // Smaller windows keep a busy heap near its bound. Only if they fail is a snapshot to blame, and then not
-            // that of a small shard, which can keep no more than its own size alive.
+            // Smaller windows usually keep the heap near its limit. Snapshots are dropped only if that fails, and never
+            // a small shard's, which can keep no more than the shard's size alive.
             snapshot: (excess > self.overhead / 3).then_some(self.log),
             free_for_snapshots: self.keys_and_copy().saturating_sub(usage.keys),
             incoming: usage.incoming + garbage,

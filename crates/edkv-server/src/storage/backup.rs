@@ -82,7 +82,7 @@ impl Writer {
 }
 
 impl Drop for Writer {
-    /// Half a file must not keep a disk full.
+    /// Removes a partial file, which could keep the disk full.
     fn drop(&mut self) {
         self.temp_file.discard(&self.directory);
     }
