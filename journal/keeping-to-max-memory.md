@@ -43,7 +43,22 @@ The highest peak of any node, in MiB of 256, from one run each: dev build, eight
 | A follower of two leaders that filled up while it was down | not run | 210 |
 | A restore | not run | 215 |
 
-The short form of `greedy` peaked at 214 and 206 MiB, at a load average of 125.
+The short form of `greedy` peaked at 214 and 206 MiB, at a load average of 125. **The full form still fails on a starved machine.** Its one run, with 3 replicas in a release build, met a load average
+that rose from 70 to over 500. It kept the five promises and `max_memory` (2,793 MiB of 4,096), but had elections, lost 74 unsynced writes, and failed 14% of the ordinary calls. The first of those was sent
+at 7 s, before any greedy command. The run stopped before it filled the memory, so the failures that were once seen in that phase remain unexplained. It has not been run on a quiet machine.
+
+**The put path,** in release builds, with the old and the new cluster side by side on the same six cores:
+
+    EDKV_BUSY_POLL=0s edkv bench --start --server EDKV --puts 60000 --gets 0 --large 100 --lease 2s --threads 1 --duration 8s --warm-up 2s
+
+| Turn | Put p50, ms: before, after | p99 | Processor, µs a request | Resident, three nodes, MiB |
+|---|---|---|---|---|
+| 1 | 9.3, 8.4 | 395, 369 | 11.4, 12.2 | 583, 553 |
+| 2 | 459, 7.1 | 815, 195 | 13.2, 15.3 | 612, 537 |
+| 3 | 0.31, 0.31 | 1.5, 1.3 | 26.1, 26.4 | 561, 520 |
+
+Other programs were using those cores in the first two turns, and in three earlier turns whose p99 ranged from 4.5 to 782 ms before and from 6.2 to 496 after. Only the last turn says much, and it cannot exclude a
+cost of a few percent. Puts on a node at its ceiling were not timed.
 
 ## Wrong guesses
 
