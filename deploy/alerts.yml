@@ -1,5 +1,5 @@
 # Alert rules for edkv. Give each cluster a scrape job of its own, with a name that begins "edkv".
-# docs/operations/operations.md says what to do about each. Test with: promtool test rules deploy/alerts.test.yml
+# docs/operations/monitoring.md says what to do about each. Test with: promtool test rules deploy/alerts.test.yml
 groups:
   - name: edkv
     rules:

@@ -1,7 +1,7 @@
 # Repairing without an operator
 
 Among a thousand machines, one dies about every day. Its shards ran on two copies, and those that it had led took 4 to 8 ms
-a put, until an operator ran `edkv node replace`. [The runbook](../docs/operations/operations.md#repair) says what happens now.
+a put, until an operator ran `edkv node replace`. [The runbook](../docs/operations/troubleshooting.md#repair) says what happens now.
 
 ## The choices
 
