@@ -61,6 +61,7 @@ Roughly in the order in which it happened.
 - [The baseline](the-baseline.md): the untuned commit that every later one is measured against.
 - [When to send and flush](when-to-send-and-flush.md): on a beat, which is quicker while a sync waits.
 - [Which thread runs a command](which-thread-runs-a-command.md): the one that read it, under the shard's lock.
+- [Splitting the node](splitting-the-node.md): each thread is handed the state that it uses, and modules import in one direction.
 - [Keeping client threads awake](keeping-client-threads-awake.md): as few as will do, polling, because waking one is what makes the tail.
 - [Huge pages](huge-pages.md): off, since they make puts cheaper but stall some.
 - [Fetching keys side by side](fetching-keys-side-by-side.md): at peak the cost is cache misses, so they are made to overlap.

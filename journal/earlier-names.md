@@ -32,3 +32,8 @@ The journal's older pages keep the words that they were written in. This table t
 | will, executor | death notice, watchdog | lane | replication worker |
 | express | control | steward | reconciler |
 | held (a command) | blocked | shortcut | mutant |
+| crew, rota | client pool, balancer | stint | poll |
+| door, lobby | acceptor, `HandshakeLimiter` | stranger | unauthenticated connection |
+| berth | `ReplicaCell` | bell | wakeup |
+| question, verdict | `DurabilityQuery`, `DurabilityResult` | inquiry | placement query |
+| turn (of a heavy command) | permit | linger | busy poll |
