@@ -1,17 +1,34 @@
 //! Any commands with any arguments, on a leader whose effects go to a follower.
 //!
-//! The input is lines of words. A line's first byte picks the command, and its second the context.
+//! The input is lines of words. A line's first byte picks the command, and its second the context. The store starts with
+//! a sorted set at the key `z`, since random words seldom make a large one.
 
 #![no_main]
 
 mod shard;
 
-use edkv_store::{COMMANDS, Context, Growth, Store};
+use edkv_store::{COMMANDS, Context, Effect, Growth, MustWait, Store, lookup};
 use edkv_wire::resp::{Reply, Writer};
+
+/// Adds enough members for a tree of two levels. They expire one after another.
+fn add_positions(store: &mut Store) -> Effect {
+    let (room, growth) = (usize::MAX, Growth::ANY);
+    let context = Context { now_ms: 0, uncertainty_ms: 0, index: 0, room, memory_room: room, growth };
+    let outcome = store.execute_all(context, &mut Writer::default(), |transaction, out| {
+        for n in 0..60 {
+            let line = format!("ED.GEOADD z PX {} {} {} {n}", 1 + 20 * n, n % 9, n / 9);
+            let args: Vec<_> = line.split(' ').map(str::as_bytes).collect();
+            transaction.run(lookup(args[0]).unwrap(), &args, out);
+        }
+    });
+    outcome.unwrap().effect.unwrap()
+}
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (mut leader, mut follower, mut log) = (Store::new(1), Store::new(2), Vec::new());
-    let mut now_ms = 1;
+    let (mut now_ms, first) = (1, add_positions(&mut leader));
+    leader.commit(0, &first).unwrap();
+    follower.commit(0, &first).unwrap();
     for (index, line) in (1..=32).zip(input.split(|&byte| byte == b'\n')) {
         let &[command, flags, ref words @ ..] = line else { continue };
         let spec = &COMMANDS[usize::from(command) % COMMANDS.len()];
@@ -34,9 +51,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 assert_eq!(Reply::parse(out.as_bytes()).unwrap().unwrap().1, out.len(), "exactly one reply");
                 log.extend(outcome.effect.map(|effect| (index, effect)));
             }
-            Err(_) => assert!(out.is_empty() && room < usize::MAX),
+            Err(reason) => assert!(out.is_empty() && (room < usize::MAX || reason == MustWait::Expiry)),
         }
     }
+    let mut committed = Store::new(3);
+    let (mut snapshot, mut chunk) = (leader.snapshot(), Vec::new());
+    while snapshot.next_chunk(&mut chunk) {
+        committed.load_chunk(&chunk).unwrap();
+    }
+    assert_eq!(shard::checked_contents(&mut committed), shard::checked_contents(&mut follower), "undo is exact");
     for (index, effect) in log {
         leader.commit(index, &effect).unwrap();
         follower.commit(index, &effect).unwrap();

@@ -1,4 +1,4 @@
-//! Any bytes as a committed entry, on a follower that holds a string, a small hash and a large one.
+//! Any bytes as a committed entry, on a follower that holds a string, a small hash, a large hash and a sorted set.
 
 #![no_main]
 
@@ -8,8 +8,8 @@ use edkv_store::{Context, Growth, Store, lookup};
 use edkv_wire::resp::Writer;
 
 fn follower() -> Store {
-    let commands: [&[&[u8]]; 3] =
-        [&[b"SET", b"a", b"v", b"EX", b"9"], &[b"HSET", b"b", b"f", b"v"], &[b"HSET", b"c", b"f", &[0; 9000]]];
+    let commands: [&[&[u8]]; 4] =
+        [&[b"SET", b"a", b"v", b"EX", b"9"], &[b"HSET", b"b", b"f", b"v"], &[b"HSET", b"c", b"f", &[0; 9000]], &[b"ED.ZADD", b"d", b"PX", b"9", b"1", b"m", b"2", b"n"]];
     let (context, mut store) = (
         Context {
             now_ms: 0,

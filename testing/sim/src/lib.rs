@@ -50,6 +50,8 @@ pub enum Target {
     Node,
     /// Like `node`, with an operator who backs up, restores and recovers a shard.
     Recovery,
+    /// `node` on even seeds and `recovery` on odd seeds, with sorted sets in place of the hashes.
+    SortedSets,
     /// A cluster of nodes, with the meta group, the planner, gossip, and an operator who changes the cluster.
     Cluster,
 }
@@ -73,6 +75,10 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::Raft => World::<Bare>::new(seed, trace, identity).run(),
         Target::Node => World::<Node>::new(seed, trace, identity).run(),
         Target::Recovery => World::<Node>::new(seed, trace, Scenario::for_recovery).run_recovery(),
+        Target::SortedSets if seed.is_multiple_of(2) => {
+            World::<Node>::new(seed, trace, Scenario::with_sorted_sets).run()
+        }
+        Target::SortedSets => World::<Node>::new(seed, trace, |it| it.for_recovery().with_sorted_sets()).run_recovery(),
         Target::Cluster => cluster::run(seed, trace),
     };
     Report { target, seed, violations, stats }
@@ -83,7 +89,7 @@ impl std::fmt::Display for Report {
         for violation in &self.violations {
             writeln!(f, "seed {}: {violation}", self.seed)?;
         }
-        let target = format!("{:?}", self.target).to_lowercase();
-        write!(f, "replay it with: cargo run -p edkv-sim -- {target} --replay {}", self.seed)
+        let target = clap::ValueEnum::to_possible_value(&self.target).expect("no target is hidden");
+        write!(f, "replay it with: cargo run -p edkv-sim -- {} --replay {}", target.get_name(), self.seed)
     }
 }

@@ -9,6 +9,9 @@ pub(crate) const KEYS: u8 = 6;
 /// On a node, the keys from this one on are hashes, which keep their value in a field.
 pub(crate) const FIRST_HASH: u8 = 4;
 
+/// With sorted sets in place of hashes, a value is a member's score, and this key expires by that member's expiry.
+pub(crate) const EXPIRES_BY_MEMBER: u8 = 5;
+
 /// One command on one key. Values are numbers, so a key that is only added to holds the sum of every surviving write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Step {

@@ -15,6 +15,8 @@ use crate::world::{Fault, Moment, Trial};
 
 #[derive(Debug)]
 pub(crate) struct Scenario {
+    /// Whether a node's last keys are sorted sets, and not hashes.
+    pub(crate) sorted_sets: bool,
     /// The group's initial voters are the machines numbered below this.
     pub(crate) initial_voters: u32,
     /// The number of machines. Those beyond the initial voters are spares, which membership changes may add.
@@ -100,6 +102,7 @@ impl Scenario {
         let faults = draw_faults(rng);
         let changes_members = faults.iter().any(|&(fault, _)| fault == Fault::ChangeMembers);
         Self {
+            sorted_sets: false,
             initial_voters,
             machines: initial_voters + if changes_members { rng.u32(1..=2) } else { 0 },
             fewest_voters: if changes_members && rng.percent(30) {
@@ -181,6 +184,10 @@ impl Scenario {
             wrong_wall_clocks: Vec::new(),
             ..self
         }
+    }
+
+    pub(crate) fn with_sorted_sets(self) -> Self {
+        Self { sorted_sets: true, ..self }
     }
 
     pub(crate) fn has(&self, fault: Fault) -> bool {

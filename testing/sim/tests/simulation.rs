@@ -8,8 +8,13 @@ use std::process::Command;
 
 use edkv_sim::{Count, Stats, Target, Until, run, sweep};
 
-const TARGETS: [(Target, u64); 4] =
-    [(Target::Raft, 5_000), (Target::Node, 1_000), (Target::Recovery, 1_000), (Target::Cluster, 200)];
+const TARGETS: [(Target, u64); 5] = [
+    (Target::Raft, 5_000),
+    (Target::Node, 1_000),
+    (Target::Recovery, 1_000),
+    (Target::SortedSets, 1_000),
+    (Target::Cluster, 200),
+];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn pass(target: Target, first: u64, seeds: u64) -> Stats {
@@ -46,6 +51,7 @@ fn must_reach(target: Target, count: Count) -> bool {
         Target::Raft => !is_of_cluster && !is_of_recovery && !is_of_node,
         Target::Node => !is_of_cluster && !is_of_recovery,
         Target::Recovery => is_of_recovery || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
+        Target::SortedSets => matches!(count, LateExpiries | Moves) || must_reach(Target::Recovery, count),
         Target::Cluster => {
             is_of_cluster
                 || is_of_recovery

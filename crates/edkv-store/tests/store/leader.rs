@@ -111,6 +111,8 @@ pub(crate) fn show(reply: &Reply) -> String {
 pub(crate) enum Value {
     String(String),
     Hash(BTreeMap<String, String>),
+    /// The members and scores, in order.
+    SortedSet(String),
 }
 
 /// Each key's value and expiry.
@@ -134,7 +136,8 @@ pub(crate) fn contents(store: &mut Store) -> Contents {
     let keys = keys(store, "COUNT 100");
     assert_eq!(keys.len(), store.len());
     let mut read = |command: &str, key: &str| {
-        let (args, mut out) = ([command.as_bytes(), key.as_bytes()], Writer::default());
+        let (mut args, mut out) = (split(command), Writer::default());
+        args.insert(1, key.as_bytes());
         let context = Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, memory_room: 0, growth: Growth::ANY };
         store.execute(lookup(args[0]).unwrap(), &args, context, &mut out).unwrap();
         parse(out.as_bytes())
@@ -142,6 +145,7 @@ pub(crate) fn contents(store: &mut Store) -> Contents {
     let entry = |key: String| {
         let value = match read("HGETALL", &key) {
             Reply::Array(items) => Value::Hash(items.chunks(2).map(|pair| (show(&pair[0]), show(&pair[1]))).collect()),
+            _ if show(&read("TYPE", &key)) == "zset" => Value::SortedSet(show(&read("ZRANGE 0 -1 WITHSCORES", &key))),
             _ => Value::String(show(&read("GET", &key))),
         };
         let expires_at = read("PEXPIRETIME", &key).as_int();

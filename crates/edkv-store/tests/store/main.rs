@@ -7,6 +7,7 @@ mod limits;
 mod model;
 mod reference;
 mod scanning;
+mod sorted_sets;
 mod specs;
 mod speculation;
 mod work;

@@ -75,6 +75,7 @@ impl ModelTransaction {
                 None => (format!("MGET {key}"), "[nil]".into()),
                 Some((Value::String(value), _)) => (format!("GET {key}"), value),
                 Some((Value::Hash(fields), _)) => (format!("HLEN {key}"), fields.len().to_string()),
+                Some((Value::SortedSet(_), _)) => unreachable!("sorted_sets.rs has the model of those"),
             },
             Command::Set { key, lifetime } => {
                 self.put(key, Some((Value::String(fresh.to_string()), lifetime.map(|ms| self.now_ms + ms))));

@@ -10,7 +10,7 @@ use crate::dev::Site;
 use crate::support::{Router, bulk, single, small, start};
 
 const COMMANDS_MD: &str = include_str!("../../../../docs/guide/commands.md");
-const UNITS: [&str; 5] = ["type/string", "type/incr", "type/hash", "expire", "multi"];
+const UNITS: [&str; 7] = ["type/string", "type/incr", "type/hash", "type/zset", "geo", "expire", "multi"];
 /// Excludes the tests that inspect Redis's internals or its replication.
 const TAGS: &str =
     "-needs:debug -needs:repl -needs:save -needs:config-maxmemory -needs:config-resetstat -needs:reset -slow";

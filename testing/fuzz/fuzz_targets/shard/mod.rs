@@ -3,8 +3,8 @@
 use edkv_store::{Context, Growth, Scan, Store, lookup};
 use edkv_wire::resp::{Reply, Writer};
 
-/// Every key with its expiry, its string and its fields, in an order that does not depend on the hash seed.
-pub type Contents = Vec<(Vec<u8>, Reply, Reply, Vec<[Vec<u8>; 2]>)>;
+/// Every key with its expiry, its string, its members and its fields, in an order that does not depend on the hash seed.
+pub type Contents = Vec<(Vec<u8>, Reply, Reply, Reply, Vec<[Vec<u8>; 2]>)>;
 
 /// Reads the whole store, and checks that a snapshot holds the same. The store must have no speculative writes.
 pub fn checked_contents(store: &mut Store) -> Contents {
@@ -27,21 +27,22 @@ fn contents(store: &mut Store) -> Contents {
     assert_eq!(keys.len(), store.len());
     keys.sort();
     let entry = |key: Vec<u8>| {
-        let [expiry, string, hash] = [&b"PEXPIRETIME"[..], b"GET", b"HGETALL"].map(|name| read(store, name, &key));
+        let [expiry, string, hash] = [&b"PEXPIRETIME"[..], b"GET", b"HGETALL"].map(|name| read(store, &[name, &key]));
+        let members = read(store, &[b"ZRANGE", &key, b"0", b"-1", b"WITHSCORES"]);
         let pair = |pair: &[Reply]| [0, 1].map(|at| pair[at].as_bytes().unwrap().to_vec());
         let mut fields: Vec<_> = hash.as_array().unwrap_or_default().chunks(2).map(pair).collect();
         fields.sort();
-        (key, expiry, string, fields)
+        (key, expiry, string, members, fields)
     };
     keys.into_iter().map(entry).collect()
 }
 
 /// Reads at time zero, when nothing has expired.
-fn read(store: &mut Store, command: &[u8], key: &[u8]) -> Reply {
+fn read(store: &mut Store, args: &[&[u8]]) -> Reply {
     let (context, mut out) = (
         Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, memory_room: 0, growth: Growth::ANY },
         Writer::default(),
     );
-    store.execute(lookup(command).unwrap(), &[command, key], context, &mut out).unwrap();
+    store.execute(lookup(args[0]).unwrap(), args, context, &mut out).unwrap();
     Reply::parse(out.as_bytes()).unwrap().unwrap().0
 }

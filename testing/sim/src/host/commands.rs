@@ -6,13 +6,23 @@ use edkv_store::{Context, Growth, Scan, Snapshot, Store, Transaction, Watch, loo
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
-use crate::model::{FIRST_HASH, KEYS, Step};
+use crate::model::{EXPIRES_BY_MEMBER, FIRST_HASH, KEYS, Step};
 
 /// A client's watches on one shard.
-#[derive(Default)]
-pub(super) struct Connection([Option<Watch>; KEYS as usize]);
+pub(super) struct Connection {
+    watches: [Option<Watch>; KEYS as usize],
+    sorted_sets: bool,
+}
 
 impl Connection {
+    pub(super) fn new(sorted_sets: bool) -> Self {
+        Self { watches: Default::default(), sorted_sets }
+    }
+
+    pub(super) fn forget_watches(&mut self) {
+        self.watches = Default::default();
+    }
+
     /// Runs `steps` as one `MULTI`.
     pub(super) fn run(
         &mut self,
@@ -23,7 +33,7 @@ impl Connection {
         if steps == [Step::CountAndScan] {
             return count_and_scan(shard, now);
         }
-        let watch = &mut self.0[usize::from(steps[0].key())];
+        let watch = &mut self.watches[usize::from(steps[0].key())];
         let is_unchanged =
             watch.as_ref().is_some_and(|watch| shard.store().is_unchanged(watch, shard.wall_time(now).earliest_ms));
         let steps = if matches!(steps[0], Step::IfUnchanged(_)) && !is_unchanged { &steps[..1] } else { steps };
@@ -33,7 +43,13 @@ impl Connection {
             let mut call = |command: &str| call(transaction, command, out);
             results = match as_mset(steps) {
                 Some(mset) => vec![call(&mset); steps.len()],
-                None => steps.iter().map(|&step| perform(step, is_unchanged, &mut call)).collect(),
+                None => steps
+                    .iter()
+                    .map(|&step| match self.sorted_sets && step.key() >= FIRST_HASH {
+                        true => perform_on_sorted_set(step, is_unchanged, &mut call),
+                        false => perform(step, is_unchanged, &mut call),
+                    })
+                    .collect(),
             };
         })?;
         // The checks treat this like any other refusal of a write.
@@ -72,7 +88,17 @@ pub(crate) fn values_in(chunks: &[Vec<u8>]) -> Vec<Option<i64>> {
     chunks.iter().for_each(|chunk| store.load_chunk(chunk).expect("a snapshot can be loaded"));
     let context = Context { now_ms: 0, uncertainty_ms: 0, index: 0, room: 0, memory_room: 0, growth: Growth::ANY };
     let read = store.execute_all(context, &mut Writer::default(), |transaction, out| {
-        values.extend((0..KEYS).map(|key| perform(Step::Get(key), false, |get| call(transaction, get, out))));
+        for key in 0..KEYS {
+            let start = out.len();
+            call(transaction, &format!("TYPE k{key}"), out);
+            let is_sorted_set = out.as_bytes()[start..].starts_with(b"+zset");
+            let (step, call) = (Step::Get(key), |get: &str| call(transaction, get, out));
+            values.push(if is_sorted_set {
+                perform_on_sorted_set(step, false, call)
+            } else {
+                perform(step, false, call)
+            });
+        }
     });
     read.expect("reads need no window");
     values
@@ -114,6 +140,41 @@ fn perform(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<
     }
 }
 
+/// The value is the score of the member `f`. Padding is members with the score -1.
+fn perform_on_sorted_set(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<i64>) -> Option<i64> {
+    const NAME_BYTES: usize = 200;
+    let unpad = format!("ZREMRANGEBYSCORE k{} -1 -1", step.key());
+    match step {
+        Step::Get(key) | Step::Watch(key) => call(&format!("ZSCORE k{key} f")),
+        Step::Set(key, value) => {
+            // The model counts every `Set` as a write, but `ZADD` of the same score is none.
+            call(&format!("ZREM k{key} f"));
+            call(&format!("ZADD k{key} {value} f"));
+            call(&format!("PERSIST k{key}"));
+            None
+        }
+        Step::SetLarge(key, value, bytes) => {
+            let pad = |n| format!(" -1 {n:0NAME_BYTES$}");
+            call(&unpad);
+            call(&format!("ZADD k{key}{}", (0..=bytes as usize / NAME_BYTES).map(pad).collect::<String>()));
+            perform_on_sorted_set(Step::Set(key, value), is_unchanged, call)
+        }
+        Step::Add(key, amount) => call(&format!("ZINCRBY k{key} {amount} f")),
+        Step::Delete(key) => {
+            call(&unpad);
+            call(&format!("ZREM k{key} f"))
+        }
+        Step::Expire(key @ EXPIRES_BY_MEMBER, life_ms) => {
+            call(&unpad);
+            let removed = call(&format!("ZSCORE k{key} f")).inspect(|_| _ = call(&format!("ZREM k{key} f")));
+            removed.map_or(Some(0), |score| call(&format!("ED.ZADD k{key} PX {life_ms} {score} f")))
+        }
+        Step::Expire(..) | Step::Type(_) | Step::IfUnchanged(_) | Step::CountAndScan => {
+            perform(step, is_unchanged, call)
+        }
+    }
+}
+
 /// A single `MSET`, if there are several steps and all of them set strings.
 fn as_mset(steps: &[Step]) -> Option<String> {
     let pair = |step: &Step| match step {
@@ -127,7 +188,7 @@ fn number_in(reply: &[u8]) -> Option<i64> {
     // A transaction that finds the window full writes no further replies.
     match Reply::parse(reply).expect("the reply is RESP")?.0 {
         Reply::Int(number) => Some(number),
-        Reply::Simple(word) if word == "string" || word == "hash" => Some(1),
+        Reply::Simple(word) if ["string", "hash", "zset"].contains(&word.as_str()) => Some(1),
         Reply::Nil | Reply::Simple(_) => None,
         reply => Some(reply.as_str().and_then(|text| text.parse().ok()).unwrap_or_else(|| panic!("got {reply:?}"))),
     }

@@ -106,7 +106,7 @@ impl Host for Node {
             let start =
                 Start { shard, node: id, config: scenario.config.clone(), boot: Boot { seed: io.rng.u64(..), ..boot } };
             let shard = Shard::recover(start, Some(&recovered), || io.clocks()).expect("a shard recovers from its log");
-            (shard, Connection::default())
+            (shard, Connection::new(scenario.sorted_sets))
         };
         Self {
             shards: (0..scenario.shards as u32).map(recover).collect(),
@@ -219,14 +219,14 @@ impl Host for Node {
         if shard.is_superseded() {
             shard.orphaned_data();
             shard.reset_to_empty(io.clocks());
-            *connection = Connection::default();
+            connection.forget_watches();
             io.stats.count(Count::Supersessions);
         }
         if shard.is_gone() && target.members.iter().chain(&target.leaving).any(|&id| id == node) {
             let boot = Boot { seed: io.rng.u64(..), ..self.boot };
             let start = Start { shard: shard.number(), node, config, boot };
             *shard = Shard::recover(start, None, || io.clocks()).expect("there is nothing to misread");
-            *connection = Connection::default();
+            connection.forget_watches();
         }
         shard.set_home(target.members[0]);
         shard.set_target(target);

@@ -8,7 +8,7 @@ use super::inputs::Input;
 use super::{Event, Moment, Traced, World, trace};
 use crate::check::{Answer, Call, Invariants, Rule};
 use crate::host::{Host, Ticket};
-use crate::model::{FIRST_HASH, KEYS, Reply, Request, Step};
+use crate::model::{EXPIRES_BY_MEMBER, FIRST_HASH, KEYS, Reply, Request, Step};
 use crate::rng::RngExt;
 
 /// Everything recorded about one shard.
@@ -91,6 +91,8 @@ impl<H: Host> World<H> {
             // Key 0 is only ever added to, so a single wrong write or loss stays visible in that key permanently.
             35..55 => Step::Add(0, number),
             _ if key == 0 => Step::Get(key),
+            // Adding to a score would clear the member's expiry, and the model keeps a key's expiry.
+            55..65 if self.scenario.sorted_sets && key == EXPIRES_BY_MEMBER => Step::Set(key, number),
             55..65 => Step::Add(key, number),
             65..87 => Step::Set(key, number),
             87..94 => Step::Delete(key),

@@ -4,7 +4,7 @@
 //! score names a rectangle, and the members in that rectangle are one range of the sorted set.
 
 /// Redis's radius of the Earth, in metres.
-pub(super) const EARTH_RADIUS: f64 = 6_372_797.560_856;
+const EARTH_RADIUS: f64 = 6_372_797.560_856;
 const MAX_LONGITUDE: f64 = 180.0;
 /// The edge of the Web Mercator map.
 const MAX_LATITUDE: f64 = 85.051_128_78;
@@ -64,10 +64,6 @@ impl Point {
         EARTH_RADIUS * (other.latitude.to_radians() - self.latitude.to_radians()).abs()
     }
 
-    pub(super) fn antipode(self) -> Self {
-        Self { longitude: self.longitude - 180_f64.copysign(self.longitude), latitude: -self.latitude }
-    }
-
     fn interleave(self, max_latitude: f64) -> u64 {
         let step = |degrees: f64, max: f64| spread(((degrees + max) / (2.0 * max) * STEPS) as u32);
         step(self.longitude, MAX_LONGITUDE) << 1 | step(self.latitude, max_latitude)
@@ -94,6 +90,15 @@ impl Rectangle {
     pub(super) fn min_distance(self, point: Point) -> f64 {
         let along = (self.latitude_gap(point) / 2.0).sin();
         haversine(along, point.latitude.to_radians().cos() * self.min_cosine(), (self.longitude_gap(point) / 2.0).sin())
+    }
+
+    /// An upper bound on the distance from `point` to any point of the rectangle.
+    pub(super) fn max_distance(self, point: Point) -> f64 {
+        let (south, north) = (self.south_west.latitude, self.north_east.latitude);
+        let along = ((point.latitude - south).max(north - point.latitude).to_radians() / 2.0).sin();
+        let opposite = Point { longitude: point.longitude + 180.0, ..point };
+        let cosines = point.latitude.to_radians().cos() * 0_f64.clamp(south, north).to_radians().cos();
+        haversine(along, cosines, (self.longitude_gap(opposite) / 2.0).cos())
     }
 
     /// Lower bounds on the distance to the longitude of `point`, and to its latitude.

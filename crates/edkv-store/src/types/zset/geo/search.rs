@@ -9,7 +9,7 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use super::point::{EARTH_RADIUS, Point, Rectangle, SCORE_END};
+use super::point::{Point, Rectangle, SCORE_END};
 use crate::types::zset::tree::Tree;
 use crate::types::zset::value::Member;
 use crate::work::{ELEMENT, TooMuchWork, Work};
@@ -125,9 +125,7 @@ impl<'a> Search<'a> {
         };
         let priority = match self.order {
             Order::Nearest => nearest,
-            Order::Farthest => {
-                cell.min_distance(self.centre.antipode()) - ROUNDING - EARTH_RADIUS * std::f64::consts::PI
-            }
+            Order::Farthest => -cell.max_distance(self.centre) - ROUNDING,
             Order::Score => 0.0,
         };
         if may_overlap {
