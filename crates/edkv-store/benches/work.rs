@@ -18,7 +18,7 @@ type Case = (&'static str, fn(usize) -> Commands);
 const FULL: usize = 850_000;
 const HASH_SIZES: [usize; 4] = [50_000, 100_000, 110_000, 120_000];
 
-const CASES: [Case; 18] = [
+const CASES: [Case; 29] = [
     ("MGET", |n| one("MGET", n, |i| format!("key:{i}"))),
     ("MSET", |n| one("MSET", n, |i| format!("key:{i} value"))),
     ("DEL", |n| one("DEL", n, |i| format!("key:{i}"))),
@@ -36,10 +36,26 @@ const CASES: [Case; 18] = [
     ("MULTI of APPEND to 1 MB", |n| many(n, |_| "APPEND long x".into())),
     ("MULTI of INCRBYFLOAT", |n| many(n, |_| format!("INCRBYFLOAT float {}.{}", "9".repeat(290), "9".repeat(100)))),
     ("HSCAN, near misses", |n| many(n, |_| format!("HSCAN names 0 MATCH *{}b", "a".repeat(100)))),
+    ("ZADD, huge set", |n| one("ZADD city", n, |i| format!("{} driver:{i}", geohash(i + 1)))),
+    ("GEOADD, new set", |n| one("GEOADD new", n, |i| format!("4.{:06} 52.{i:06} driver:{i}", geohash(i) % 999_983))),
+    ("ZREM, huge set", |n| one("ZREM city", n, |i| format!("driver:{i}"))),
+    ("GEOPOS", |n| one("GEOPOS city", n, |i| format!("driver:{i}"))),
+    ("ZRANGE WITHSCORES", |n| many(1, |_| format!("ZRANGE city 0 {n} WITHSCORES"))),
+    ("ZRANDMEMBER", |n| many(1, |_| format!("ZRANDMEMBER city {n}"))),
+    ("ZINTERCARD", |n| many(1, |_| format!("ZINTERCARD 2 city city LIMIT {n}"))),
+    ("MULTI of ZUNION of 1,000", |n| many(n, |_| "ZUNION 2 town town WITHSCORES".into())),
+    ("GEOSEARCH", |n| many(1, |_| format!("GEOSEARCH city FROMMEMBER driver:1 BYRADIUS 999 km COUNT {n} WITHCOORD"))),
+    ("MULTI of GEOSEARCH", |n| many(n, |i| format!("GEOSEARCH city FROMMEMBER driver:{i} BYRADIUS 5 km COUNT 10"))),
+    ("MULTI of ZADD, huge set", |n| many(n, |i| format!("ZADD city {} driver:{i}", geohash(i + 1)))),
     ("HGETALL, thousands", |n| {
         many(1, |_| format!("HGETALL hash:{}", HASH_SIZES.iter().find(|&&s| s >= n * 1000).unwrap_or(&0)))
     }),
 ];
+
+/// Scattered positions in a square of about 100 km.
+fn geohash(seed: usize) -> u64 {
+    3_666_000_000_000_000 + fastrand::Rng::with_seed(seed as u64).u64(..1 << 36)
+}
 
 fn one(command: &str, count: usize, arguments: fn(usize) -> String) -> Commands {
     many(1, |_| (0..count).fold(command.to_owned(), |line, i| line + " " + &arguments(i)))
@@ -80,6 +96,12 @@ fn filled() -> Store {
     add("HSET packed", "field", 127);
     add("HSET names", &"a".repeat(1000), 1);
     HASH_SIZES.iter().for_each(|&size| add(&format!("HSET hash:{size}"), "field", size));
+    for (key, count) in [("city", FULL), ("town", 1000)] {
+        for first in (0..count).step_by(1000) {
+            let members = (first..first + 1000).map(|i| format!(" {} driver:{i}", geohash(i))).collect::<String>();
+            assert!(run(&mut store, &many(1, |_| format!("ZADD {key}{members}")), true).1);
+        }
+    }
     run(&mut store, &many(1, |_| "SETRANGE long 1000000 x".into()), true);
     store
 }

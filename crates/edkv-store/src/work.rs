@@ -29,8 +29,8 @@ pub struct Work {
 /// A command needs more work than is left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "ERR too much work for one command or MULTI; nothing was changed. Read a large hash with HSCAN, scan with a simpler \
-     pattern, or use fewer keys at a time"
+    "ERR too much work for one command or MULTI; nothing was changed. Use HSCAN or ZSCAN on a large key, give a \
+     search a COUNT, scan with a simpler pattern, or use fewer keys or members at a time"
 )]
 pub struct TooMuchWork;
 

@@ -276,13 +276,13 @@ fn a_set_of_100_000_is_never_copied_or_freed_in_one_step() {
 fn commands_of_the_documented_sizes_run() {
     let mut leader = Leader::new();
     leader.add_drivers("", 0..100_000);
-    let members: String = (0..4000).map(|n| format!(" {n} member:{n:020}")).collect();
+    let members: String = (0..3000).map(|n| format!(" {n} member:{n:020}")).collect();
     for line in [
         &format!("ZADD city{members}"),
-        "ZREMRANGEBYRANK city 0 3999",
+        "ZREMRANGEBYRANK city 0 2999",
         "ZRANGE city 0 -1",
-        "ZRANGESTORE other city 0 3999",
-        "GEOSEARCH city FROMLONLAT 4.5 52.2 BYRADIUS 500 km COUNT 10000 WITHDIST WITHCOORD",
+        "ZRANGESTORE other city 0 2999",
+        "GEOSEARCH city FROMLONLAT 4.5 52.2 BYRADIUS 500 km COUNT 5000 WITHDIST WITHCOORD",
     ] {
         assert!(!leader.run(line).starts_with("ERR"), "{line:.30}");
     }

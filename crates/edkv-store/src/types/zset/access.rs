@@ -58,7 +58,7 @@ pub(super) fn open_members<'a>(
 ) -> Result<OpenSet> {
     let (set, now_ms, mut expired) = (peek(transaction, key)?, transaction.now_ms(), Vec::new());
     for name in names {
-        transaction.pay(2 * work::lookup(name))?;
+        transaction.pay(if set.len() == 0 { work::ELEMENT } else { 2 * work::lookup(name) })?;
         if set.expiries().0 < now_ms {
             expired.extend(set.get(name).filter(|member| member.is_expired(now_ms)));
         }

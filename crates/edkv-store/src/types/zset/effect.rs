@@ -11,8 +11,8 @@ use crate::transaction::Undo;
 use crate::types::{Collection, Value};
 use crate::work::{CHANGE, ELEMENT};
 
-/// The [work](crate::work) of changing one member in both indexes, if no node is shared.
-pub(super) const EDIT_COST: usize = 8 * ELEMENT;
+/// The [work](crate::work) of changing one member in both indexes, in the cache and not shared.
+pub(super) const EDIT_COST: usize = 4 * ELEMENT;
 
 /// One member in the body of a [`Kind::Members`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ pub(crate) fn cost(body: &[u8], old: Option<&Record>) -> usize {
     let edits = decode::<Edit>(body).count();
     let len = if let Some(Value::SortedSet(set)) = old.map(Record::value) { set.len() } else { 0 };
     // A snapshot may share the nodes. The edits copy each node at most once, so the size of the set bounds the copying.
-    edits * EDIT_COST + (edits * CHANGE).min(len * ELEMENT / 4) + 8 * body.len()
+    edits * EDIT_COST + (edits * CHANGE * 3 / 2).min(len * ELEMENT / 2) + 8 * body.len()
 }
 
 pub(crate) fn apply(change: &Change, keys: &mut Table, key: Key) -> Undo {

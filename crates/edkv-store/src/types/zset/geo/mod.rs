@@ -18,7 +18,7 @@ use crate::commands::{Call, Error, Result};
 use crate::work::ELEMENT;
 
 /// The [work](crate::work) of printing a point's two coordinates.
-const POINT_COST: usize = 4 * ELEMENT;
+const POINT_COST: usize = 8 * ELEMENT;
 
 pub(super) fn geoadd(call: Call) -> Result {
     let (options, rest) = AddOptions::parse(&call.args[1..], call.name);

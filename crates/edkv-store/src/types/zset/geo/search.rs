@@ -76,7 +76,7 @@ impl<'a> Search<'a> {
                 self.open(ranks, work)?;
                 continue;
             };
-            work.pay(ELEMENT)?;
+            work.pay(2 * ELEMENT)?;
             let member = self.tree.at(ranks.next()).next();
             if !ranks.is_empty() {
                 self.queue.push(Candidate { priority, ranks, distance: Some(distance) });
