@@ -15,9 +15,6 @@ const MIN_WIDTH: usize = MAX_WIDTH / 4;
 /// A node's vector grows by this many items at a time, and shrinks when twice as many are unused.
 const SPARE: usize = 4;
 
-/// The bits of a geohash that hold the latitude, and the longitude.
-const AXES: [u64; 2] = [u64::MAX / 3, u64::MAX / 3 * 2];
-
 #[derive(Clone, Default)]
 pub(super) struct Tree {
     root: Option<Node>,
@@ -36,8 +33,6 @@ struct Summary {
     len: usize,
     earliest: u64,
     latest: u64,
-    /// The corners of the members' bounding box, as geohashes.
-    corners: [u64; 2],
 }
 
 #[derive(Clone)]
@@ -129,23 +124,6 @@ impl Tree {
         }
     }
 
-    /// The ranks and bounding boxes of the children of the node that holds exactly `ranks`. A leaf has none.
-    pub(super) fn children(&self, ranks: &std::ops::Range<usize>) -> Vec<(std::ops::Range<usize>, [u64; 2])> {
-        let (mut node, mut start) = (self.root.as_ref().expect("the ranks exist"), 0);
-        while let Items::Branch(children) = &node.items {
-            let mut placed = children.iter().scan(start, |end, child| {
-                *end += child.summary.len;
-                Some((*end - child.summary.len..*end, child))
-            });
-            if node.summary.len == ranks.len() {
-                return placed.map(|(ranks, child)| (ranks, child.summary.corners)).collect();
-            }
-            let (found, child) = placed.find(|(found, _)| found.contains(&ranks.start)).expect("the ranks exist");
-            (node, start) = (child, found.start);
-        }
-        Vec::new()
-    }
-
     /// Up to `limit` members that have expired.
     pub(super) fn expired(&self, now_ms: u64, limit: usize) -> Vec<&Member> {
         let mut found = Vec::new();
@@ -201,10 +179,8 @@ impl Node {
         if at == 0 && member.compare(&self.first).is_eq() {
             self.first = self.items.first().clone();
         }
-        let Summary { earliest, latest, corners, .. } = self.summary;
-        let is_on_edge =
-            corners.iter().any(|corner| AXES.iter().any(|axis| (corner ^ member.score as u64) & axis == 0));
-        if is_on_edge || (earliest < latest && [earliest, latest].contains(&member.expires_at)) {
+        let Summary { earliest, latest, .. } = self.summary;
+        if earliest < latest && [earliest, latest].contains(&member.expires_at) {
             self.summary = self.items.summary();
         } else {
             self.summary.len -= 1;
@@ -273,15 +249,12 @@ impl Items {
 
 impl Summary {
     fn of(member: &Member) -> Self {
-        Self { len: 1, earliest: member.expires_at, latest: member.expires_at, corners: [member.score as u64; 2] }
+        Self { len: 1, earliest: member.expires_at, latest: member.expires_at }
     }
 
     fn join(self, other: Self) -> Self {
         let (earliest, latest) = (self.earliest.min(other.earliest), self.latest.max(other.latest));
-        let outer = |at: usize, pick: fn(u64, u64) -> u64| {
-            AXES.map(|axis| pick(self.corners[at] & axis, other.corners[at] & axis)).into_iter().sum()
-        };
-        Self { len: self.len + other.len, earliest, latest, corners: [outer(0, u64::min), outer(1, u64::max)] }
+        Self { len: self.len + other.len, earliest, latest }
     }
 }
 
@@ -329,7 +302,7 @@ mod tests {
 
     /// Checks a subtree's widths, first members and summaries. Returns its depth.
     fn check(node: &Node, min_width: usize) -> usize {
-        let (Summary { len, earliest, latest, .. }, true_summary) = (node.summary, node.items.summary());
+        let (Summary { len, earliest, latest }, true_summary) = (node.summary, node.items.summary());
         assert_eq!((len, earliest, latest), (true_summary.len, true_summary.earliest, true_summary.latest));
         assert!((min_width..=MAX_WIDTH).contains(&node.items.width()));
         assert_eq!(node.first.name(), node.items.first().name());

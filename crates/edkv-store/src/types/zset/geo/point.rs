@@ -9,6 +9,8 @@ const MAX_LONGITUDE: f64 = 180.0;
 /// The edge of the Web Mercator map.
 const MAX_LATITUDE: f64 = 85.051_128_78;
 const STEPS: f64 = (1 << 26) as f64;
+/// Scores are below this. A point on the map's eastern or northern edge needs a 27th bit.
+pub(super) const SCORE_END: f64 = (1_u64 << 54) as f64;
 
 /// In degrees.
 #[derive(Clone, Copy, Default)]
@@ -73,8 +75,10 @@ impl Point {
 }
 
 impl Rectangle {
-    pub(super) fn between([low, high]: [u64; 2]) -> Self {
-        Self { south_west: corner(low, 0).clamp_to_map(), north_east: corner(high, 1).clamp_to_map() }
+    /// The cell of all scores that differ from `score` only in their lowest `2 * level` bits.
+    pub(super) fn cell(score: u64, level: u32) -> Self {
+        let first = score >> (2 * level) << (2 * level);
+        Self { south_west: corner(first, 0).clamp_to_map(), north_east: corner(first, 1 << level).clamp_to_map() }
     }
 
     pub(super) fn overlaps(self, other: Self) -> bool {

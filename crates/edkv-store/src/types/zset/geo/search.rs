@@ -1,14 +1,23 @@
-//! Finding the members in an area, nearest first: a best-first search of the B+ tree, whose nodes have bounding boxes.
+//! Finding the members in an area, nearest first: a best-first search of a quadtree.
+//!
+//! The quadtree is not stored. Each of its cells is a prefix of the geohash, and so a range of ranks in the sorted set.
+//! A priority queue holds cells by their least possible distance, and members by their exact distance. A member that
+//! reaches the front of the queue is nearer than all that remain. So finding k members opens about k + log n cells,
+//! however many members the area holds.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use super::point::{Point, Rectangle};
+use super::point::{Point, Rectangle, SCORE_END};
 use crate::types::zset::tree::Tree;
 use crate::types::zset::value::Member;
 use crate::work::{ELEMENT, TooMuchWork, Work};
 
+/// Measuring this many members is about as much work as splitting their cell.
+const MAX_UNSPLIT: usize = 16;
+/// The [work](crate::work) of splitting a cell: three searches of the tree, and bounds for the four quarters.
+const SPLIT_COST: usize = 16 * ELEMENT;
 /// Metres by which a bound is loosened, to cover rounding. The haversine formula is least exact near the antipode.
 const ROUNDING: f64 = 0.25;
 
@@ -55,7 +64,8 @@ struct Candidate {
 
 impl<'a> Search<'a> {
     pub(super) fn new(tree: &'a Tree, centre: Point, shape: &'a Shape, order: Order) -> Self {
-        let everything = (tree.len() > 0).then(|| Candidate { priority: 0.0, ranks: 0..tree.len(), distance: None });
+        let [start, end] = [0.0, SCORE_END].map(|score| tree.partition_point(|member| member.score < score));
+        let everything = (start < end).then_some(Candidate { priority: 0.0, ranks: start..end, distance: None });
         Self { tree, centre, shape, order, queue: everything.into_iter().collect() }
     }
 
@@ -76,16 +86,30 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
-    /// Queues the members of a cell, or else its children.
+    /// Queues the members of a cell, or else its quarters.
     fn open(&mut self, ranks: Range<usize>, work: &mut Work) -> Result<(), TooMuchWork> {
         let tree = self.tree;
-        let children = tree.children(&ranks);
-        if children.is_empty() {
+        if ranks.len() <= MAX_UNSPLIT {
             let mut members = ranks.clone().zip(tree.at(ranks));
             return members.try_for_each(|(rank, member)| self.queue_point(rank..rank + 1, member.score, work));
         }
-        work.pay(children.len() * ELEMENT)?;
-        children.into_iter().for_each(|(ranks, corners)| self.queue_cell(ranks, Rectangle::between(corners)));
+        work.pay(SPLIT_COST)?;
+        let [first, last] =
+            [ranks.start, ranks.end - 1].map(|rank| tree.at([rank]).map(|it| it.score as u64).sum::<u64>());
+        let Some(highest_difference) = (first ^ last).checked_ilog2() else {
+            return self.queue_point(ranks, first as f64, work);
+        };
+        // Skip the levels at which all the members are in one quarter.
+        let level = highest_difference / 2;
+        let (quarters, mut start) = (first >> (2 * level)..=last >> (2 * level), ranks.start);
+        for quarter in quarters.clone() {
+            let next = ((quarter + 1) << (2 * level)) as f64;
+            let end = if quarter == *quarters.end() { ranks.end } else { tree.partition_point(|it| it.score < next) };
+            if start < end {
+                self.queue_cell(start..end, Rectangle::cell(quarter << (2 * level), level));
+            }
+            start = end;
+        }
         Ok(())
     }
 
