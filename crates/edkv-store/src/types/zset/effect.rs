@@ -1,6 +1,7 @@
-//! Changing a sorted set. An edit builds a new version, and the undo keeps the old version, as for a hash.
+//! Changing a sorted set. The set is edited in place, and the undo is the inverse change.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::value::{Member, SortedSet};
 use crate::effect::{Change, Kind, decode, encode};
@@ -79,13 +80,33 @@ pub(crate) fn cost(body: &[u8], old: Option<&Record>) -> usize {
 }
 
 pub(crate) fn apply(change: &Change, keys: &mut Table, key: Key) -> Undo {
-    let old = if let Some(Value::SortedSet(set)) = keys.get(key).map(Record::value) { Some(set.clone()) } else { None };
-    let (mut set, mut unshared) = (old.unwrap_or_else(|| SortedSet::new(keys.hasher())), 0);
-    for (Edit { name, state }, _) in decode(change.body) {
-        // The tree's two paths are taken to be twice as large as the table's one.
-        unshared += 3 * set.by_name.path_memory(set.by_name.key(name));
-        set.set(name, state.map(|(score, expires_at)| Member::new(name, score, expires_at)));
+    let edited = keys.edit(key, |record| {
+        let Collection::SortedSet(set) = &mut record.collection else { return None };
+        let inverse = edit(set, change.body);
+        let expired_at = std::mem::replace(&mut record.expires_at, change.expires_at);
+        Some((Undo::inverse(key, &Change::members(change.key, &inverse, expired_at)), set.len()))
+    });
+    let Some((undo, len)) = edited.flatten() else {
+        let mut set = SortedSet::new(keys.hasher());
+        edit(&mut set, change.body);
+        let new = (set.len() > 0).then(|| Record::indexed(change.key, change.expires_at, Collection::SortedSet(set)));
+        return Undo::replace(keys, key, new);
+    };
+    if len == 0 {
+        keys.set(key, None);
     }
-    let new = (set.len() > 0).then(|| Record::indexed(change.key, change.expires_at, Collection::SortedSet(set)));
-    Undo::replace_sharing(keys, key, new, unshared)
+    undo
+}
+
+/// Applies the edits in `body`. Returns the body of the inverse change.
+fn edit(set: &mut SortedSet, body: &[u8]) -> Vec<u8> {
+    let replace = |(Edit { name, state }, _)| {
+        (name, set.set(name, state.map(|(score, expires_at)| Member::new(name, score, expires_at))))
+    };
+    let replaced: SmallVec<[_; 1]> = decode(body).map(replace).collect();
+    let mut inverse = Vec::with_capacity(body.len());
+    for (name, old) in replaced.iter().rev() {
+        encode(&old.as_ref().map_or(Edit::remove(name), Edit::restore), &mut inverse);
+    }
+    inverse
 }
