@@ -15,7 +15,7 @@ const UNITS: [&str; 7] = ["type/string", "type/incr", "type/hash", "type/zset", 
 const TAGS: &str =
     "-needs:debug -needs:repl -needs:save -needs:config-maxmemory -needs:config-resetstat -needs:reset -slow";
 /// How many tests Redis itself passes, with the same options.
-const REDIS_PASSES: usize = 254;
+const REDIS_PASSES: usize = 582;
 
 fn run(command: &mut Command) -> Result<String> {
     let output = command.output()?;
@@ -96,6 +96,8 @@ fn run_unit(unit: &str) -> Result<String> {
     runner.args(["--baseport", &(site.port + 32).to_string()]);
     runner.args(["--host", &address.ip().to_string(), "--port", &address.port().to_string()]);
     runner.args(["--cluster-mode", "--ignore-encoding", "--ignore-digest", "--durable", "--clients", "1"]);
+    // The tests of the blocking pops would wait for ever for a blocked client.
+    runner.args(["--skiptest", "/BZ"]);
     let output = runner.args(["--tags", TAGS, "--single", &format!("unit/{unit}")]).env("TERM", "dumb").output()?;
     let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     ensure!(report.contains("The End"), "the tests of {unit} did not finish: {report}");
