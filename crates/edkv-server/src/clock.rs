@@ -28,6 +28,14 @@ pub(crate) fn process_cpu_time() -> Duration {
     Duration::from_nanos(nanos(ClockId::ProcessCPUTime))
 }
 
+/// [`process_cpu_time`] in its two parts, by the kernel's count in hundredths of a second.
+pub(crate) fn process_user_and_system_time() -> Option<[Duration; 2]> {
+    let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
+    // These are the 14th and 15th fields. The second field ends in a bracket, and may hold spaces.
+    let mut ticks = stat.rsplit_once(") ")?.1.split(' ').skip(11).map(str::parse::<u64>);
+    Some([ticks.next()?.ok()?, ticks.next()?.ok()?].map(|ticks| Duration::from_millis(10 * ticks)))
+}
+
 fn nanos(clock: ClockId) -> u64 {
     let reading = clock_gettime(clock);
     reading.tv_sec.max(0) as u64 * 1_000_000_000 + reading.tv_nsec as u64

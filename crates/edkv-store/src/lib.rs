@@ -55,6 +55,6 @@ pub use scan::{CURSOR_BITS, Scan};
 pub use snapshot::Snapshot;
 pub use store::{CommitError, Store};
 pub use table::prefetch::{PREFETCH_KEYS, Prefetch};
-pub use transaction::{Context, Growth, MustWait, OUT_OF_MEMORY, Outcome, Transaction};
+pub use transaction::{Context, Growth, Lookups, MustWait, OUT_OF_MEMORY, Outcome, Transaction};
 pub use watch::Watch;
 pub use work::{TooMuchWork, Work};

@@ -81,6 +81,16 @@ impl Record {
         }
     }
 
+    /// Whether [`Self::expires_at`] is `Some`, without decoding the time.
+    pub(crate) fn has_expiry(&self) -> bool {
+        match self {
+            Self::Packed(bytes) => {
+                postcard::from_bytes::<(Kind, &[u8], Option<()>)>(bytes).expect(WELL_FORMED).2.is_some()
+            }
+            Self::Indexed(indexed) => indexed.expires_at.is_some(),
+        }
+    }
+
     /// The last millisecond in which all of the record exists, and the last in which any of it does. They differ for
     /// a collection whose elements expire.
     pub(crate) fn expiries(&self) -> (u64, u64) {

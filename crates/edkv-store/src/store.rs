@@ -268,6 +268,11 @@ impl Store {
         self.keyspace.table.len()
     }
 
+    /// How many of those keys have an expiry.
+    pub fn expiring(&self) -> usize {
+        self.keyspace.table.expiring()
+    }
+
     /// Whether there are no keys.
     pub fn is_empty(&self) -> bool {
         self.len() == 0

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use edkv_secure::Stream;
 use tokio::io::AsyncWriteExt;
@@ -37,6 +38,7 @@ pub(crate) async fn accept_clients(context: &'static Context, listener: Arc<TcpL
                 let mut stream = authenticate(&context.security, tcp, &mut input).await?;
                 let account = Account::open(&context.memory, matches!(stream, Stream::Tls(_)));
                 let (Ok(permit), Some(account)) = (permits.try_acquire_owned(), account) else {
+                    context.metrics.clients.rejected.fetch_add(1, Relaxed);
                     stream.write_all(NO_ROOM).await?;
                     return stream.shutdown().await.and(Err(io::ErrorKind::QuotaExceeded.into()));
                 };

@@ -44,7 +44,7 @@ pub(crate) async fn serve(
     sockopt::set_tcp_keepidle(stream.socket(), SILENCE_TIMEOUT)?;
 
     let who = Who::at(stream.socket().peer_addr()?);
-    let session = Session::new(context, who, account.clone());
+    let session = Session::new(context, who, stream.socket().local_addr()?, account.clone());
 
     let mut connection =
         Connection { stream, input, session, account, pacer, queued: None, thread: None, at_end: false };
@@ -108,8 +108,12 @@ impl<'a> Connection<'a> {
         if std::mem::replace(&mut self.thread, thread) != thread {
             // If no file descriptor is free, the old thread keeps watching the socket. That only costs time.
             let _ = self.stream.move_here();
-            self.session.wake_through(cx.waker().clone());
+            self.session.move_here(cx.waker().clone());
             self.account.wake_through(cx.waker().clone());
+        }
+
+        if self.session.is_killed() {
+            return Poll::Ready(Ok(Next::Close));
         }
 
         let mut has_read_enough = false;
@@ -154,8 +158,10 @@ impl<'a> Connection<'a> {
         let is_waiting = permit.is_none() && self.queued.is_some();
         let began = Instant::now();
         let consumed = self.session.run(self.input.unread(), permit.is_some());
+        let took = began.elapsed();
+        count_running(took);
+        self.session.count_run(&self.input.unread()[..consumed], took);
         self.input.consume(consumed);
-        count_running(began.elapsed());
         is_waiting
     }
 

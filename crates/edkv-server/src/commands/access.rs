@@ -96,16 +96,24 @@ impl Login {
 impl Session {
     #[inline]
     pub(super) fn check_rights(&self, command: &'static Command) -> Result<&'static Command, Stop> {
-        if command.has(table::ADMIN) && !self.login.rights.admin {
-            audit::record(Topic::Forbidden(command.name), self.login.who, "");
-            return Err(refusal("NOPERM this command needs the password for administration").into());
+        if command.has(table::ADMIN) {
+            self.check_admin(command.name)?;
         }
         if command.has(table::DATA) && !self.login.rights.data { Err(no_access_to_keys()) } else { Ok(command) }
+    }
+
+    fn check_admin(&self, name: &'static str) -> Result<(), Stop> {
+        if !self.login.rights.admin {
+            audit::record(Topic::Forbidden(name), self.login.who, "");
+            return Err(refusal("NOPERM this command needs the password for administration").into());
+        }
+        Ok(())
     }
 
     /// Runs an admin command and writes it to the audit log. Arguments may hold keys and values, so the log gets only
     /// the command's name and what the handler passed to [`Self::audit`].
     pub(super) fn run_admin(&mut self, name: &'static str, run: Method, args: Args) -> Result<(), Stop> {
+        self.check_admin(name)?;
         let outcome = run(self, args);
         let (who, detail) = (self.login.who, std::mem::take(&mut self.audit_detail));
         match &outcome {
@@ -138,11 +146,12 @@ impl Session {
             self.log_in(args)?;
         }
         if let Some(name) = name {
-            self.name = name.to_vec();
+            self.set_name(name);
         }
 
-        let out = self.out();
+        let (id, out) = (self.client.id as i64, self.replies.tail());
         let protocol = protocol.unwrap_or(out.protocol());
+        self.client.labels.lock().is_resp3 = protocol == Protocol::Resp3;
         out.set_protocol(protocol);
         out.map(7);
         for (field, value) in [("server", "edkv"), ("version", REDIS_VERSION), ("mode", "cluster"), ("role", "master")]
@@ -150,7 +159,7 @@ impl Session {
             out.bulk(field);
             out.bulk(value);
         }
-        for (field, value) in [("proto", if protocol == Protocol::Resp3 { 3 } else { 2 }), ("id", 0)] {
+        for (field, value) in [("proto", if protocol == Protocol::Resp3 { 3 } else { 2 }), ("id", id)] {
             out.bulk(field);
             out.int(value);
         }
@@ -164,6 +173,7 @@ impl Session {
         HelloArgs::parse(args)?;
         if !self.context.security.unauthenticated_rights().admin {
             self.login.attempt(&self.context.security, args).inspect_err(|_| self.is_closing = true)?;
+            self.client.labels.lock().is_admin = self.login.rights.admin;
         }
         Ok(())
     }

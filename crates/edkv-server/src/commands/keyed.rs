@@ -1,6 +1,6 @@
 //! Runs the store's data commands on their shard, with or without a receipt.
 
-use edkv_store::{Spec, Transaction};
+use edkv_store::{Lookups, Spec, Transaction};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, Receipt, slot};
 
@@ -37,14 +37,17 @@ impl Session {
         command: impl FnOnce(&mut Transaction, &mut Writer),
     ) -> Result<Receipt, Stop> {
         let (work, start, mut is_out_of_work) = (self.work(), self.out().len(), false);
+        let mut lookups = Lookups::default();
         let receipt = self.on_shard(slot, writes, |shard, now, out| {
             shard.execute(now, out, |transaction, out| {
                 transaction.limit_work(work);
                 command(transaction, out);
-                is_out_of_work = transaction.is_out_of_work();
+                (is_out_of_work, lookups) = (transaction.is_out_of_work(), transaction.lookups());
             })
         })?;
-        self.check_work(is_out_of_work, start).map(|()| receipt)
+        self.check_work(is_out_of_work, start)?;
+        self.counting.lookups += lookups;
+        Ok(receipt)
     }
 
     /// If the command passed its work limit, removes its reply from `start` on, and blocks or refuses the command.

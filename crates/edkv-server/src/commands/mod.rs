@@ -9,7 +9,10 @@
 //! Then describe it in `docs/guide/commands.md`.
 
 mod access;
+mod client;
 mod cluster;
+mod counting;
+mod info;
 mod keyed;
 mod keyspace;
 mod lookahead;
@@ -19,6 +22,7 @@ mod replies;
 mod routing;
 mod server;
 mod session;
+mod slowlog;
 mod table;
 mod transaction;
 mod waits;
@@ -26,6 +30,7 @@ mod wakeups;
 
 use std::sync::Arc;
 
+use ed_raft::Time;
 use edkv_wire::ErrorReply;
 
 pub(crate) use self::access::Login;
@@ -44,6 +49,9 @@ pub(crate) struct Context {
     pub(crate) memory: Arc<Memory>,
     pub(crate) metrics: &'static Metrics,
     pub(crate) reporter: &'static StatusReporter,
+    pub(crate) started_at: Time,
+    /// Random, and different after each start.
+    pub(crate) run_id: u64,
 }
 
 /// A request: the command's name, and then its arguments.

@@ -80,6 +80,11 @@ impl Replies {
         !self.waits.is_empty()
     }
 
+    /// How many gaps have ever been left.
+    pub(super) fn gaps_left(&self) -> u64 {
+        self.first + self.waits.len() as u64
+    }
+
     pub(super) fn waiters(&self) -> impl Iterator<Item = &Waiter> {
         self.waits.iter().filter_map(|gap| gap.waiter.as_ref())
     }
@@ -99,7 +104,7 @@ impl Replies {
         }
         self.gap_bytes += reply.memory();
         self.waits.push_back(Gap { waiter: Some(waiter), counted: reply.memory(), reply, behind });
-        self.first + self.waits.len() as u64 - 1
+        self.gaps_left() - 1
     }
 
     /// Takes the waiter out of a gap. The gap counts as filled unless it is [put back](Self::put_back).

@@ -1,11 +1,12 @@
 //! Small commands about this node or this connection. Redis clients send most of them when they connect.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-
-use edkv_wire::status::MemoryStatus;
 
 use super::table::unknown_subcommand;
 use super::{Args, Session, Stop, bad_input, number};
+use crate::net::accept::max_clients;
+use crate::observe::slowlog;
 
 /// The Redis version whose replies edkv follows. Clients enable features by this number.
 pub(super) const REDIS_VERSION: &str = "7.0.15";
@@ -59,21 +60,6 @@ impl Session {
         Err(bad_input("edkv has no WAIT or WAITAOF, because they could confirm a lost put; use ED.SYNC key receipt"))
     }
 
-    /// `CLIENT SETINFO | SETNAME | GETNAME`
-    pub(super) fn client(&mut self, args: Args) -> Result<(), Stop> {
-        match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
-            (b"setinfo", [_, _]) => self.out().ok(),
-            (b"setname", [name]) => {
-                self.name = name.to_vec();
-                self.out().ok();
-            }
-            (b"getname", []) if self.name.is_empty() => self.out().nil(),
-            (b"getname", []) => self.replies.tail().bulk(&self.name),
-            _ => return Err(unknown_subcommand(args)),
-        }
-        Ok(())
-    }
-
     /// `TIME`. Clients compute expiry times from the reply, so it gives the time by which keys expire, and not this
     /// node's clock.
     pub(super) fn time(&mut self, _: Args) -> Result<(), Stop> {
@@ -97,10 +83,21 @@ impl Session {
             (b"set", [name, _]) if name.starts_with(b"hash-max-") || name.starts_with(b"zset-max-") => {
                 return self.reply_ok(args);
             }
+            (b"set", [name, _]) if name.eq_ignore_ascii_case(b"slowlog-log-slower-than") => {
+                return self.run_admin("config set", Self::set_slowlog_threshold, args);
+            }
             _ => return Err(bad_input("only CONFIG GET is supported; `edkv config set` changes a setting")),
         }
-        let limit = self.context.memory.limit().to_string();
-        let settings = [("appendonly", "yes"), ("maxmemory", &limit), ("maxmemory-policy", "noeviction"), ("save", "")];
+        let settings = [
+            ("appendonly", "yes"),
+            ("databases", "1"),
+            ("maxclients", &max_clients().to_string()),
+            ("maxmemory", &self.context.memory.limit().to_string()),
+            ("maxmemory-policy", "noeviction"),
+            ("save", ""),
+            ("slowlog-log-slower-than", &self.context.metrics.slowlog.threshold_micros.load(Relaxed).to_string()),
+            ("slowlog-max-len", &slowlog::MAX_ENTRIES.to_string()),
+        ];
         let is_asked =
             |name: &str| args[2..].iter().any(|asked| *asked == b"*" || asked.eq_ignore_ascii_case(name.as_bytes()));
         let asked = settings.iter().filter(|(name, _)| is_asked(name));
@@ -110,25 +107,6 @@ impl Session {
             out.bulk(name);
             out.bulk(value);
         }
-        Ok(())
-    }
-
-    /// `INFO`. The reply has every section, whichever were asked for.
-    pub(super) fn info(&mut self, _: Args) -> Result<(), Stop> {
-        let (version, node) = (env!("CARGO_PKG_VERSION"), &self.cluster.me.id);
-        let (used, limit, memory) =
-            (self.context.memory.key_bytes(), self.context.memory.limit(), self.context.memory.status());
-        let MemoryStatus { resident_bytes, heap_bytes, max_key_bytes, client_bytes, clients_dropped, .. } = memory;
-        let log_bytes = memory.window_bytes + memory.retained_bytes;
-        let text = format!(
-            "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:cluster\r\nedkv_version:{version}\r\n\
-             edkv_node:{node}\r\n\r\n# Memory\r\nused_memory:{heap_bytes}\r\nused_memory_rss:{resident_bytes}\r\n\
-             used_memory_dataset:{used}\r\nmaxmemory:{limit}\r\nmaxmemory_dataset:{max_key_bytes}\r\n\
-             mem_clients_normal:{client_bytes}\r\nmem_replication_backlog:{log_bytes}\r\n\r\n\
-             # Stats\r\nevicted_clients:{clients_dropped}\r\n\r\n\
-             # Persistence\r\nloading:0\r\n\r\n# Replication\r\nrole:master\r\n\r\n# Cluster\r\ncluster_enabled:1\r\n"
-        );
-        self.out().verbatim(&text);
         Ok(())
     }
 }

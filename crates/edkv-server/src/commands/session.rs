@@ -6,6 +6,7 @@
 //! - A command that its shard refuses for the moment is *blocked*. It stays in the input, and no later command runs
 //!   until it succeeds or the block limit passes.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
@@ -19,16 +20,19 @@ use edkv_wire::slot;
 use smallvec::SmallVec;
 
 use super::access::Login;
+use super::counting::Counting;
+use super::keyed::is_error;
 use super::keyspace::KeysProgress;
 use super::replies::Replies;
 use super::routing::Batch;
 use super::table::{self, Command, Handler};
 use super::transaction::Transaction;
 use super::wakeups::Wakeups;
-use super::{Args, Context, Stop};
+use super::{Args, Context, Stop, bad_input};
 use crate::clock;
 use crate::memory::Account;
 use crate::observe::audit::Who;
+use crate::observe::clients::Client;
 use crate::state::{Cluster, Replicas};
 
 /// How long a command may stay blocked, unless the client changes that with `ED.HOLD`.
@@ -45,6 +49,8 @@ pub(crate) struct Session {
     pub(super) replicas: &'static Replicas,
     pub(super) account: Arc<Account>,
     pub(super) login: Login,
+    pub(super) client: Arc<Client>,
+    pub(super) counting: Counting,
     /// The running admin command's detail for the audit log.
     pub(super) audit_detail: String,
     /// `None` during [`Self::run`], while a request borrows from the parser.
@@ -68,6 +74,8 @@ pub(crate) struct Session {
     /// The shard of the latest keyed command. A heavy command queues for its permit under this shard.
     pub(super) last_shard: u32,
     pub(super) transaction: Transaction,
+    /// The running command has no keys, and is being run by `EXEC`.
+    pub(super) is_inside_exec: bool,
     pub(super) keys_progress: Option<Box<KeysProgress>>,
     /// The snapshot that `ED.BACKUP` is reading.
     pub(super) backup: Option<Box<edkv_store::Snapshot>>,
@@ -77,18 +85,21 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(context: &'static Context, who: Who, account: Arc<Account>) -> Self {
+    pub(crate) fn new(context: &'static Context, who: Who, local_address: SocketAddr, account: Arc<Account>) -> Self {
+        let now = clock::now();
         Self {
             context,
             cluster: context.host.cluster,
             replicas: context.host.replicas,
             login: Login::new(&context.security, who),
+            client: context.metrics.clients.add(who.address, local_address, now.time),
+            counting: Counting::new(context.metrics.traffic.for_this_thread()),
             audit_detail: String::new(),
             parser: Some(RequestParser::new(Limits::default())),
             replies: Replies::new(Writer::within(account.clone())),
             account,
             wakeups: Wakeups::new(),
-            now: clock::now(),
+            now,
             batch: Batch::default(),
             block_limit: DEFAULT_BLOCK_LIMIT,
             write_rate: WriteRate::default(),
@@ -99,6 +110,7 @@ impl Session {
             has_permit: false,
             last_shard: 0,
             transaction: Transaction::default(),
+            is_inside_exec: false,
             keys_progress: None,
             backup: None,
             name: Vec::new(),
@@ -106,8 +118,11 @@ impl Session {
         }
     }
 
-    /// Registers `waker`, to be woken whenever [`Self::run`] can progress without new input. Call `run` next.
-    pub(crate) fn wake_through(&mut self, waker: Waker) {
+    /// Call on each thread that the session moves to, and call [`Self::run`] next. `waker` is woken whenever `run` can
+    /// progress without new input, and when the session [is killed](Self::is_killed).
+    pub(crate) fn move_here(&mut self, waker: Waker) {
+        self.counting.thread = self.context.metrics.traffic.for_this_thread();
+        self.client.wake_through(waker.clone());
         self.wakeups.wake_through(waker);
     }
 
@@ -132,7 +147,7 @@ impl Session {
         if parser.is_between_requests() {
             self.note_progress(self.now.time);
         }
-        let mut began = None;
+        let (mut began, times_each_command) = (None, self.must_time_each_command());
         while self.wants_input() {
             match parser.parse(&input[consumed..]) {
                 Ok(Some(request)) => {
@@ -147,6 +162,9 @@ impl Session {
                     if consumed >= seen && consumed + request.wire.len() < input.len() {
                         seen = consumed + self.look_ahead(&input[consumed..]);
                     }
+                    if times_each_command {
+                        self.counting.start_timing();
+                    }
                     match self.require_permit(request.args.len() > MOST_LIGHT_ARGS) {
                         Ok(()) => self.dispatch(&request.args.iter().collect::<SmallVec<[_; 8]>>()),
                         Err(_) => {
@@ -155,11 +173,13 @@ impl Session {
                         }
                     }
                     self.has_permit = false;
+                    self.time_request(input, consumed);
                     consumed += if self.is_blocked { 0 } else { request.wire.len() };
                 }
                 Ok(None) => break,
                 Err(error) => {
                     self.out().error(format_args!("ERR {error}"));
+                    self.counting.count_error(None, b"-ERR");
                     self.is_closing = true;
                 }
             }
@@ -193,6 +213,31 @@ impl Session {
             return Err(Stop::Blocked);
         }
         Ok(())
+    }
+
+    /// Like [`Self::require_permit`], for a command without keys. Inside `EXEC` such a command cannot be blocked, so it is
+    /// refused.
+    pub(super) fn require_permit_for_listing(&mut self, is_heavy: bool) -> Result<(), Stop> {
+        if is_heavy && self.is_inside_exec {
+            return Err(bad_input("this list is too long for a MULTI"));
+        }
+        self.require_permit(is_heavy)
+    }
+
+    /// Runs `write`, and replaces the reply by an error if there is no memory for it.
+    pub(super) fn write_long_reply(&mut self, write: impl FnOnce(&mut Writer)) -> Result<(), Stop> {
+        let (start, out) = (self.out().len(), self.out());
+        write(out);
+        if let Some(overflow) = out.overflow() {
+            out.truncate(start);
+            out.error(overflow);
+        }
+        Ok(())
+    }
+
+    /// Whether `CLIENT KILL` has named this session. The connection must then be closed at once.
+    pub(crate) fn is_killed(&self) -> bool {
+        self.client.is_killed()
     }
 
     /// For a command that passed [`Self::work`] and changed nothing: blocks it to retry with the permit, or refuses it
@@ -266,6 +311,7 @@ impl Session {
 
     pub(crate) fn sent(&mut self, count: usize) {
         self.replies.sent(count);
+        self.counting.thread.lock().output_bytes += count as u64;
     }
 
     /// Whether no further reply will be produced. `at_end` means that the client will send nothing more.
@@ -277,7 +323,10 @@ impl Session {
         if args.is_empty() {
             return;
         }
-        let outcome = match table::find(args).and_then(|command| self.check_rights(command)) {
+        let (found, start, gaps) = (table::find(args), self.out().len(), self.replies.gaps_left());
+        let command = found.as_ref().ok().copied();
+        self.counting.command = command.map_or("NULL", |command| command.name);
+        let outcome = match found.and_then(|command| self.check_rights(command)) {
             Ok(command) if self.transaction.is_open() && !command.has(table::IMMEDIATE) => self.enqueue(command, args),
             Ok(command) => self.execute_command(command, args),
             Err(stop) => {
@@ -288,6 +337,13 @@ impl Session {
             }
         };
         self.finish_command(outcome);
+
+        // A command that left a gap has no reply at `start`. Its error, if any, is counted when the gap is filled.
+        if self.replies.gaps_left() == gaps && is_error(self.out(), start) {
+            self.counting.count_error(command, &self.replies.tail().as_bytes()[start..]);
+        } else if !self.is_blocked {
+            self.counting.count_call(self.counting.command);
+        }
     }
 
     pub(super) fn execute_command(&mut self, command: &Command, args: Args) -> Result<(), Stop> {
@@ -316,6 +372,8 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.context.metrics.clients.remove(&self.client);
+        self.counting.set_blocked(false);
         self.forget_watches();
         self.cancel_waits();
         self.context.memory.discard(self.backup.take().into_iter().map(|snapshot| snapshot as _).collect());

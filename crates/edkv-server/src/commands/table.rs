@@ -27,7 +27,8 @@ const NONE: Flags = 0;
 const WRITE: Flags = 1;
 /// Needs the data password.
 pub(super) const DATA: Flags = 1 << 1;
-/// Needs the admin password. Each use is written to the audit log.
+/// Needs the admin password. Each use is written to the audit log. A handler calls [`Session::run_admin`] itself if only
+/// a subcommand needs the password.
 pub(super) const ADMIN: Flags = 1 << 2;
 /// Refused inside `MULTI`.
 pub(super) const NO_MULTI: Flags = 1 << 3;
@@ -99,10 +100,12 @@ static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
         row("function", -2, NONE, NO_KEYS, Session::function),
         row("hello", -1, NONE, NO_KEYS, Session::hello),
         row("info", -1, NONE, NO_KEYS, Session::info),
+        row("latency", -2, NONE, NO_KEYS, Session::latency),
         row("ping", -1, NONE, NO_KEYS, Session::ping),
         row("readonly", 1, NONE, NO_KEYS, Session::reply_ok),
         row("readwrite", 1, NONE, NO_KEYS, Session::reply_ok),
         row("select", 2, NONE, NO_KEYS, Session::select),
+        row("slowlog", -2, NONE, NO_KEYS, Session::slowlog),
         row("time", 1, NONE, NO_KEYS, Session::time),
         row("wait", -1, NONE, NO_KEYS, Session::refuse_wait),
         row("waitaof", -1, NONE, NO_KEYS, Session::refuse_wait),
@@ -126,7 +129,7 @@ fn with_receipt(name: &'static str, arity: i32, plain: &str) -> Command {
     Command { name, arity, keys: FIRST_KEY, handler: Handler::WithReceipt(spec), ..from_store(spec) }
 }
 
-fn named(name: &[u8]) -> Option<&'static Command> {
+pub(super) fn named(name: &[u8]) -> Option<&'static Command> {
     TABLE.iter().find(|command| command.name.as_bytes().eq_ignore_ascii_case(name))
 }
 

@@ -3,7 +3,7 @@
 
 use ed_raft::Refusal;
 use edkv_core::replica::{Now, Shard};
-use edkv_store::{Watch, Work};
+use edkv_store::{Lookups, Watch, Work};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt, slot};
 
@@ -192,6 +192,7 @@ impl Session {
             self.transaction.keyless > MOST_LIGHT_KEYLESS || self.transaction.watch_work.should_pause(),
         )?;
         let (start, work, mut is_out_of_work) = (self.out().len(), self.work(), false);
+        let mut lookups = Lookups::default();
         let Some(slot) = self.transaction.slot else {
             self.out().array(queued.len());
             queued.iter().for_each(|local| self.write_deferred(&Deferred::Local(local), None));
@@ -208,14 +209,16 @@ impl Session {
             let receipt = shard.execute(now, out, |keys, out| {
                 keys.limit_work(work);
                 deferred = run_all(queued, keys, out);
-                is_out_of_work = keys.is_out_of_work();
+                (is_out_of_work, lookups) = (keys.is_out_of_work(), keys.lookups());
             })?;
             Ok(Some((receipt, shard.mark(now)?)))
         });
         self.transaction.watches = watches;
         self.check_work(is_out_of_work, start)?;
 
-        if let Some(receipts) = receipts?.filter(|_| !deferred.is_empty() && !is_error(self.out(), start)) {
+        let receipts = receipts?;
+        self.counting.lookups += lookups;
+        if let Some(receipts) = receipts.filter(|_| !deferred.is_empty() && !is_error(self.out(), start)) {
             let reply = self.out().split_off(start);
             if reply.overflow().is_some() {
                 self.out().append(&reply);
@@ -238,7 +241,9 @@ impl Session {
                 self.out().receipt(receipt)
             }
             (Deferred::Local(local), _) => {
+                self.is_inside_exec = true;
                 let outcome = self.execute_command(local.command, &local.args());
+                self.is_inside_exec = false;
                 self.finish_command(outcome);
             }
             (_, None) => unreachable!("a command with a key gives its transaction a slot"),

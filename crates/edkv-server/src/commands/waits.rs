@@ -19,6 +19,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A command that is waiting for a [`DurabilityResult`].
 pub(super) struct Waiter {
+    command: &'static str,
     slot: u16,
     kind: Kind,
     wait: Wait,
@@ -106,6 +107,7 @@ impl Session {
 
     fn begin_wait(&mut self, slot: u16, kind: Kind, query: DurabilityQuery, timeout: Duration, reply_start: usize) {
         let waiter = Waiter {
+            command: self.counting.command,
             slot,
             kind,
             wait: Wait::new(query),
@@ -168,6 +170,7 @@ impl Session {
         let reply = self.replies.reply_in(number);
         reply.clear();
         reply.error(error);
+        self.counting.count_late_error(waiter.command, reply.as_bytes());
     }
 }
 

@@ -29,6 +29,7 @@ pub use self::options::{Options, Origin};
 use self::reconciler::{Reconciler, await_catch_up, plan_for_ever};
 use self::startup::{Directories, find_cluster};
 use crate::client::{ClientPool, accept_clients};
+use crate::clock;
 use crate::commands::Context;
 use crate::memory::{Memory, monitor_for_ever};
 use crate::observe::metrics::Metrics;
@@ -128,7 +129,8 @@ fn start(
         unreachable!("every node has a client address and a peer address")
     };
     let reporter = leak(StatusReporter { host, memory: memory.clone(), disk, log, metrics });
-    let context = leak(Context { host, security, memory: memory.clone(), metrics, reporter });
+    let (started_at, run_id) = (clock::now().time, clock::entropy());
+    let context = leak(Context { host, security, memory: memory.clone(), metrics, reporter, started_at, run_id });
     tokio::spawn(peer::accept_peers(cluster, peer_listener, peer_threads));
     tokio::spawn(accept_clients(context, client_listener, pool));
     if let Some(listener) = http_listener {

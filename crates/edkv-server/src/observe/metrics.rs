@@ -1,7 +1,7 @@
 //! The Prometheus metrics at `/metrics`. The operator's pages in `docs/operations/` explain them.
 //!
-//! A put updates no metric. Most values are state that a replica keeps anyway, read from its [`ReplicaStatus`] at each
-//! scrape. The rest are counted once for each flush, packet or sync.
+//! Most values are state that a replica keeps anyway, read from its [`ReplicaStatus`] at each scrape. Commands are counted
+//! by each thread apart ([`Traffic`]). The rest are counted once for each flush, packet or sync.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,6 +14,10 @@ use prometheus_client::metrics::MetricType::{self, Counter as COUNTER, Gauge as 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
+
+use super::clients::Clients;
+use super::slowlog::SlowLog;
+use super::traffic::{CommandCounts, Counts, Traffic};
 
 /// In seconds. One bound is 20 ms, the target for syncs, so that the share of syncs over the target is exact.
 const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0];
@@ -75,6 +79,39 @@ const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 17] = [
     ("shard_window_fill_ratio", GAUGE, "How near the nearest bound is", |it| it.window_percent as f64 / 1e2),
 ];
 
+const OF_THE_CLIENTS: [Metric<ClientFigures>; 9] = [
+    ("clients", GAUGE, "Open client connections", |it| it.open as f64),
+    ("clients_blocked", GAUGE, "Those that are blocked, or wait for a sync", |it| {
+        it.counts.blocked_clients.max(0) as f64
+    }),
+    ("connections", COUNTER, "Client connections admitted", |it| it.received as f64),
+    ("connections_rejected", COUNTER, "Client connections refused for lack of room", |it| it.rejected as f64),
+    ("client_input_bytes", COUNTER, "Requests from clients", |it| it.counts.input_bytes as f64),
+    ("client_output_bytes", COUNTER, "Replies to clients", |it| it.counts.output_bytes as f64),
+    ("keyspace_hits", COUNTER, "Keys that read commands found", |it| it.counts.lookups.hits as f64),
+    ("keyspace_misses", COUNTER, "Keys that read commands did not find", |it| it.counts.lookups.misses as f64),
+    ("slow_commands", COUNTER, "Commands that went into the slow log", |it| it.slow as f64),
+];
+
+const OF_EACH_COMMAND: [Metric<CommandCounts>; 4] = [
+    ("commands", COUNTER, "Commands that ran", |it| it.calls as f64),
+    ("commands_failed", COUNTER, "Those that ended in an error", |it| it.failed as f64),
+    ("commands_rejected", COUNTER, "Commands that were redirected or refused", |it| it.rejected as f64),
+    ("command_seconds", COUNTER, "Time spent running commands", |it| it.nanos as f64 / 1e9),
+];
+
+/// These errors are reported from 0, because Prometheus sees no increase in a series that begins at 1.
+const USUAL_ERRORS: [&str; 8] = ["CLUSTERDOWN", "ERR", "LOST", "MOVED", "OOM", "TIMEOUT", "TRYAGAIN", "UNKNOWN"];
+
+#[derive(Debug)]
+struct ClientFigures {
+    open: usize,
+    received: u64,
+    rejected: u64,
+    slow: u64,
+    counts: Counts,
+}
+
 /// The metrics that are counted as events happen.
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -85,6 +122,9 @@ pub(crate) struct Metrics {
     pub(crate) elections: Counter,
     pub(crate) log_bytes: AtomicU64,
     pub(crate) checkpoint_bytes: AtomicU64,
+    pub(crate) traffic: Traffic,
+    pub(crate) clients: Clients,
+    pub(crate) slowlog: SlowLog,
 }
 
 /// A latency: a histogram for Prometheus, and totals for `edkv top`.
@@ -121,11 +161,34 @@ impl Metrics {
         registry.register("losses_reported", "Answers of LOST", self.losses_reported.clone());
         registry.register("peer_packets", "Batches of messages written to peers", self.peer_packets.clone());
         registry.register("elections", "Terms won on this node, by handover too", self.elections.clone());
+        registry.register_collector(Box::new(self.client_figures()));
         registry.register_collector(Box::new(StatusCollector(status)));
 
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
         text
+    }
+
+    fn client_figures(&self) -> ClientFigures {
+        let (clients, mut counts) = (&self.clients, self.traffic.totals());
+        USUAL_ERRORS.into_iter().for_each(|kind| counts.count_errors(kind, 0));
+        let (received, rejected) = (clients.received.load(Relaxed), clients.rejected.load(Relaxed));
+        ClientFigures { open: clients.count(), received, rejected, slow: self.slowlog.total(), counts }
+    }
+}
+
+impl Collector for ClientFigures {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for (name, kind, help, read) in OF_THE_CLIENTS {
+            encode(&mut encoder, (name, kind, help), [(Vec::new(), read(self))])?;
+        }
+        for (name, kind, help, read) in OF_EACH_COMMAND {
+            let samples =
+                self.counts.commands.iter().map(|(name, it)| (vec![("command", (*name).to_owned())], read(it)));
+            encode(&mut encoder, (name, kind, help), samples)?;
+        }
+        let errors = self.counts.errors.iter().map(|(kind, &count)| (vec![("error", kind.clone())], count as f64));
+        encode(&mut encoder, ("errors", COUNTER, "Error replies, by their first word"), errors)
     }
 }
 
@@ -156,6 +219,7 @@ fn encode(
 ) -> fmt::Result {
     let mut metric = encoder.encode_descriptor(name, &format!("{help}."), None, kind)?;
     let write = |sample: &mut MetricEncoder, value: f64| match kind {
+        COUNTER if value.fract() > 0.0 => sample.encode_counter::<NoLabelSet, _, f64>(&value, None),
         COUNTER => sample.encode_counter::<NoLabelSet, _, f64>(&(value as u64), None),
         _ => sample.encode_gauge(&value),
     };

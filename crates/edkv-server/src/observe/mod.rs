@@ -1,6 +1,9 @@
-//! Metrics, health checks and the audit log.
+//! Metrics, health checks, the audit log, the slow log, and the list of clients.
 
 pub(crate) mod audit;
+pub(crate) mod clients;
 pub(crate) mod http;
 pub(crate) mod metrics;
+pub(crate) mod slowlog;
 pub(crate) mod status;
+pub(crate) mod traffic;

@@ -51,6 +51,8 @@ pub(crate) struct Table {
     root: Node,
     hasher: Hasher,
     len: usize,
+    /// How many of the keys have an expiry.
+    expiring: usize,
     memory: usize,
 }
 
@@ -69,7 +71,7 @@ enum Contents {
 
 impl Table {
     pub(crate) fn new(hasher: Hasher) -> Self {
-        Self { root: Node::empty(), hasher, len: 0, memory: 0 }
+        Self { root: Node::empty(), hasher, len: 0, expiring: 0, memory: 0 }
     }
 
     pub(crate) fn hasher(&self) -> Hasher {
@@ -82,6 +84,10 @@ impl Table {
 
     pub(crate) fn len(&self) -> usize {
         self.len
+    }
+
+    pub(crate) fn expiring(&self) -> usize {
+        self.expiring
     }
 
     /// The bytes that the nodes and the records take.
@@ -113,6 +119,7 @@ impl Table {
         };
         if let Some(old) = &old {
             self.len -= 1;
+            self.expiring -= usize::from(self.expiring > 0 && old.has_expiry());
             self.memory -= old.memory();
         }
         old
@@ -122,10 +129,11 @@ impl Table {
     pub(crate) fn edit<T>(&mut self, key: Key, edit: impl FnOnce(&mut Indexed) -> T) -> Option<T> {
         let Some(Record::Indexed(_)) = self.get(key) else { return None };
         let (result, _) = self.root.edit(key, 0, |record| {
-            let memory_before = record.memory();
+            let (memory_before, had_expiry) = (record.memory(), record.has_expiry());
             let Record::Indexed(indexed) = record else { unreachable!("checked above") };
             let result = edit(std::sync::Arc::make_mut(indexed));
             self.memory = self.memory + record.memory() - memory_before;
+            self.expiring = self.expiring + usize::from(record.has_expiry()) - usize::from(had_expiry);
             result
         });
         Some(result)
@@ -135,6 +143,7 @@ impl Table {
         self.len += 1;
         self.memory += record.memory();
         let expires_at = record.expiries().0;
+        self.expiring += usize::from(expires_at != NEVER && record.has_expiry());
         let (mut node, mut depth) = (&mut self.root, 0);
         loop {
             // Store only on a change: any store invalidates the cache line on the other cores.

@@ -36,6 +36,23 @@ pub struct Outcome {
     pub depends_on: u64,
 }
 
+/// How many keys read commands have found, and have not found: Redis's `keyspace_hits` and `keyspace_misses`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Lookups {
+    /// The keys that existed.
+    pub hits: u64,
+    /// The keys that did not.
+    pub misses: u64,
+}
+
+impl std::ops::AddAssign for Lookups {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        self.hits += other.hits;
+        self.misses += other.misses;
+    }
+}
+
 /// Buffers that transactions reuse, so that a put allocates only its record.
 pub(crate) struct Scratch {
     effect: Vec<u8>,
@@ -72,6 +89,9 @@ pub struct Transaction<'a> {
     /// The record of the last string written. If that is the only change, the record is also the effect.
     last_string: Option<Effect>,
     abort: Option<Abort>,
+    /// Whether the running command is a read. Only those count in `lookups`.
+    is_reading: bool,
+    lookups: Lookups,
 }
 
 impl<'a> Transaction<'a> {
@@ -93,6 +113,8 @@ impl<'a> Transaction<'a> {
             has_stored_value: false,
             last_string: None,
             abort: None,
+            is_reading: false,
+            lookups: Lookups::default(),
         }
     }
 
@@ -101,6 +123,7 @@ impl<'a> Transaction<'a> {
         if self.is_aborted() {
             return;
         }
+        self.is_reading = !spec.writes;
         let paid = self.pay(work::COMMAND + args.len() * work::ARGUMENT).map_err(Error::from);
         match paid.and_then(|()| spec.run(self, args, out)).and_then(|()| Ok(self.check_reply(out)?)) {
             Ok(()) => {}
@@ -122,6 +145,12 @@ impl<'a> Transaction<'a> {
     /// Whether the work limit has been reached.
     pub fn is_out_of_work(&self) -> bool {
         matches!(self.abort, Some(Abort::Work(_)))
+    }
+
+    /// What the read commands so far have found.
+    #[inline]
+    pub fn lookups(&self) -> Lookups {
+        self.lookups
     }
 
     /// Pays for a command whose reply the caller writes.
@@ -215,7 +244,11 @@ impl<'a> Transaction<'a> {
         if self.has_expired(key) {
             self.write(Change::delete(key.bytes))?;
         }
-        Ok(self.keyspace.table.get(key))
+        let record = self.keyspace.table.get(key);
+        if self.is_reading {
+            self.lookups += Lookups { hits: record.is_some().into(), misses: record.is_none().into() };
+        }
+        Ok(record)
     }
 
     /// Like [`Self::get`], and checks that enough work is left to copy the key's string.

@@ -20,6 +20,7 @@ mod handovers;
 mod heavy_commands;
 mod identity;
 mod impostors;
+mod info;
 mod init;
 mod keyspace;
 mod libraries;

@@ -1,0 +1,107 @@
+//! The open client connections, for `CLIENT LIST` and `CLIENT KILL`.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Waker;
+
+use ed_raft::Time;
+use parking_lot::Mutex;
+
+/// Labels are cut to this length, so that a connection's fixed charge of memory covers them.
+const MAX_LABEL_BYTES: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    /// By id. Bounded by `max_clients`, and by the clients' share of memory.
+    open: Mutex<BTreeMap<u64, Arc<Client>>>,
+    /// How many connections have been admitted, and so the latest id.
+    pub(crate) received: AtomicU64,
+    /// How many were turned away for lack of room.
+    pub(crate) rejected: AtomicU64,
+}
+
+/// The part of a session that other connections can see.
+pub(crate) struct Client {
+    pub(crate) id: u64,
+    pub(crate) address: SocketAddr,
+    pub(crate) local_address: SocketAddr,
+    pub(crate) connected_at: Time,
+    pub(crate) activity: Mutex<Activity>,
+    pub(crate) labels: Mutex<Labels>,
+    is_killed: AtomicBool,
+    task: Mutex<Waker>,
+}
+
+/// A session's state after it last ran commands.
+#[derive(Clone, Copy)]
+pub(crate) struct Activity {
+    pub(crate) at: Time,
+    pub(crate) command: &'static str,
+    pub(crate) is_blocked: bool,
+    pub(crate) is_in_multi: bool,
+}
+
+/// What a client has said about itself. Each text is a [`label`].
+#[derive(Default)]
+pub(crate) struct Labels {
+    pub(crate) name: String,
+    pub(crate) library: String,
+    pub(crate) library_version: String,
+    pub(crate) is_admin: bool,
+    pub(crate) is_resp3: bool,
+}
+
+/// A client's text, shortened, and without the spaces and line breaks by which it could forge a line of `CLIENT LIST`.
+pub(crate) fn label(text: &[u8]) -> String {
+    text.iter().take(MAX_LABEL_BYTES).map(|&byte| if byte.is_ascii_graphic() { byte.into() } else { '?' }).collect()
+}
+
+impl Clients {
+    /// Lists a new connection, until [`Self::remove`].
+    pub(crate) fn add(&self, address: SocketAddr, local_address: SocketAddr, now: Time) -> Arc<Client> {
+        let client = Arc::new(Client {
+            id: self.received.fetch_add(1, Relaxed) + 1,
+            address,
+            local_address,
+            connected_at: now,
+            activity: Mutex::new(Activity { at: now, command: "NULL", is_blocked: false, is_in_multi: false }),
+            labels: Mutex::default(),
+            is_killed: AtomicBool::new(false),
+            task: Mutex::new(Waker::noop().clone()),
+        });
+        self.open.lock().insert(client.id, client.clone());
+        client
+    }
+
+    pub(crate) fn remove(&self, client: &Client) {
+        self.open.lock().remove(&client.id);
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.open.lock().len()
+    }
+
+    /// The open connections, oldest first.
+    pub(crate) fn all(&self) -> Vec<Arc<Client>> {
+        self.open.lock().values().cloned().collect()
+    }
+}
+
+impl Client {
+    /// Registers `task`, to be woken if the connection is killed.
+    pub(crate) fn wake_through(&self, task: Waker) {
+        *self.task.lock() = task;
+    }
+
+    pub(crate) fn kill(&self) {
+        self.is_killed.store(true, Relaxed);
+        self.task.lock().wake_by_ref();
+    }
+
+    pub(crate) fn is_killed(&self) -> bool {
+        self.is_killed.load(Relaxed)
+    }
+}

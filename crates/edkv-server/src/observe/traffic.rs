@@ -1,0 +1,144 @@
+//! Counts of what clients have asked for, for `INFO` and `/metrics`.
+//!
+//! Each client thread has its own [`Counts`], so counting shares no cache line between threads. A reader adds them up.
+
+use std::collections::BTreeMap;
+use std::thread::ThreadId;
+
+use ed_raft::Time;
+use edkv_store::Lookups;
+use parking_lot::{Mutex, MutexGuard};
+
+const NANOS_PER_SECOND: u64 = 1_000_000_000;
+
+#[derive(Default)]
+pub(crate) struct Traffic {
+    /// Bounded by the number of client threads.
+    threads: Mutex<Vec<(ThreadId, &'static ThreadCounts)>>,
+}
+
+/// Only a reader of the totals ever contends for the lock.
+#[derive(Default)]
+#[repr(align(128))]
+pub(crate) struct ThreadCounts(Mutex<Counts>);
+
+#[derive(Debug, Default)]
+pub(crate) struct Counts {
+    /// Bounded by the table of commands.
+    pub(crate) commands: Vec<(&'static str, CommandCounts)>,
+    /// Error replies, by their first word. That word never comes from a client, which bounds the map.
+    pub(crate) errors: BTreeMap<String, u64>,
+    pub(crate) lookups: Lookups,
+    pub(crate) input_bytes: u64,
+    pub(crate) output_bytes: u64,
+    /// Connections that are blocked or waiting. One thread's part is negative if a connection moved there meanwhile.
+    pub(crate) blocked_clients: i64,
+    /// The calls in the latest even second and in the latest odd one, each with the number of that second.
+    recent_calls: [(u64, u64); 2],
+}
+
+/// As in Redis, `calls` includes the commands that `failed`, but not those that were `rejected` before they ran.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CommandCounts {
+    pub(crate) calls: u64,
+    pub(crate) nanos: u64,
+    pub(crate) rejected: u64,
+    pub(crate) failed: u64,
+}
+
+impl Traffic {
+    pub(crate) fn for_this_thread(&self) -> &'static ThreadCounts {
+        let (me, mut threads) = (std::thread::current().id(), self.threads.lock());
+        threads.iter().find(|(thread, _)| *thread == me).map(|&(_, counts)| counts).unwrap_or_else(|| {
+            let counts = &*Box::leak(Box::default());
+            threads.push((me, counts));
+            counts
+        })
+    }
+
+    /// The sum over all threads, with the commands in the order of their names.
+    pub(crate) fn totals(&self) -> Counts {
+        let mut totals = Counts::default();
+        self.threads.lock().iter().for_each(|(_, counts)| totals.add(&counts.lock()));
+        totals.commands.sort_unstable_by_key(|&(name, _)| name);
+        totals
+    }
+
+    /// The calls in the last whole second.
+    pub(crate) fn calls_per_second(&self, now: Time) -> u64 {
+        let wanted = (now.0 / NANOS_PER_SECOND).wrapping_sub(1);
+        let threads = self.threads.lock();
+        let recent = threads.iter().flat_map(|(_, counts)| counts.lock().recent_calls);
+        recent.filter(|&(second, _)| second == wanted).map(|(_, calls)| calls).sum()
+    }
+}
+
+impl ThreadCounts {
+    #[inline]
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Counts> {
+        self.0.lock()
+    }
+}
+
+impl Counts {
+    /// `name` must come from the table of commands, because names are compared by address.
+    #[inline]
+    pub(crate) fn command(&mut self, name: &'static str) -> &mut CommandCounts {
+        let place = self.commands.iter().position(|&(known, _)| std::ptr::eq(known, name)).unwrap_or_else(|| {
+            self.commands.push((name, CommandCounts::default()));
+            self.commands.len() - 1
+        });
+        &mut self.commands[place].1
+    }
+
+    #[inline]
+    pub(crate) fn count_calls(&mut self, name: &'static str, calls: u64, nanos: u64, now: Time) {
+        let command = self.command(name);
+        command.calls += calls;
+        command.nanos += nanos;
+        let second = now.0 / NANOS_PER_SECOND;
+        let recent = &mut self.recent_calls[second as usize % 2];
+        *recent = (second, calls + if recent.0 == second { recent.1 } else { 0 });
+    }
+
+    pub(crate) fn count_errors(&mut self, kind: &str, count: u64) {
+        match self.errors.get_mut(kind) {
+            Some(total) => *total += count,
+            None => drop(self.errors.insert(kind.to_owned(), count)),
+        }
+    }
+
+    pub(crate) fn calls(&self) -> u64 {
+        self.commands.iter().map(|(_, command)| command.calls).sum()
+    }
+
+    fn add(&mut self, other: &Self) {
+        for &(name, CommandCounts { calls, nanos, rejected, failed }) in &other.commands {
+            let total = self.command(name);
+            total.calls += calls;
+            total.nanos += nanos;
+            total.rejected += rejected;
+            total.failed += failed;
+        }
+        other.errors.iter().for_each(|(kind, &count)| self.count_errors(kind, count));
+        self.lookups += other.lookups;
+        self.input_bytes += other.input_bytes;
+        self.output_bytes += other.output_bytes;
+        self.blocked_clients += other.blocked_clients;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rate_is_that_of_the_last_whole_second_on_all_threads() {
+        let (traffic, at) = (Traffic::default(), |tenths: u64| Time(tenths * NANOS_PER_SECOND / 10));
+        let count = |calls, tenths| traffic.for_this_thread().lock().count_calls("get", calls, 0, at(tenths));
+        [(1, 31), (2, 51), (4, 59), (8, 60)].into_iter().for_each(|(calls, tenths)| count(calls, tenths));
+        std::thread::scope(|scope| drop(scope.spawn(|| count(16, 55))));
+        assert_eq!([65, 75, 85].map(|tenths| traffic.calls_per_second(at(tenths))), [22, 8, 0]);
+        assert_eq!(traffic.totals().calls(), 31);
+    }
+}
