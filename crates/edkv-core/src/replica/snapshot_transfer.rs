@@ -197,8 +197,9 @@ impl Shard {
             outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
             outgoing.has_snapshot = true;
         }
+        let share = self.catch_up_share(now);
         let Some(outgoing) = &mut self.outgoing else { return Time::NEVER };
-        outgoing.source.chunk_bytes = limits.snapshot_bytes(outgoing.source.to) / CHUNKS_IN_FLIGHT;
+        outgoing.source.chunk_bytes = limits.snapshot_bytes(outgoing.source.to).max(share) / CHUNKS_IN_FLIGHT;
         outgoing.request_chunks(now.time, &mut self.output.chunks)
     }
 
