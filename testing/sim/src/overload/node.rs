@@ -148,7 +148,9 @@ impl Node {
                         shard.receive(clocks(now), NodeId(from as u32), *peer_message);
                         if is_control { shard.take_control() } else { Vec::new() }
                     });
-                    answers.into_iter().for_each(|(to, peer_message)| send(self.number, to, number, peer_message, io));
+                    for (to, peer_message) in answers {
+                        send(self.number, to, number, peer_message, io);
+                    }
                 }
                 Frame::Call(call) => self.sessions.entry(from).or_default().unread.push_back(call),
                 Frame::Reply(..) => unreachable!("only clients make calls"),
@@ -227,7 +229,7 @@ impl Node {
 
     /// Polls every shard that is due.
     pub(super) fn round(&mut self, io: &mut Io) {
-        let (now, mut output) = (io.event_queue.now, Output::default());
+        let (now, mut output, mut sent) = (io.event_queue.now, Output::default(), 0);
         let load = self.processor.load(now, self.disk.last_flush);
         let mut transfers = self.shards.values().filter(|(shard, _)| shard.is_transferring()).count();
         for (&number, (shard, due)) in self.shards.iter_mut().filter(|(_, (_, due))| *due <= now) {
@@ -236,11 +238,14 @@ impl Node {
             shard.set_load(load);
             *due = shard.poll_ready(clocks(now), may_transfer, &mut self.limits, &mut output);
             transfers += usize::from(shard.is_transferring());
-            let token = output.deliver(number, &mut self.disk.batch, |to, it| send(self.number, to, number, it, io));
+            let token =
+                output.deliver(number, &mut self.disk.batch, |to, it| sent += send(self.number, to, number, it, io));
             self.disk.tokens.extend(token.map(|token| (number, token)));
             output.take_garbage();
             io.outcome.note_leading(number, shard.replica().leading());
         }
+        // To send an entry to two followers costs as much as to receive it.
+        self.processor.work(now, sent / 2);
         self.rounds.pace(load);
         self.round_at = Time::NEVER;
     }
@@ -280,7 +285,8 @@ impl Node {
     }
 }
 
-fn send(from: usize, to: NodeId, shard: u32, peer_message: PeerMessage, io: &mut Io) {
+/// Returns the bytes sent.
+fn send(from: usize, to: NodeId, shard: u32, peer_message: PeerMessage, io: &mut Io) -> u64 {
     let (route, config) = (Route { from, to: to.0 as usize, is_control: peer_message.is_control() }, Config::default());
     let mut bytes =
         FRAME_BYTES + postcard::experimental::serialized_size(&peer_message).expect("it can be encoded") as u64;
@@ -291,4 +297,5 @@ fn send(from: usize, to: NodeId, shard: u32, peer_message: PeerMessage, io: &mut
         bytes += config.probe_bytes();
     }
     io.network.write(route, bytes, Frame::PeerMessage(shard, Box::new(peer_message)));
+    bytes
 }

@@ -23,6 +23,9 @@ pub(super) struct Processor {
 impl Processor {
     /// When the work on so many `bytes`, which arrives at `now`, is done.
     pub(super) fn work(&mut self, now: Time, bytes: u64) -> Time {
+        if self.queue.rate.is_none() {
+            return now;
+        }
         let free_at = self.queue.empty_at;
         if now - free_at >= SHORTEST_BATCH {
             (self.previous_spell, self.awake_since) = (free_at - self.awake_since, now);
