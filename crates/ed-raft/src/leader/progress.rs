@@ -22,8 +22,6 @@ pub struct FollowerState {
     pub flushed: Index,
     /// The size of the entries after `flushed` and up to `sent`.
     pub in_flight_bytes: u64,
-    /// How many more bytes may be sent.
-    pub credit: u64,
     /// The shortest response time seen.
     pub round_trip: Duration,
     /// The send time of the latest message that the follower responded to.
@@ -105,19 +103,10 @@ impl Progress {
         self.answered_append != RoundId::default() && now - self.answered_append.sent < core.config.grace_period() / 2
     }
 
-    pub(super) fn state(&self, id: NodeId, config: &Config) -> FollowerState {
+    pub(super) fn state(&self, id: NodeId) -> FollowerState {
         let Self { sent, flushed, in_flight_bytes, round_trip, .. } = *self;
         let (answered, answered_append) = (self.answered.unwrap_or_default().sent, self.answered_append.sent);
-        FollowerState {
-            id,
-            sent,
-            flushed,
-            in_flight_bytes,
-            credit: self.credit(config),
-            round_trip,
-            answered,
-            answered_append,
-        }
+        FollowerState { id, sent, flushed, in_flight_bytes, round_trip, answered, answered_append }
     }
 
     /// Whether the follower's next entries are no longer in memory.

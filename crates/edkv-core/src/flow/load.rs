@@ -88,12 +88,6 @@ impl Sample {
         Self { traffic, sent_at: now, in_flight, round_trip, queue, target, slow_flushes }
     }
 
-    /// The bytes a second that the follower stored, unless that was over a `lease` before the next answer was due.
-    pub(crate) fn rate(&self, now: Time, lease: Duration) -> Option<u64> {
-        (now - self.sent_at < 2 * self.round_trip + lease)
-            .then(|| (self.in_flight as f64 / self.round_trip.as_secs_f64()) as u64)
-    }
-
     /// Ends it. `shortest` is the least time that the follower has ever taken to answer.
     pub(crate) fn end(self, now: Time, shortest: Duration, leader: Load, follower: Load) -> Self {
         let round_trip = (now - self.sent_at).max(Duration::from_nanos(1));

@@ -1,55 +1,42 @@
-//! Pacing heavy writers to a follower that is slower than the quorum.
+//! Pacing heavy writers while a follower gains by it.
 //!
 //! Writers that wait only for a quorum fill all that the quorum can take. A follower that is no faster then never catches
-//! up, and one that is a little slower falls ever further behind. So heavy writers also wait until every voter can be sent
-//! their write. Two bounds keep one bad disk from setting a shard's speed:
+//! up, and one that is a little slower falls ever further behind. So while writers wait and a voter is behind, they get
+//! half of the quorum's rate, provided that the voter takes more than that.
 //!
-//! - **They wait for a follower no longer than they have waited for the quorum.** So a load that the quorum carries is never
-//!   paced, and a flood keeps about half of its rate.
-//! - **They wait for no follower that is under half as fast as the quorum.** That follower would not gain anyway.
+//! Pacing therefore ends by itself: either the voter catches up, or it does not gain and is left behind.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ed_raft::Time;
+use ed_raft::{NodeId, Time};
 
-/// What a heavy writer has to wait for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Bottleneck {
-    Quorum,
-    Follower,
-}
-
-/// The time that one shard's writers have waited.
-#[derive(Clone, Copy, Debug, Default)]
+/// The pacing of one replication thread. If only some of its shards were paced, the others would take the room.
+#[derive(Debug, Default)]
 pub(crate) struct Pacing {
-    waiting_for: Option<Bottleneck>,
-    counted_at: Time,
-    /// By how much they have waited longer for the quorum than for followers.
-    balance: Duration,
+    /// For each peer, by how many bytes it has lately outrun paced writers, and when that was counted.
+    pub(crate) gains: BTreeMap<NodeId, (f32, Time)>,
+    until: Time,
 }
 
 impl Pacing {
-    /// Whether writers should wait for a follower that stores so many bytes a second.
-    pub(crate) fn can_gain(rate: u64, quorum_rate: u64) -> bool {
-        rate >= quorum_rate / 2
+    /// Takes in that a shard has `sent` so many bytes to `peer`, while so many were `written` to its log. The peer's
+    /// answers clock what is sent. Gains are remembered for about a `lease`.
+    pub(crate) fn count(&mut self, now: Time, peer: NodeId, sent: u64, written: u64, lease: Duration) {
+        let paced = if self.is_on(now) { written } else { written / 2 };
+        let (gain, at) = self.gains.entry(peer).or_default();
+        *gain = *gain / (1.0 + (now - *at).div_duration_f32(lease)) + sent as f32 - paced as f32;
+        *at = now.max(*at);
     }
 
-    pub(crate) fn waiting_for(&self) -> Option<Bottleneck> {
-        self.waiting_for
-    }
-
-    /// Takes in what writers wait for from `now` on. At most a `lease` of waiting is saved up.
-    pub(crate) fn wait_for(&mut self, now: Time, bottleneck: Option<Bottleneck>, lease: Duration) {
-        (self.balance, self.counted_at) = (self.balance(now).min(lease), self.counted_at.max(now));
-        self.waiting_for = bottleneck;
-    }
-
-    /// For how much longer writers may wait for a follower.
-    pub(crate) fn balance(&self, now: Time) -> Duration {
-        match self.waiting_for {
-            None => self.balance,
-            Some(Bottleneck::Quorum) => self.balance + (now - self.counted_at),
-            Some(Bottleneck::Follower) => self.balance.saturating_sub(now - self.counted_at),
+    /// Paces writers `until` then, if `peer` would gain by that.
+    pub(crate) fn request(&mut self, peer: NodeId, until: Time) {
+        if self.gains.get(&peer).is_some_and(|&(gain, _)| gain > 0.0) {
+            self.until = self.until.max(until);
         }
+    }
+
+    pub(crate) fn is_on(&self, now: Time) -> bool {
+        now < self.until
     }
 }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::{Now, Shard, Urgency};
 use crate::flow::tuning::PACKET_BYTES;
-use crate::flow::{Bottleneck, Limits, Pacing, Packets, Sample, Traffic, WriteRate, Writers};
+use crate::flow::{Limits, Packets, Sample, Traffic, WriteRate, Writers};
 
 /// A leader's state of flow control, for one term.
 #[derive(Debug, Default)]
@@ -18,9 +18,9 @@ pub(super) struct Flow {
     samples: Vec<(NodeId, Sample)>,
     /// The tail at which writers wait.
     pub(super) limit: Option<u64>,
-    /// The bytes that the voters to which writers are paced could still be sent, at the last collection.
-    credit: Option<u64>,
-    pacing: Pacing,
+    /// While writers are paced, the time in which they may write one `limit`, and when they may write next.
+    pace: Option<Duration>,
+    next_write_at: Time,
     /// A lease after a writer last had to wait, for flow control or for the window.
     overloaded_until: Time,
     /// The longest queue on the way to any follower.
@@ -40,11 +40,9 @@ struct Stream {
     answered: Time,
     /// The commit index at the last round that the follower took part in. Short of that, the follower is catching up.
     committed: Index,
-    /// The last round trip that ended.
-    last: Option<Sample>,
 }
 
-/// A write must wait until followers have stored more of the tail.
+/// A write must wait until more of the tail has committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Throttled;
 
@@ -59,7 +57,7 @@ impl Shard {
         rate.advance(now.time);
         if self.is_throttling(now) && !self.flow.writers.is_light(rate) {
             self.throttled += 1;
-            self.note_waiting_writer(now);
+            self.note_overload(now);
             return Err(Throttled);
         }
         let before = self.flow.unsent;
@@ -68,46 +66,35 @@ impl Shard {
         rate.add(bytes);
         if let Some(limit) = self.flow.limit {
             self.flow.writers.note(rate, bytes, limit);
+            if let Some(pace) = self.flow.pace {
+                // Paced writers may be woken as late as the next heartbeat, and may then make up for that.
+                let unused = (now.time - self.flow.next_write_at).saturating_sub(self.replica.config().heartbeat);
+                // A write that is larger than the limit takes one round trip, like the limit.
+                let share = bytes.min(limit) as f64 / limit as f64;
+                self.flow.next_write_at = self.flow.next_write_at + unused + pace.mul_f64(share);
+            }
         }
         Ok(outcome)
     }
 
-    /// Whether heavy writers must wait. A shard that takes no writes at all refuses them for its own reason.
+    /// Whether the tail is at the limit, or writers are ahead of their pace. A shard that takes no writes at all
+    /// refuses them for its own reason.
     pub(super) fn is_throttling(&self, now: Now) -> bool {
-        self.bottleneck(now).is_some() && self.writable(now).is_ok()
+        let is_at = |limit| self.replica.tail(now.time).is_some_and(|tail| tail.bytes >= limit);
+        let is_early = self.flow.pace.is_some() && now.time < self.flow.next_write_at;
+        (is_early || self.flow.limit.is_some_and(is_at)) && self.writable(now).is_ok()
     }
 
-    fn bottleneck(&self, now: Now) -> Option<Bottleneck> {
-        let Flow { limit, credit, unsent, pacing, .. } = &self.flow;
-        if (*limit)? <= self.replica.tail(now.time)?.bytes {
-            return Some(Bottleneck::Quorum);
-        }
-        ((*credit)? <= *unsent && !pacing.balance(now.time).is_zero()).then_some(Bottleneck::Follower)
+    /// Takes in that a writer has had to wait.
+    pub(super) fn note_overload(&mut self, now: Now) {
+        self.flow.overloaded_until = now.time + self.replica.config().lease;
     }
 
-    pub(super) fn note_waiting_writer(&mut self, now: Now) {
-        let lease = self.replica.config().lease;
-        self.flow.overloaded_until = now.time + lease;
-        self.flow.pacing.wait_for(now.time, self.bottleneck(now), lease);
-    }
-
-    /// Finds out what waiting writers wait for now. Returns when they will have waited long enough for a follower.
-    pub(super) fn review_pacing(&mut self, now: Now) -> Time {
-        let bottleneck = self.flow.pacing.waiting_for().and_then(|_| self.bottleneck(now));
-        self.flow.pacing.wait_for(now.time, bottleneck, self.replica.config().lease);
-        if bottleneck == Some(Bottleneck::Follower) {
-            now.time + self.flow.pacing.balance(now.time)
-        } else {
-            Time::NEVER
-        }
-    }
-
-    /// The bytes that any follower may have in flight. With more than the tail, a follower gains on its leader. Paced
-    /// writers keep the tail short for that follower's sake, which must not lower its share.
+    /// The bytes that any follower may have in flight, as entries or as a snapshot. With more than the tail, a follower
+    /// gains on its leader. Paced writers keep the tail short for that follower's sake, which must not lower its share.
     pub(super) fn catch_up_share(&self, now: Now) -> u64 {
         let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
-        let limit = self.flow.limit.filter(|_| now.time < self.flow.overloaded_until);
-        tail.max(limit.unwrap_or(0)) * 3 / 2
+        tail.max(self.flow.pace.and(self.flow.limit).unwrap_or(0)) * 3 / 2
     }
 
     /// Counts a write of so many `bytes`, and has it sent when it should be.
@@ -135,8 +122,7 @@ impl Shard {
     /// How soon a leader should be collected from, after an answer that leaves it with something to do.
     pub(super) fn urgency_after_answer(&self) -> Urgency {
         let can_catch_up = |follower: FollowerState| self.traffic_to(&follower) == Traffic::CatchUp;
-        let is_paced = self.flow.pacing.waiting_for() == Some(Bottleneck::Follower);
-        if is_paced || (!self.flow.samples.is_empty() && self.replica.followers().any(can_catch_up)) {
+        if !self.flow.samples.is_empty() && self.replica.followers().any(can_catch_up) {
             Urgency::Awaited
         } else if self.flow.unsent == 0 || !self.output.woken.is_empty() {
             Urgency::Writes
@@ -170,7 +156,7 @@ impl Shard {
         }
 
         self.replica.poll_messages(now.time, &mut self.output.messages);
-        self.flow.unsent = 0;
+        let written = std::mem::take(&mut self.flow.unsent);
         for (after, (before, traffic)) in self.replica.followers().zip(&before) {
             let Stream { timed, packets, committed, .. } = self.flow.streams.entry(after.id).or_default();
             self.output
@@ -179,6 +165,13 @@ impl Shard {
             if !packets.is_paused() {
                 *committed = self.replica.committed_meta().last().index;
             }
+            limits.pacing.count(
+                now.time,
+                after.id,
+                after.in_flight_bytes - before.in_flight_bytes,
+                written,
+                config.lease,
+            );
             // After a rewind, the answer would be to another append.
             timed.take_if(|(last, _)| *last > before.sent);
             if after.sent > before.sent {
@@ -187,36 +180,34 @@ impl Shard {
         }
 
         self.flow.queue = before.iter().map(|(it, _)| limits.queue(it.id)).max().unwrap_or_default();
-        self.flow.limit = self.quorum_limit(now, &before, limits);
-        self.flow.credit = self.flow.limit.and_then(|_| self.least_credit(now));
+        self.limit_writers(now, &before, limits);
     }
 
-    /// The tail at which heavy writers wait for the fastest quorum.
-    fn quorum_limit(&self, now: Now, followers: &[(FollowerState, Traffic)], limits: &Limits) -> Option<u64> {
-        let live = followers.iter().filter(|(_, traffic)| *traffic == Traffic::Live);
-        let limit = self.of_quorum(live.map(|(it, _)| (it.id, limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX))));
-        // What cannot be in flight queues in the leader, where no round trip shows the queue.
-        let most = (now.time < self.flow.overloaded_until).then_some(self.replica.config().in_flight_bytes);
-        limit.filter(|&limit| limit < u64::MAX).or(most)
-    }
+    /// Sets what writers must keep to, by the limits of the fastest quorum.
+    fn limit_writers(&mut self, now: Now, followers: &[(FollowerState, Traffic)], limits: &mut Limits) {
+        let (membership, config) = (self.replica.membership(), self.replica.config());
+        let voters = || followers.iter().filter(|(it, _)| membership.is_voter(it.id));
+        let is_overloaded = now.time < self.flow.overloaded_until;
+        for (follower, traffic) in voters().filter(|_| is_overloaded) {
+            let is_behind = *traffic == Traffic::CatchUp;
+            if is_behind && (follower.in_flight_bytes > 0 || self.replica.is_awaiting_snapshot(follower.id)) {
+                limits.pacing.request(follower.id, now.time + config.heartbeat * 2);
+            }
+        }
 
-    /// The least that any voter could be sent now, of those that writers are [paced](Pacing) to.
-    fn least_credit(&self, now: Now) -> Option<u64> {
-        let rate = |id| self.flow.streams.get(&id)?.last?.rate(now.time, self.replica.config().lease);
-        let rates = || self.replica.followers().filter_map(|it| Some((it, rate(it.id)?)));
-        let quorum_rate = self.of_quorum(rates().map(|(it, rate)| (it.id, rate)))?;
-        let paced_to = rates()
-            .filter(|(it, rate)| self.replica.membership().is_voter(it.id) && Pacing::can_gain(*rate, quorum_rate));
-        paced_to.map(|(it, _)| if it.sent < self.replica.last().index { 0 } else { it.credit }).min()
-    }
-
-    /// The lowest value in the best quorum. The leader is one of that quorum, and the voters with the highest are the rest.
-    fn of_quorum(&self, values: impl Iterator<Item = (NodeId, u64)>) -> Option<u64> {
-        let membership = self.replica.membership();
+        // The leader's own disk is one of a quorum, and the voters with the highest limits are the rest.
+        let live = voters().filter(|(_, traffic)| *traffic == Traffic::Live);
         let mut highest: SmallVec<[_; 4]> =
-            values.filter(|&(id, _)| membership.is_voter(id)).map(|(_, it)| it).collect();
+            live.map(|(it, _)| (limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX), it.id)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
-        highest.into_iter().take(membership.voters().count() / 2).next_back()
+        highest.truncate(membership.voters().count() / 2);
+        let slowest = highest.last().filter(|(limit, _)| is_overloaded || *limit < u64::MAX);
+        // What cannot be in flight would queue in the leader, where no round trip shows the queue.
+        self.flow.limit = slowest.map(|&(limit, _)| limit.min(config.in_flight_bytes));
+        if self.flow.pace.is_none() {
+            self.flow.next_write_at = now.time;
+        }
+        self.flow.pace = slowest.and_then(|&(_, id)| limits.pace(now.time, id));
     }
 
     /// Ends the timing of an append, if `from` has just said that it is flushed.
@@ -232,8 +223,6 @@ impl Shard {
     pub(super) fn end_sample(&mut self, now: Now, id: NodeId, sample: Sample) {
         let Some(follower) = self.replica.followers().find(|it| it.id == id) else { return };
         let [own, theirs] = self.reports.loads(id);
-        let sample = sample.end(now.time, follower.round_trip, own, theirs);
-        self.flow.streams.entry(id).or_default().last = Some(sample);
-        self.flow.samples.push((id, sample));
+        self.flow.samples.push((id, sample.end(now.time, follower.round_trip, own, theirs)));
     }
 }

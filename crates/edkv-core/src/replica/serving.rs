@@ -127,7 +127,7 @@ impl Shard {
             return Refusal::WindowFull;
         }
         self.backpressure += 1;
-        self.note_waiting_writer(now);
+        self.note_overload(now);
         // Other shards use the same memory, so emptying this window would not help a write that was refused for memory.
         self.refused_memory_room = Some(refused.memory_room).filter(|&room| room < usize::MAX && refused.room > 0);
         self.is_making_room |= refused.room > 0 && self.refused_memory_room.is_none();

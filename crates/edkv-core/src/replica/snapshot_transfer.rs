@@ -74,6 +74,8 @@ struct Rest {
     made: u64,
     /// The size of the last chunk produced.
     last_bytes: u64,
+    /// The bytes produced since flow control last counted them.
+    uncounted_bytes: u64,
     /// Set from the flush of the first chunk until the last chunk is produced.
     snapshot: Option<(Snapshot, SnapshotMeta)>,
 }
@@ -110,6 +112,7 @@ impl Source {
         let mut keys = Vec::new();
         let has_keys = rest.made > 0 && rest.snapshot.as_mut()?.0.next_chunk_of(self.chunk_bytes as usize, &mut keys);
         rest.last_bytes = keys.len() as u64;
+        rest.uncounted_bytes += rest.last_bytes;
         let chunk = match rest.made {
             0 => SnapshotChunk::Begin,
             _ if has_keys => SnapshotChunk::Keys(keys),
@@ -156,7 +159,7 @@ impl Shard {
 
     /// Ends finished and stalled transfers, starts a transfer if `may_start`, and requests the chunks that are due.
     /// Returns when the next chunk is due.
-    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &Limits) -> Time {
+    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &mut Limits) -> Time {
         let timeout: Duration = self.replica.config().lease * TIMEOUT_IN_LEASES;
         if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > timeout) {
             self.output.garbage.push(Box::new(stalled));
@@ -197,8 +200,10 @@ impl Shard {
             outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
             outgoing.has_snapshot = true;
         }
-        let share = self.catch_up_share(now);
+        let (share, lease) = (self.catch_up_share(now), self.replica.config().lease);
         let Some(outgoing) = &mut self.outgoing else { return Time::NEVER };
+        let sent = std::mem::take(&mut outgoing.source.rest.lock().uncounted_bytes);
+        limits.pacing.count(now.time, outgoing.source.to, sent, 0, lease);
         outgoing.source.chunk_bytes = limits.snapshot_bytes(outgoing.source.to).max(share) / CHUNKS_IN_FLIGHT;
         outgoing.request_chunks(now.time, &mut self.output.chunks)
     }
@@ -208,7 +213,7 @@ impl Shard {
         // This call only registers the transfer with the protocol. The metadata to send is taken later, with the
         // snapshot.
         self.replica.begin_snapshot(to, 0)?;
-        let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, snapshot: None }));
+        let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, uncounted_bytes: 0, snapshot: None }));
         let source = Source { to, transfer: TransferId(self.rng.u64(..)), chunk_bytes: 0, rest };
         Some(Outgoing {
             source,

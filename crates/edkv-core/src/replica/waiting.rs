@@ -104,12 +104,11 @@ impl Shard {
 
     /// Wakes the clients whose wait is over. Returns the earliest deadline of the remaining clients.
     pub(super) fn wake_waiters(&mut self, now: Now) -> Time {
-        let paced_until = self.review_pacing(now);
         let (mut waiters, mut woken) = (std::mem::take(&mut self.waiters), std::mem::take(&mut self.output.woken));
         let over = waiters.extract_if(.., |it| now.time >= it.until || self.is_wait_over(now, it.awaited));
         woken.extend(over.map(|waiter| waiter.waker));
         (self.waiters, self.output.woken) = (waiters, woken);
-        self.waiters.iter().map(|waiter| waiter.until).fold(paced_until, Time::min)
+        self.waiters.iter().map(|waiter| waiter.until).min().unwrap_or(Time::NEVER)
     }
 
     fn is_wait_over(&self, now: Now, awaited: Awaited) -> bool {
