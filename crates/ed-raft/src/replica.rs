@@ -79,7 +79,7 @@ impl Replica {
 
     /// On a leader, the progress of every other member, sorted by id.
     pub fn followers(&self) -> impl Iterator<Item = FollowerState> {
-        self.as_leader().into_iter().flat_map(Leader::followers)
+        self.as_leader().into_iter().flat_map(|leader| leader.followers(&self.core))
     }
 
     /// On a leader, limits the `bytes` in flight to follower `id`, until the next call or the end of the term.

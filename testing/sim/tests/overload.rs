@@ -125,3 +125,19 @@ fn the_backlog_that_pacing_causes_does_not_keep_pacing_going() {
     let outcome = run(Scenario::OverloadBarelyEnds);
     assert_eq!((outcome.catch_up, outcome.refused, outcome.throttled), (None, 0, 0));
 }
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_slower_follower_catches_up_and_keeps_up_in_a_flood_that_fills_the_cores() {
+    for scenario in [Scenario::BusyCores, Scenario::SharedCores] {
+        let outcome = run(scenario);
+        assert!(outcome.ready_percent() > 25);
+        // The return needs one for each of the six shards.
+        assert!(outcome.snapshots <= 12);
+    }
+}
+
+#[test]
+fn shards_go_home_although_every_append_waits_behind_a_full_link() {
+    assert_eq!(run(Scenario::NarrowHandover).at_home, 2);
+}

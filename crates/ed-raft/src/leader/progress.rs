@@ -22,6 +22,8 @@ pub struct FollowerState {
     pub flushed: Index,
     /// The size of the entries after `flushed` and up to `sent`.
     pub in_flight_bytes: u64,
+    /// The size of the entries after `sent`, or `None` if the follower needs a snapshot.
+    pub unsent_bytes: Option<u64>,
     /// The shortest response time seen.
     pub round_trip: Duration,
     /// The send time of the latest message that the follower responded to.
@@ -103,10 +105,11 @@ impl Progress {
         self.answered_append != RoundId::default() && now - self.answered_append.sent < core.config.grace_period() / 2
     }
 
-    pub(super) fn state(&self, id: NodeId) -> FollowerState {
+    pub(super) fn state(&self, id: NodeId, log: &Log) -> FollowerState {
         let Self { sent, flushed, in_flight_bytes, round_trip, .. } = *self;
         let (answered, answered_append) = (self.answered.unwrap_or_default().sent, self.answered_append.sent);
-        FollowerState { id, sent, flushed, in_flight_bytes, round_trip, answered, answered_append }
+        let unsent_bytes = (!self.needs_snapshot(log)).then(|| log.bytes(sent, log.last().index));
+        FollowerState { id, sent, flushed, in_flight_bytes, unsent_bytes, round_trip, answered, answered_append }
     }
 
     /// Whether the follower's next entries are no longer in memory.

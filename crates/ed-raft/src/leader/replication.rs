@@ -63,8 +63,8 @@ impl Leader {
         }
     }
 
-    pub(crate) fn followers(&self) -> impl Iterator<Item = FollowerState> {
-        self.followers.iter().map(|(&id, progress)| progress.state(id))
+    pub(crate) fn followers(&self, core: &RaftCore) -> impl Iterator<Item = FollowerState> {
+        self.followers.iter().map(|(&id, progress)| progress.state(id, &core.log))
     }
 
     pub(crate) fn limit_in_flight(&mut self, id: NodeId, bytes: u64) {

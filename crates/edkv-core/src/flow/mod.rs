@@ -7,11 +7,11 @@
 //!    round trip it estimates for how long those bytes queued, and scales the limit so that the next bytes will queue for
 //!    [`TARGET_QUEUE`].
 //! 2. There is no limit until a queue has stood for an [`INTERVAL`]. A hiccup delays no write.
-//! 3. While a shard's uncommitted tail is at the limit of a quorum, its writers wait. One slow follower delays nobody.
+//! 3. While a shard's uncommitted tail is at the limit of a quorum, its writers wait. In an overload they also wait for
+//!    any other voter that is at least half as fast: see `Pacing`. Otherwise one slow follower delays nobody.
 //! 4. A connection that writes less than the others does not wait: see [`WriteRate`].
 //! 5. Catching up has a limit of its own, which starts at the least, and falls at a shorter queue. But a follower may
-//!    always have half as much again as the tail in flight, so it gains on its leader. If writers are waiting
-//!    meanwhile, they leave it room: see `Pacing`.
+//!    always have half as much again as the tail in flight, so it gains on its leader.
 //! 6. Heartbeats and votes have a connection of their own, and none of this delays them.
 //! 7. A follower whose answers are overdue is sent fewer packets: see `Packets`.
 //!
@@ -20,7 +20,7 @@
 mod fairness;
 mod limit;
 mod load;
-pub(crate) mod pacing;
+mod pacing;
 mod packets;
 mod rounds;
 mod scaler;
@@ -37,7 +37,7 @@ pub(crate) use self::fairness::Writers;
 use self::limit::Limit;
 pub use self::load::Load;
 pub(crate) use self::load::{Sample, Traffic};
-use self::pacing::Pacing;
+pub(crate) use self::pacing::{Bottleneck, Pacing};
 pub(crate) use self::packets::Packets;
 pub use self::rounds::Rounds;
 pub use self::scaler::{Scaler, Utilization};
@@ -60,15 +60,12 @@ impl Limits {
             limit.bytes.get_or_insert(PACKET_BYTES);
             limit.observe(sample, u64::MAX);
             limit.bytes = limit.bytes.min(Some(most));
-        } else if !self.pacing.is_on(sample.sent_at) {
-            // Paced writers meet no queue, so the limit would grow for nothing.
+        } else {
+            // Writers that wait for another peer leave this one no queue, so its limit would grow for nothing.
+            let ceiling = limit.bytes.filter(|_| self.pacing.spares(sample.sent_at, peer));
             limit.observe(sample, most);
+            limit.bytes = limit.bytes.into_iter().chain(ceiling).min();
         }
-    }
-
-    /// While writers are paced, the time that one limit's worth of a shard's writes should take on the way to `peer`.
-    pub(crate) fn pace(&self, now: Time, peer: NodeId) -> Option<Duration> {
-        self.limits.get(&(peer, Traffic::Live)).filter(|_| self.pacing.is_on(now)).map(|limit| 2 * limit.round_trip)
     }
 
     /// Trusts less how fast `peer` could catch up before a `silence`. It may be back together with its whole zone.

@@ -6,9 +6,10 @@ use std::time::Duration;
 use ed_raft::{FollowerState, Index, NodeId, Time};
 use smallvec::SmallVec;
 
+use super::pacing::Credits;
 use super::{Now, Shard, Urgency};
 use crate::flow::tuning::PACKET_BYTES;
-use crate::flow::{Limits, Packets, Sample, Traffic, WriteRate, Writers};
+use crate::flow::{Bottleneck, Limits, Packets, Sample, Traffic, WriteRate, Writers};
 
 /// A leader's state of flow control, for one term.
 #[derive(Debug, Default)]
@@ -18,16 +19,18 @@ pub(super) struct Flow {
     samples: Vec<(NodeId, Sample)>,
     /// The tail at which writers wait.
     pub(super) limit: Option<u64>,
-    /// While writers are paced, the time in which they may write one `limit`, and when they may write next.
-    pace: Option<Duration>,
-    next_write_at: Time,
-    /// A lease after a writer last had to wait, for flow control or for the window.
-    overloaded_until: Time,
+    pub(super) credits: Credits,
+    /// What writers have waited for since the last collection.
+    waited_for: Option<Bottleneck>,
     /// The longest queue on the way to any follower.
     pub(super) queue: Duration,
     writers: Writers,
     /// The bytes appended since the last collection.
     unsent: u64,
+    /// The size of the tail at the last collection.
+    tail: u64,
+    /// The bytes that committed in about the last window's age, and when they were counted.
+    drained: (f32, Time),
 }
 
 /// The traffic to one follower.
@@ -42,7 +45,13 @@ struct Stream {
     committed: Index,
 }
 
-/// A write must wait until more of the tail has committed.
+impl Flow {
+    pub(super) fn note_wait(&mut self, bottleneck: Bottleneck) {
+        self.waited_for = self.waited_for.max(Some(bottleneck));
+    }
+}
+
+/// A write must wait until followers have stored more of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Throttled;
 
@@ -55,9 +64,9 @@ impl Shard {
         write: impl FnOnce(&mut Self) -> T,
     ) -> Result<T, Throttled> {
         rate.advance(now.time);
-        if self.is_throttling(now) && !self.flow.writers.is_light(rate) {
+        if let Some(bottleneck) = self.bottleneck(now).filter(|_| !self.flow.writers.is_light(rate)) {
             self.throttled += 1;
-            self.note_overload(now);
+            self.flow.note_wait(bottleneck);
             return Err(Throttled);
         }
         let before = self.flow.unsent;
@@ -66,35 +75,20 @@ impl Shard {
         rate.add(bytes);
         if let Some(limit) = self.flow.limit {
             self.flow.writers.note(rate, bytes, limit);
-            if let Some(pace) = self.flow.pace {
-                // Paced writers may be woken as late as the next heartbeat, and may then make up for that.
-                let unused = (now.time - self.flow.next_write_at).saturating_sub(self.replica.config().heartbeat);
-                // A write that is larger than the limit takes one round trip, like the limit.
-                let share = bytes.min(limit) as f64 / limit as f64;
-                self.flow.next_write_at = self.flow.next_write_at + unused + pace.mul_f64(share);
-            }
         }
         Ok(outcome)
     }
 
-    /// Whether the tail is at the limit, or writers are ahead of their pace. A shard that takes no writes at all
-    /// refuses them for its own reason.
-    pub(super) fn is_throttling(&self, now: Now) -> bool {
-        let is_at = |limit| self.replica.tail(now.time).is_some_and(|tail| tail.bytes >= limit);
-        let is_early = self.flow.pace.is_some() && now.time < self.flow.next_write_at;
-        (is_early || self.flow.limit.is_some_and(is_at)) && self.writable(now).is_ok()
+    /// What a heavy writer must wait for. A shard that takes no writes at all refuses them for its own reason.
+    pub(super) fn bottleneck(&self, now: Now) -> Option<Bottleneck> {
+        let (limit, tail) = (self.flow.limit?, self.replica.tail(now.time)?);
+        let bottleneck = (tail.bytes >= limit).then_some(Bottleneck::Quorum);
+        bottleneck.or_else(|| self.flow.credits.exhausted(self.flow.unsent)).filter(|_| self.writable(now).is_ok())
     }
 
-    /// Takes in that a writer has had to wait.
-    pub(super) fn note_overload(&mut self, now: Now) {
-        self.flow.overloaded_until = now.time + self.replica.config().lease;
-    }
-
-    /// The bytes that any follower may have in flight, as entries or as a snapshot. With more than the tail, a follower
-    /// gains on its leader. Paced writers keep the tail short for that follower's sake, which must not lower its share.
-    pub(super) fn catch_up_share(&self, now: Now) -> u64 {
-        let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
-        tail.max(self.flow.pace.and(self.flow.limit).unwrap_or(0)) * 3 / 2
+    /// Whether writers wait for a follower's response. Credit is given only in a collection.
+    pub(super) fn is_out_of_credit(&self) -> bool {
+        self.flow.credits.exhausted(self.flow.unsent).is_some()
     }
 
     /// Counts a write of so many `bytes`, and has it sent when it should be.
@@ -122,7 +116,7 @@ impl Shard {
     /// How soon a leader should be collected from, after an answer that leaves it with something to do.
     pub(super) fn urgency_after_answer(&self) -> Urgency {
         let can_catch_up = |follower: FollowerState| self.traffic_to(&follower) == Traffic::CatchUp;
-        if !self.flow.samples.is_empty() && self.replica.followers().any(can_catch_up) {
+        if self.is_out_of_credit() || (!self.flow.samples.is_empty() && self.replica.followers().any(can_catch_up)) {
             Urgency::Awaited
         } else if self.flow.unsent == 0 || !self.output.woken.is_empty() {
             Urgency::Writes
@@ -140,11 +134,16 @@ impl Shard {
     /// Gathers the protocol's messages. As a leader, it sends only within `limits` and the bound on [`Packets`].
     pub(super) fn send_within(&mut self, now: Now, limits: &mut Limits) {
         let config = self.replica.config().clone();
+        if let Some(bottleneck) = self.flow.waited_for.take() {
+            limits.pacing.note_wait(now.time, bottleneck, &config);
+        }
         self.flow.samples.drain(..).for_each(|(id, sample)| limits.observe(id, sample, config.in_flight_bytes));
         let before: SmallVec<[_; 4]> = self.replica.followers().map(|it| (it, self.traffic_to(&it))).collect();
         self.flow.streams.retain(|&id, _| before.iter().any(|(it, _)| it.id == id));
-        let share = self.catch_up_share(now);
+        let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
         for (follower, traffic) in &before {
+            // With more in flight than writers may add, a follower gains on its leader.
+            let share = tail.max(self.paced_limit(follower.id, limits).unwrap_or(0)) * 3 / 2;
             let stream = self.flow.streams.entry(follower.id).or_default();
             let earlier = std::mem::replace(&mut stream.answered, follower.answered);
             if earlier > Time::ZERO && follower.answered - earlier > config.lease {
@@ -156,8 +155,9 @@ impl Shard {
         }
 
         self.replica.poll_messages(now.time, &mut self.output.messages);
-        let written = std::mem::take(&mut self.flow.unsent);
         for (after, (before, traffic)) in self.replica.followers().zip(&before) {
+            // Catching up yields to live entries, unless writers are waiting for it.
+            let traffic = self.paced_limit(after.id, limits).map_or(*traffic, |_| Traffic::Live);
             let Stream { timed, packets, committed, .. } = self.flow.streams.entry(after.id).or_default();
             self.output
                 .messages
@@ -165,49 +165,42 @@ impl Shard {
             if !packets.is_paused() {
                 *committed = self.replica.committed_meta().last().index;
             }
-            limits.pacing.count(
-                now.time,
-                after.id,
-                after.in_flight_bytes - before.in_flight_bytes,
-                written,
-                config.lease,
-            );
             // After a rewind, the answer would be to another append.
             timed.take_if(|(last, _)| *last > before.sent);
             if after.sent > before.sent {
-                timed.get_or_insert((after.sent, Sample::begin(now.time, *traffic, after.in_flight_bytes)));
+                timed.get_or_insert((after.sent, Sample::begin(now.time, traffic, after.in_flight_bytes)));
             }
         }
 
         self.flow.queue = before.iter().map(|(it, _)| limits.queue(it.id)).max().unwrap_or_default();
-        self.limit_writers(now, &before, limits);
+        let written = std::mem::take(&mut self.flow.unsent);
+        let committed = (std::mem::replace(&mut self.flow.tail, tail) + written).saturating_sub(tail);
+        let (drained, at) = self.flow.drained;
+        self.flow.drained = (
+            drained / (1.0 + (now.time - at).div_duration_f32(config.window.age)) + committed as f32,
+            now.time.max(at),
+        );
+        self.flow.limit = self.quorum_limit(now, &before, limits);
+        self.update_credits(now, &before, [written, committed], limits);
     }
 
-    /// Sets what writers must keep to, by the limits of the fastest quorum.
-    fn limit_writers(&mut self, now: Now, followers: &[(FollowerState, Traffic)], limits: &mut Limits) {
-        let (membership, config) = (self.replica.membership(), self.replica.config());
-        let voters = || followers.iter().filter(|(it, _)| membership.is_voter(it.id));
-        let is_overloaded = now.time < self.flow.overloaded_until;
-        for (follower, traffic) in voters().filter(|_| is_overloaded) {
-            let is_behind = *traffic == Traffic::CatchUp;
-            if is_behind && (follower.in_flight_bytes > 0 || self.replica.is_awaiting_snapshot(follower.id)) {
-                limits.pacing.request(follower.id, now.time + config.heartbeat * 2);
-            }
-        }
-
+    /// The tail at which heavy writers wait for the fastest quorum.
+    fn quorum_limit(&self, now: Now, followers: &[(FollowerState, Traffic)], limits: &Limits) -> Option<u64> {
+        let membership = self.replica.membership();
         // The leader's own disk is one of a quorum, and the voters with the highest limits are the rest.
-        let live = voters().filter(|(_, traffic)| *traffic == Traffic::Live);
+        let live = followers.iter().filter(|(it, traffic)| membership.is_voter(it.id) && *traffic == Traffic::Live);
         let mut highest: SmallVec<[_; 4]> =
-            live.map(|(it, _)| (limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX), it.id)).collect();
+            live.map(|(it, _)| limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
-        highest.truncate(membership.voters().count() / 2);
-        let slowest = highest.last().filter(|(limit, _)| is_overloaded || *limit < u64::MAX);
-        // What cannot be in flight would queue in the leader, where no round trip shows the queue.
-        self.flow.limit = slowest.map(|&(limit, _)| limit.min(config.in_flight_bytes));
-        if self.flow.pace.is_none() {
-            self.flow.next_write_at = now.time;
+        let limit = highest.into_iter().take(membership.voters().count() / 2).next_back()?;
+        // Entries that cannot be in flight would queue in the leader, where no round trip shows the queue. And a
+        // follower's share must fit, too.
+        let most = self.replica.config().in_flight_bytes / 3 * 2;
+        if limit == u64::MAX {
+            return limits.pacing.is_overloaded(now.time).then_some(most);
         }
-        self.flow.pace = slowest.and_then(|&(_, id)| limits.pace(now.time, id));
+        // A limit grows while only a few shards use it. If all then did at once, their tails would outlast the window.
+        Some(limit.min(most).min(PACKET_BYTES + self.flow.drained.0 as u64))
     }
 
     /// Ends the timing of an append, if `from` has just said that it is flushed.

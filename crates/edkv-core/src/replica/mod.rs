@@ -15,6 +15,7 @@ mod leader_transfer;
 mod moving;
 mod new_history;
 mod output;
+mod pacing;
 mod records;
 mod reports;
 mod restoring;
@@ -320,7 +321,7 @@ impl Shard {
         self.wake_waiters(now);
         if !is_routine || !self.is_serving(now) {
             self.schedule(Urgency::Immediate);
-        } else if !self.replica.is_idle() || !self.output.woken.is_empty() {
+        } else if !self.replica.is_idle() || self.is_out_of_credit() || !self.output.woken.is_empty() {
             self.schedule(self.urgency_after_answer());
         }
     }

@@ -8,6 +8,7 @@ use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
 use super::{Now, Shard, WallTime};
+use crate::flow::Bottleneck;
 
 /// The most keys to expire in one poll, so that expiry never delays a put for long.
 const EXPIRE_AT_ONCE: usize = 128;
@@ -45,7 +46,7 @@ impl Shard {
         let committed = self.serving(now)?;
         let context = self.context(now);
         let outcome =
-            self.store.execute_all(context, out, commands).map_err(|reason| self.refuse_write(now, context, reason))?;
+            self.store.execute_all(context, out, commands).map_err(|reason| self.refuse_write(context, reason))?;
         Ok(match outcome.effect {
             Some(effect) => self.propose(now, effect),
             None => Receipt { index: committed.index.max(outcome.depends_on), ..committed },
@@ -80,7 +81,7 @@ impl Shard {
     pub fn clear(&mut self, now: Now) -> Result<(), Refusal> {
         self.serving(now)?;
         let context = self.context(now);
-        let outcome = self.store.clear(context).map_err(|reason| self.refuse_write(now, context, reason))?;
+        let outcome = self.store.clear(context).map_err(|reason| self.refuse_write(context, reason))?;
         if let Some(effect) = outcome.effect {
             self.propose(now, effect);
         }
@@ -121,13 +122,13 @@ impl Shard {
         self.room(now) > 0 && Some(self.memory_room()) > self.refused_memory_room
     }
 
-    fn refuse_write(&mut self, now: Now, refused: Context, reason: MustWait) -> Refusal {
+    fn refuse_write(&mut self, refused: Context, reason: MustWait) -> Refusal {
         // The next poll expires more members and then wakes the command. Emptying the window would only slow that.
         if reason == MustWait::Expiry {
             return Refusal::WindowFull;
         }
         self.backpressure += 1;
-        self.note_overload(now);
+        self.flow.note_wait(Bottleneck::Quorum);
         // Other shards use the same memory, so emptying this window would not help a write that was refused for memory.
         self.refused_memory_room = Some(refused.memory_room).filter(|&room| room < usize::MAX && refused.room > 0);
         self.is_making_room |= refused.room > 0 && self.refused_memory_room.is_none();

@@ -74,7 +74,7 @@ struct Rest {
     made: u64,
     /// The size of the last chunk produced.
     last_bytes: u64,
-    /// The bytes produced since flow control last counted them.
+    /// The bytes produced since [`Shard::take_snapshot_bytes`].
     uncounted_bytes: u64,
     /// Set from the flush of the first chunk until the last chunk is produced.
     snapshot: Option<(Snapshot, SnapshotMeta)>,
@@ -157,9 +157,15 @@ impl Shard {
         self.outgoing.is_some()
     }
 
+    /// If follower `id` is being sent a snapshot's keys, the bytes that it has been sent since the last call.
+    pub(super) fn take_snapshot_bytes(&self, id: NodeId) -> Option<u64> {
+        let outgoing = self.outgoing.as_ref().filter(|it| it.has_snapshot && it.source.to == id)?;
+        Some(std::mem::take(&mut outgoing.source.rest.lock().uncounted_bytes))
+    }
+
     /// Ends finished and stalled transfers, starts a transfer if `may_start`, and requests the chunks that are due.
     /// Returns when the next chunk is due.
-    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &mut Limits) -> Time {
+    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &Limits) -> Time {
         let timeout: Duration = self.replica.config().lease * TIMEOUT_IN_LEASES;
         if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > timeout) {
             self.output.garbage.push(Box::new(stalled));
@@ -200,10 +206,8 @@ impl Shard {
             outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
             outgoing.has_snapshot = true;
         }
-        let (share, lease) = (self.catch_up_share(now), self.replica.config().lease);
+        let share = self.outgoing.as_ref().and_then(|it| self.paced_limit(it.source.to, limits)).unwrap_or(0) * 3 / 2;
         let Some(outgoing) = &mut self.outgoing else { return Time::NEVER };
-        let sent = std::mem::take(&mut outgoing.source.rest.lock().uncounted_bytes);
-        limits.pacing.count(now.time, outgoing.source.to, sent, 0, lease);
         outgoing.source.chunk_bytes = limits.snapshot_bytes(outgoing.source.to).max(share) / CHUNKS_IN_FLIGHT;
         outgoing.request_chunks(now.time, &mut self.output.chunks)
     }

@@ -117,7 +117,7 @@ impl Shard {
                 barrier.is_some_and(|barrier| self.replica.barrier_state(barrier) != BarrierState::Waiting)
                     || self.known(now, query).is_some()
             }
-            Awaited::Admission => !self.is_throttling(now),
+            Awaited::Admission => self.bottleneck(now).is_none(),
             Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.has_new_room(now),
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
         }

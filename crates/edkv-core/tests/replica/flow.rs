@@ -176,6 +176,38 @@ fn a_follower_that_is_no_faster_than_the_quorum_catches_up_under_a_flood() {
     assert!(lag < 500, "the follower lacks {lag} entries");
 }
 
+/// Floods disks of so many MiB a second that no node reports as busy, so only the bound on bytes in flight holds entries
+/// back. Returns the MiB a second taken, and node 2's greatest lag, once the window has filled and drained again.
+fn flood_unreported(disks: [u64; 2]) -> (u64, u64) {
+    let (mut group, mut flood) = (Group::new(), Client::default());
+    group.disk_rates.extend([(1, disks[0] << 20), (2, disks[1] << 20)]);
+    let mut flood_for = |millis| {
+        flood.taken = 0;
+        let lags = (0..millis).map(|_| {
+            flood.send(&mut group, 60);
+            group.tick();
+            group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap()
+        });
+        let lag = lags.max().unwrap();
+        ((u64::from(flood.taken) * VALUE.len() as u64 * 1000 / millis) >> 20, lag)
+    };
+    flood_for(2000);
+    flood_for(4000)
+}
+
+#[test]
+fn a_follower_that_is_a_little_slower_than_the_quorum_keeps_up_with_a_flood() {
+    let (rate, lag) = flood_unreported([40, 32]);
+    // The log keeps 4 MiB for a follower, which is 4,000 of these entries.
+    assert!(rate >= 28 && lag < 4000, "{rate} MiB a second, and a lag of {lag} entries");
+}
+
+#[test]
+fn a_follower_that_is_under_half_as_fast_as_the_quorum_does_not_slow_a_flood() {
+    let (rate, _) = flood_unreported([40, 12]);
+    assert!(rate >= 35, "{rate} MiB a second");
+}
+
 #[test]
 fn catching_up_starts_slowly_again_after_each_outage() {
     let (mut group, mut client) = (Group::new(), Client::default());

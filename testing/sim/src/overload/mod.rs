@@ -77,6 +77,8 @@ pub fn run(scenario: Scenario, seed: u64) -> Outcome {
     world.run_until(end);
 
     let mut outcome = world.io.outcome;
+    let replicas = world.nodes.iter().flat_map(|node| node.shards.values()).map(|(shard, _)| shard.replica());
+    outcome.at_home = replicas.filter(|it| it.config().preferred && it.serving(end).is_ok()).count();
     outcome.peer_packets = world.io.network.peer_packets;
     outcome.catch_up = (end - world.last_behind > SAMPLE_INTERVAL).then(|| world.last_behind - world.returned_at);
     outcome.shards.iter_mut().for_each(|shard| shard.end_outage(end));

@@ -24,6 +24,8 @@ pub struct Outcome {
     pub catch_up: Option<Duration>,
     /// How many snapshots were sent to their end.
     pub snapshots: u64,
+    /// How many shards were led by their home node at the end.
+    pub at_home: usize,
     /// In how many samples every replica was ready, and how many samples there were.
     pub(super) ready: (u64, u64),
     /// The sorted latencies of the quiet client's puts, and of all syncs.

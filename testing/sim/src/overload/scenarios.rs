@@ -146,7 +146,7 @@ impl Plan {
             shards: 6,
             keys: 2500,
             value_bytes: 4000,
-            ..Self::one_leader(40_000, (3500, 13_500), changes)
+            ..Self::one_leader(100_000, (3500, 18_500), changes)
         }
     }
 
