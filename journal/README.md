@@ -90,6 +90,7 @@ Each page begins where the one before fell short.
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put. It no longer [waits for a shard's lock](bounding-the-work-of-a-command.md).
 - [A limit must carry the usual load](a-limit-must-carry-the-usual-load.md): how the limits collapsed on a noisy machine.
 - [Overload in the simulator](overload-in-the-simulator.md): flow control over narrow links, the 2.2 s stall again, and five things that it had wrong.
+- [Pacing to the slower follower](pacing-to-the-slower-follower.md): why a follower stayed behind under a flood, and what it costs to wait for one.
 - [One flow control](one-flow-control.md): excess writes wait at their client. It supersedes the mechanisms of the next three pages.
 - [Catching up in an overload](catching-up-in-an-overload.md): windows narrow while a follower is behind.
 - [Making room on a crowded network](making-room-on-a-crowded-network.md): the beat slows when commits do, and returning nodes take turns.

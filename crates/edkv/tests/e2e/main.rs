@@ -15,6 +15,7 @@ mod disk;
 mod disk_space;
 mod dispatch;
 mod first_cluster;
+mod floods;
 mod full_memory;
 mod handovers;
 mod heavy_commands;
