@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Settings, Timing, Window, size};
+use crate::{Feed, Settings, Timing, Window, size};
 
 /// Why a cluster file was refused.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +63,9 @@ pub struct ClusterFile {
     /// The lease and the heartbeat interval.
     #[serde(default)]
     pub timing: Timing,
+    /// The change feed.
+    #[serde(default, skip_serializing_if = "Feed::is_off")]
+    pub feed: Feed,
     /// The nodes, in any order.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeEntry>,
@@ -102,8 +105,8 @@ impl ClusterFile {
 
     /// The initial settings of a cluster made from this file.
     pub fn settings(&self) -> Settings {
-        let Self { max_memory, move_rate, repair_after, window, timing, .. } = *self;
-        Settings { max_memory, move_rate, repair_after, window, timing }
+        let Self { max_memory, move_rate, repair_after, window, timing, feed, .. } = *self;
+        Settings { max_memory, move_rate, repair_after, window, timing, feed }
     }
 
     /// Reads and validates the file at `path`.

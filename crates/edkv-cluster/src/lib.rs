@@ -46,6 +46,6 @@ pub use file::{ClusterFile, Error, NodeEntry};
 pub use homes::Homes;
 pub use placement::{ClusterId, Node, NodeState, Placement, RemovedNode, ShardPlacement};
 pub use repair::{Health, NodeHealth, RepairState};
-pub use settings::{Settings, Timing, Window};
+pub use settings::{Feed, Settings, Timing, Window};
 pub use update::Update;
 pub use validate::MAX_SHARDS;

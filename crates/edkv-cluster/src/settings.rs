@@ -36,6 +36,9 @@ pub struct Settings {
     pub window: Window,
     /// The lease and the heartbeat interval.
     pub timing: Timing,
+    /// The change feed.
+    #[serde(default)]
+    pub feed: Feed,
 }
 
 impl Default for Settings {
@@ -46,6 +49,7 @@ impl Default for Settings {
             repair_after: Some(Duration::from_secs(60)),
             window: Window::default(),
             timing: Timing::default(),
+            feed: Feed::default(),
         }
     }
 }
@@ -92,6 +96,22 @@ impl Timing {
     /// How often heartbeats are sent: every `heartbeat`, or more often if the lease is short.
     pub fn heartbeat_interval(&self) -> Duration {
         self.heartbeat.min(self.lease / MIN_HEARTBEATS_PER_LEASE)
+    }
+}
+
+/// The settings of the change feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Feed {
+    /// The bytes of changes that each shard keeps. At 0 the feed is off.
+    #[serde(with = "size")]
+    pub keep: u64,
+}
+
+impl Feed {
+    /// Whether no changes are kept.
+    pub fn is_off(&self) -> bool {
+        self.keep == 0
     }
 }
 

@@ -8,7 +8,8 @@ pub(crate) fn serialize<S: Serializer>(bytes: &u64, serializer: S) -> Result<S::
         return serializer.serialize_u64(*bytes);
     }
     let units = [(GIB, "GiB"), (MIB, "MiB"), (KIB, "KiB")];
-    let (unit, name) = units.into_iter().find(|&(unit, _)| bytes.is_multiple_of(unit)).unwrap_or((1, "B"));
+    let (unit, name) =
+        units.into_iter().find(|&(unit, _)| *bytes >= unit && bytes.is_multiple_of(unit)).unwrap_or((1, "B"));
     serializer.collect_str(&format_args!("{}{name}", bytes / unit))
 }
 

@@ -21,6 +21,7 @@ fn cluster(shards: u32, replicas: usize, zone_sizes: &[usize], leader_zones: &[&
         max_memory: None,
         move_rate: ClusterFile::usual_move_rate(),
         repair_after: ClusterFile::usual_repair_after(),
+        feed: Default::default(),
         window: Default::default(),
         timing: Default::default(),
         nodes: ('a'..).zip(zone_sizes).flat_map(|(zone, &size)| (0..size).map(move |n| node(zone, n))).collect(),

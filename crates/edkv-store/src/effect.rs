@@ -40,6 +40,8 @@ pub(crate) enum Kind {
     Clear,
     /// Sets or removes members of a sorted set. Removing the last member deletes the key.
     Members,
+    /// Changes no key. Holds the setting of the change feed or, in a snapshot, some of the changes that it keeps.
+    Feed,
 }
 
 /// The newest format of effects and snapshot chunks that this build reads and writes.
@@ -54,7 +56,7 @@ impl Kind {
     pub(crate) fn format_version(self) -> u32 {
         match self {
             Self::String | Self::Fields | Self::Expiry | Self::Copy | Self::Delete | Self::Clear => 1,
-            Self::Members => 2,
+            Self::Members | Self::Feed => 2,
         }
     }
 }

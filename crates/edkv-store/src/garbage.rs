@@ -1,17 +1,23 @@
 //! Deferred freeing of the values that a commit replaced.
 
+use std::sync::Arc;
+
+use crate::feed::Block;
 use crate::record::Record;
 use crate::table::prefetch::PREFETCH_KEYS;
 use crate::transaction::Undo;
 
 /// Freeing more than this many bytes of collections may take a millisecond.
 const LARGE_BYTES: usize = 1 << 20;
+/// The same for blocks of the feed.
+const MANY_BLOCKS: usize = 1024;
 
 /// Memory that the store no longer needs. Drop it after releasing the shard's lock.
 #[derive(Default)]
 pub struct Garbage {
     small: Vec<Record>,
     large: Vec<Undo>,
+    blocks: Vec<Arc<Block>>,
     /// The bytes of indexed collections so far. These are slow to free, because each element is an allocation.
     collection_bytes: usize,
 }
@@ -19,12 +25,16 @@ pub struct Garbage {
 impl Garbage {
     /// Whether there is nothing to free.
     pub fn is_empty(&self) -> bool {
-        self.small.is_empty() && self.large.is_empty()
+        self.small.is_empty() && self.large.is_empty() && self.blocks.is_empty()
     }
 
     /// Whether freeing may be slow, as after `FLUSHALL`, and so belongs on a background thread.
     pub fn is_large(&self) -> bool {
-        !self.large.is_empty()
+        !self.large.is_empty() || self.blocks.len() > MANY_BLOCKS
+    }
+
+    pub(crate) fn keep_block(&mut self, block: Arc<Block>) {
+        self.blocks.push(block);
     }
 
     pub(crate) fn keep(&mut self, undo: Undo) {

@@ -26,6 +26,7 @@
 //! | `types/` | One folder for each data type, with its value, effects and commands |
 //! | `transaction/` | Turns the writes of a command or `MULTI` into one effect, within the limits; and undoes them |
 //! | `effect` | The encoding of log entries and snapshot chunks |
+//! | `feed/` | The newest committed effects, and their form in a reply to `XREAD` |
 //! | `keyspace` | The keys, and the undo log of the speculative entries |
 //! | `table/`, `record` | A copy-on-write hash table, and the key-value records in it |
 //! | `work` | The bound on the time that one call may take |
@@ -35,6 +36,7 @@
 
 mod commands;
 mod effect;
+mod feed;
 mod garbage;
 mod glob;
 mod keyspace;
@@ -50,6 +52,7 @@ mod work;
 
 pub use commands::{COMMANDS, Spec, fits_arity, lookup};
 pub use effect::{DecodeError, Effect, FORMAT_VERSION, MAX_EFFECT_BYTES, split_chunk, strings_in, validate};
+pub use feed::{Feed, FeedChange, FeedChanges, FeedSetting, Stale};
 pub use garbage::Garbage;
 pub use scan::{CURSOR_BITS, Scan};
 pub use snapshot::Snapshot;

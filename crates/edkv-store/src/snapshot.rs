@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::sync::Arc;
 
 use crate::effect::{Change, encode};
+use crate::feed::FeedSnapshot;
 use crate::record::{Indexed, Record};
 use crate::table::{Reader, Table};
 
@@ -12,6 +13,7 @@ const CHUNK_BYTES: usize = 256 << 10;
 
 /// A store's committed state at one moment. A snapshot shares memory with the store, and releases it as it is read.
 pub struct Snapshot {
+    feed: FeedSnapshot,
     records: LazyCell<Reader, Box<dyn FnOnce() -> Reader + Send>>,
     /// The collection in which the last chunk ended, and its remaining elements.
     unfinished: Option<(Arc<Indexed>, Reader)>,
@@ -21,8 +23,18 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// [`Self::next_chunk`] calls `committed` later, outside the shard's lock.
-    pub(crate) fn new(committed: impl FnOnce() -> Table + Send + 'static, token: Arc<()>) -> Self {
-        Self { records: LazyCell::new(Box::new(|| committed().into_reader())), unfinished: None, token: Some(token) }
+    pub(crate) fn new(committed: impl FnOnce() -> Table + Send + 'static, feed: FeedSnapshot, token: Arc<()>) -> Self {
+        Self {
+            feed,
+            records: LazyCell::new(Box::new(|| committed().into_reader())),
+            unfinished: None,
+            token: Some(token),
+        }
+    }
+
+    /// Leaves out the feed. Its ids mean nothing in another history, so it has no place in a backup.
+    pub fn keys_only(self) -> Self {
+        Self { feed: FeedSnapshot::default(), ..self }
     }
 
     /// Replaces the contents of `chunk` with about 256 KiB for [`Store::load_chunk`](crate::Store::load_chunk). At the
@@ -35,6 +47,7 @@ impl Snapshot {
     pub fn next_chunk_of(&mut self, bytes: usize, chunk: &mut Vec<u8>) -> bool {
         let bytes = bytes.clamp(1, CHUNK_BYTES);
         chunk.clear();
+        while chunk.len() < bytes && self.feed.write_next(chunk) {}
         while chunk.len() < bytes {
             if let Some((record, mut elements)) = self.unfinished.take() {
                 if write_elements(&record, &mut elements, bytes, chunk) {

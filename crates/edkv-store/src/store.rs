@@ -6,7 +6,8 @@ use edkv_wire::resp::Writer;
 use smallvec::SmallVec;
 
 use crate::commands::Spec;
-use crate::effect::{Change, DecodeError, Effect, decode, decode_checked, validate};
+use crate::effect::{Change, DecodeError, Effect, Kind, decode, decode_checked, validate};
+use crate::feed::Feed;
 use crate::garbage::Garbage;
 use crate::keyspace::Keyspace;
 use crate::record::Record;
@@ -21,6 +22,7 @@ use crate::work::{TooMuchWork, Work};
 /// One replica's copy of one shard's keys.
 pub struct Store {
     keyspace: Keyspace,
+    feed: Feed,
     watches: Watches,
     scratch: Scratch,
     /// Every unfinished [`Snapshot`] holds a clone.
@@ -59,7 +61,8 @@ impl Store {
         let hasher = Hasher { seed };
         // Clients see the random choices, so the choices must not reveal the seed.
         let scratch = Scratch::new(hasher.hash(b"random choices"));
-        Self { keyspace: Keyspace::new(hasher), watches: Watches::default(), scratch, snapshots: Arc::default() }
+        let (feed, watches, snapshots) = Default::default();
+        Self { keyspace: Keyspace::new(hasher), feed, watches, scratch, snapshots }
     }
 
     /// Runs one command speculatively, and writes its reply to `out`. `args[0]` is the command's name, and is ignored.
@@ -118,6 +121,18 @@ impl Store {
     /// Commits several effects, much faster than one at a time. Stops when `work` is spent, and returns the index of
     /// the first effect not applied. Committing speculation costs no work.
     pub fn commit_all<'a>(
+        &mut self,
+        effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
+        work: &mut Work,
+    ) -> Result<(Garbage, Option<u64>), CommitError> {
+        let (mut garbage, first_left) = self.commit_keys(effects.clone(), work)?;
+        for (index, effect) in effects.take_while(|&(index, _)| Some(index) != first_left) {
+            self.feed.commit(index, effect, &mut garbage);
+        }
+        Ok((garbage, first_left))
+    }
+
+    fn commit_keys<'a>(
         &mut self,
         mut effects: impl Iterator<Item = (u64, &'a Effect)> + Clone,
         work: &mut Work,
@@ -207,7 +222,7 @@ impl Store {
 
     /// Captures the committed state, which can then be read on any thread.
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot::new(self.keyspace.committed(), self.snapshots.clone())
+        Snapshot::new(self.keyspace.committed(), self.feed.snapshot(), self.snapshots.clone())
     }
 
     /// Whether a snapshot is being read. If so, a write may not free the value that it replaces.
@@ -215,14 +230,28 @@ impl Store {
         Arc::strong_count(&self.snapshots) > 1
     }
 
-    /// Loads one chunk of a snapshot. Chunks may come in any order. The store must hold nothing but other chunks.
+    /// Loads one chunk of a snapshot. The store must hold nothing but earlier chunks. Without a feed, any order will do.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
         validate(chunk)?;
         let table = &mut self.keyspace.table;
         for (change, encoded) in decode::<Change>(chunk) {
-            change.apply(table, table.key(change.key), || encoded.into());
+            if change.kind == Kind::Feed {
+                self.feed.load(change.body, &mut Garbage::default());
+            } else {
+                change.apply(table, table.key(change.key), || encoded.into());
+            }
         }
         Ok(())
+    }
+
+    /// The feed of committed changes.
+    pub fn feed(&self) -> &Feed {
+        &self.feed
+    }
+
+    /// Stops the feed from growing while the node `is_full`. It then drops changes sooner than its setting says.
+    pub fn limit_feed(&mut self, is_full: bool) {
+        self.feed.note_memory(is_full);
     }
 
     /// Starts to watch `key`.
@@ -278,10 +307,10 @@ impl Store {
         self.len() == 0
     }
 
-    /// The heap bytes of the keys and values, speculation included. A copy of a collection counts in full, because it
-    /// shares its elements only until a restart.
+    /// The heap bytes of the keys, the values and the feed, speculation included. A copy of a collection counts in full,
+    /// because it shares its elements only until a restart.
     pub fn memory(&self) -> usize {
-        self.keyspace.table.memory()
+        self.keyspace.table.memory() + self.feed.memory()
     }
 
     /// The heap bytes of the undo log, which [`Self::memory`] does not include.

@@ -47,7 +47,7 @@ impl Watches {
             return;
         }
         for (change, _) in decode::<Change>(effect) {
-            if !matches!(change.kind, Kind::Delete | Kind::Clear) {
+            if !matches!(change.kind, Kind::Delete | Kind::Clear | Kind::Feed) {
                 self.0.remove(change.key);
             }
         }

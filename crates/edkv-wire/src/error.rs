@@ -33,6 +33,9 @@ pub enum ErrorReply {
     /// A `DURABLE` write may or may not have survived.
     #[error("UNKNOWN {0}")]
     Unknown(Cow<'static, str>),
+    /// The feed cannot continue from the consumer's position without a gap.
+    #[error("STALE {0}")]
+    Stale(Cow<'static, str>),
     /// Bad input. Nothing changed.
     #[error("ERR {0}")]
     Err(Cow<'static, str>),
@@ -86,6 +89,7 @@ impl ErrorReply {
             }),
             "TIMEOUT" => Self::Timeout(words()),
             "UNKNOWN" => Self::Unknown(words()),
+            "STALE" => Self::Stale(words()),
             "ERR" => Self::Err(words()),
             _ => return None,
         })

@@ -5,6 +5,7 @@
 //! command was applied, and a node's view of the cluster ([`ShardInfo`]) and of itself ([`status`]).
 
 mod error;
+mod feed;
 mod receipt;
 pub mod resp;
 mod slots;
@@ -12,6 +13,7 @@ pub mod status;
 mod topology;
 
 pub use error::{ErrorReply, Loss};
+pub use feed::{BadFeedId, FeedId, feed_name, history_of_feed};
 pub use receipt::{BadReceipt, Receipt, ReceiptText};
 pub use slots::{SLOTS, key_for_shard, shard_of, slot, slots_of};
 pub use topology::{NodeInfo, ShardInfo};

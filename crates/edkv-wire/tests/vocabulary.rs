@@ -40,6 +40,7 @@ fn errors_are_read_back_and_only_three_are_refusals() {
         (ErrorReply::ClusterDown("why".into()), "CLUSTERDOWN why", true),
         (ErrorReply::Lost(loss), "LOST 3 41 0000000000000001-2-5-42 a failover", false),
         (ErrorReply::Timeout("why".into()), "TIMEOUT why", false),
+        (ErrorReply::Stale("why".into()), "STALE why", false),
         (ErrorReply::Unknown("why".into()), "UNKNOWN why", false),
         (ErrorReply::Err("why".into()), "ERR why", false),
         (ErrorReply::Other("MOVED nowhere".into()), "MOVED nowhere", false),

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_cluster::{ClusterFile, Timing, Window};
+use edkv_cluster::{ClusterFile, Feed, Timing, Window};
 
 /// A node gains little from more threads than this.
 const MAX_FAIR_SHARE: usize = 8;
@@ -36,6 +36,8 @@ pub struct Options {
     pub window: Window,
     /// As in the cluster file.
     pub timing: Timing,
+    /// As in the cluster file.
+    pub feed: Feed,
     /// As in the cluster file.
     pub max_memory: Option<u64>,
     /// As in the cluster file.
@@ -82,6 +84,7 @@ impl Options {
             leader_zones: Vec::new(),
             window: Window::default(),
             timing: Timing::default(),
+            feed: Feed::default(),
             max_memory: None,
             repair_after: ClusterFile::usual_repair_after(),
             threads: Threads::FairShare,

@@ -15,6 +15,7 @@ use serde_bytes::ByteBuf;
 use super::files::{Identity, load_placement};
 use super::members::{agree, find_group_without_quorum};
 use super::{Answer, Error, Request, Shortfall, Stage, Volume, owner};
+use crate::rebalance::feed_setting;
 use crate::replica::{FirstReplica, create_replicas};
 
 /// Takes one node from an empty disk to the sealed stage. After any disk error, treat the node as crashed.
@@ -179,10 +180,12 @@ impl Newcomer {
         let (number, mut stores) = (self.check(placement)?, std::mem::take(&mut self.loaded).stores);
         edkv_log::erase(&*volume.disk(false)?)?;
         let (mut log, _) = volume.open_log(&owner(placement, number))?;
-        let replicas = placement.groups_on(number).map(|shard| FirstReplica {
-            shard,
-            voters: placement.group(shard).replicas.iter().copied().map(NodeId).collect(),
-            chunks: stores.remove(&shard).into_iter().flat_map(into_chunks),
+        let replicas = placement.groups_on(number).map(|shard| {
+            let (store, feed) = (stores.remove(&shard), feed_setting(placement, shard));
+            // The feed of a shard without keys has all of the shard's changes, and can be read from `0-0`.
+            let feed = (store.is_none() && feed.keep > 0).then(|| feed.first_chunk());
+            let voters = placement.group(shard).replicas.iter().copied().map(NodeId).collect();
+            FirstReplica { shard, voters, chunks: feed.into_iter().chain(store.into_iter().flat_map(into_chunks)) }
         });
         Ok(create_replicas(&mut log, HistoryId(placement.cluster_id.0), replicas)?)
     }

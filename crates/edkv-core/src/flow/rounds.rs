@@ -6,7 +6,7 @@
 use ed_raft::Time;
 
 use super::Load;
-use super::tuning::BATCH_INTERVAL;
+use super::tuning::{BATCH_INTERVAL, FOLLOWED_INTERVAL};
 use crate::replica::Urgency;
 
 /// The times of one replication thread's rounds.
@@ -23,6 +23,7 @@ impl Rounds {
         match urgency {
             Urgency::Idle => Time::NEVER,
             Urgency::Writes => now.next_multiple_of(BATCH_INTERVAL),
+            Urgency::Followed => now.next_multiple_of(FOLLOWED_INTERVAL),
             Urgency::Awaited => {
                 if self.awaited_at < now {
                     self.awaited_at = now.max(self.awaited_at + self.load.sync_interval());

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use ed_raft::{Boot, Config, NodeId, Window};
 use edkv_cluster::{Node, Placement, Settings, Timing};
 use edkv_log::Recovered;
+use edkv_store::FeedSetting;
 
 use super::Host;
 use crate::replica::{RecoveryError, Shard, Start, Target};
@@ -74,9 +75,16 @@ pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
 fn apply_placement(shard: &mut Shard, placement: &Placement, home: &Node) {
     let placed = placement.group(shard.number());
     shard.configure(protocol_config(placement, shard.number()));
+    shard.configure_feed(feed_setting(placement, shard.number()));
     shard.set_home(NodeId(home.number));
     let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
     shard.set_target(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });
+}
+
+/// The setting for the feed of `group`. The meta group has no feed.
+pub(crate) fn feed_setting(placement: &Placement, group: u32) -> FeedSetting {
+    let keep = if group == placement.meta_group_number() { 0 } else { placement.settings.feed.keep };
+    FeedSetting { keep, version: placement.version }
 }
 
 fn ids(numbers: &[u32]) -> Vec<NodeId> {

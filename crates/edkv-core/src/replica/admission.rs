@@ -97,6 +97,8 @@ impl Shard {
         if self.flow.limit.is_some() {
             // Writers will soon be waiting for these to commit.
             self.schedule(Urgency::Awaited);
+        } else if self.urgency < Urgency::Followed && self.is_followed(now) {
+            self.schedule(Urgency::Followed);
         } else if self.urgency < Urgency::Writes {
             self.schedule(self.urgency_of_unsent(now));
         }

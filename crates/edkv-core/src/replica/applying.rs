@@ -28,7 +28,7 @@ impl Shard {
         let leading = self.replica.leading();
         let has_stepped_down = std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading);
         if has_stepped_down {
-            self.flow = Default::default();
+            (self.flow, self.feed.proposed) = Default::default();
         }
         self.is_undoing = (self.is_undoing || has_stepped_down) && !self.store.undo(&mut work);
         if !self.is_undoing {
@@ -56,6 +56,7 @@ impl Shard {
     }
 
     fn apply(&mut self, mut work: Work) {
+        self.store.limit_feed(self.budget.free_for_keys == 0);
         let effects = self.replica.unapplied().map(|(index, effect)| (index.0, effect));
         let (garbage, first_left) = match self.store.commit_all(effects, &mut work) {
             Ok(outcome) => outcome,

@@ -17,7 +17,7 @@ const FOLLOWER_OUT_OF_MEMORY: &str = "OOM command not allowed when a follower's 
 /// A replica's memory use, in bytes. Memory that entries share with keys counts twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// The keys and values.
+    /// The keys and values, and the changes that the feed keeps.
     pub keys: u64,
     /// On a leader, the entries that are speculative or unflushed, and their undo records.
     pub window: u64,
@@ -37,6 +37,8 @@ pub struct Usage {
 pub struct Budget {
     /// How many more bytes the node's keys may take.
     pub free_for_keys: u64,
+    /// The most that a leader lets its shard's feed keep, whatever `feed.keep` says.
+    pub feed: u64,
     /// A write that would raise [`Usage::window`] above this is blocked.
     pub window: Option<u64>,
     /// Incoming entries that would raise [`Usage::unflushed`] above this are dropped. The leader resends them.
@@ -57,6 +59,7 @@ impl Default for Budget {
         let (window, unflushed, retained, snapshot) = Default::default();
         Self {
             free_for_keys: u64::MAX,
+            feed: u64::MAX,
             window,
             unflushed,
             retained,

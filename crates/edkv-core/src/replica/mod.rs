@@ -10,6 +10,7 @@ mod applying;
 mod budget;
 mod checkpoint;
 mod disk_space;
+mod feed;
 mod fence;
 mod leader_transfer;
 mod moving;
@@ -37,6 +38,8 @@ pub use self::admission::Throttled;
 pub use self::budget::{Budget, Usage};
 pub use self::checkpoint::Checkpoint;
 pub use self::disk_space::{DISK_FULL, DiskLimits};
+pub use self::feed::FeedError;
+use self::feed::FeedState;
 use self::fence::Fence;
 pub use self::fence::StepError;
 use self::leader_transfer::LeaderTransfer;
@@ -141,6 +144,8 @@ pub enum Urgency {
     Idle,
     /// There may be writes to replicate, but no client is waiting for them.
     Writes,
+    /// There are writes to replicate, and a consumer of the feed is waiting for them.
+    Followed,
     /// A client is waiting for a round trip to a majority.
     Awaited,
     /// Another replica is waiting for a response.
@@ -159,6 +164,7 @@ pub struct Shard {
     is_undoing: bool,
     leader_transfer: LeaderTransfer,
     moving: Moving,
+    feed: FeedState,
     reports: Reports,
     /// The log's finding about the disk at startup.
     boot: Boot,
@@ -358,6 +364,7 @@ impl Shard {
         }
         self.transfer_leadership(now);
         self.update_store(self.slice(false));
+        self.log_feed_setting(now);
         let expire_at = self.expire(now);
         let next_chunk_at = self.drive_transfers(now, may_transfer, limits);
         self.gather_writes();

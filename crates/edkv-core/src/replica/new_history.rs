@@ -52,7 +52,7 @@ impl Shard {
     pub fn export(&mut self) -> Option<Export> {
         self.update_store(Work::UNLIMITED);
         let receipt = self.replica.committed_meta().receipt().filter(|_| !self.is_halted())?;
-        Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot() })
+        Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot().keys_only() })
     }
 
     /// Begins the history that this replica is fenced for, from all its data, including the uncommitted tail.
@@ -77,7 +77,7 @@ impl Shard {
         self.is_superseded = true;
         self.keep_tail();
         let as_of = self.for_client(ed_raft::Receipt { history, epoch: last.term, index: last.index });
-        Some(Export { as_of, keys: self.store.snapshot() })
+        Some(Export { as_of, keys: self.store.snapshot().keys_only() })
     }
 
     /// Empties a superseded replica, keeping only its fence. Call this after saving the orphaned data.

@@ -223,6 +223,7 @@ impl Shard {
             is_undoing: false,
             leader_transfer: LeaderTransfer::default(),
             moving: Moving::default(),
+            feed: Default::default(),
             reports: Reports::new(now),
             boot,
             fence: replay.fence,

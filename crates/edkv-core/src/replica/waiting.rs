@@ -6,7 +6,7 @@
 use std::task::Waker;
 
 use ed_raft::{Barrier, BarrierState, Cut, Fate, Refusal, SyncError, Time};
-use edkv_wire::{Loss, Receipt};
+use edkv_wire::{FeedId, Loss, Receipt};
 
 use super::serving::for_protocol;
 use super::{Now, Shard, Urgency};
@@ -50,6 +50,8 @@ pub enum Awaited {
     EndOf(Refusal),
     /// The shard no longer [throttles](super::Throttled) writes.
     Admission,
+    /// The feed has a change after this id, or can no longer be read. Without an id: the feed is no longer starting.
+    Feed(Option<FeedId>),
 }
 
 /// A blocked client.
@@ -94,7 +96,13 @@ impl Shard {
     /// Wakes `waker` when `awaited` holds, or at `until`.
     pub fn wake_for(&mut self, client: u64, awaited: Awaited, until: Time, waker: Waker) {
         self.waiters.push(Waiter { client, awaited, until, waker });
-        self.schedule(Urgency::Awaited);
+        // A consumer needs no round trip of its own. The next poll only has to learn the deadline.
+        self.schedule(if matches!(awaited, Awaited::Feed(Some(_))) { Urgency::Writes } else { Urgency::Awaited });
+    }
+
+    /// Whether a consumer of the feed is blocked.
+    pub(super) fn has_feed_waiter(&self) -> bool {
+        self.waiters.iter().any(|waiter| matches!(waiter.awaited, Awaited::Feed(_)))
     }
 
     /// Drops the wakers of a disconnected client.
@@ -118,6 +126,7 @@ impl Shard {
                     || self.known(now, query).is_some()
             }
             Awaited::Admission => self.bottleneck(now).is_none(),
+            Awaited::Feed(seen) => self.has_feed_moved(now, seen),
             Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.has_new_room(now),
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
         }

@@ -138,7 +138,12 @@ impl<'a> Connection<'a> {
             {
                 return Poll::Ready(Ok(Next::Yield));
             }
-            if self.at_end || !self.session.wants_input() {
+            if self.at_end {
+                self.session.stop_awaiting_changes();
+            }
+            // Only a read shows that the client of a blocked `XREAD` has left.
+            let may_have_left = self.session.awaits_changes() && self.input.unread().len() < READ_BYTES;
+            if self.at_end || !(self.session.wants_input() || may_have_left) {
                 return Poll::Pending;
             }
 

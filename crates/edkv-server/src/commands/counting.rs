@@ -102,7 +102,10 @@ impl Session {
     #[inline]
     pub(super) fn time_request(&mut self, input: &[u8], offset: usize) {
         self.counting.last_request = None;
-        if self.is_blocked {
+        if self.awaits_changes() {
+            // As in Redis, the time for which `XREAD` blocks does not make it slow.
+            self.counting.started = None;
+        } else if self.is_blocked {
             self.counting.started.get_or_insert(self.now.time);
         } else if let Some(started) = self.counting.started.take() {
             self.log_if_slow(&input[offset..], clock::now().time - started);

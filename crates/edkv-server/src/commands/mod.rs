@@ -12,6 +12,7 @@ mod access;
 mod client;
 mod cluster;
 mod counting;
+mod feed;
 mod info;
 mod keyed;
 mod keyspace;

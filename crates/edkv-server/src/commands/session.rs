@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 
 use super::access::Login;
 use super::counting::Counting;
+use super::feed::BlockedRead;
 use super::keyed::is_error;
 use super::keyspace::KeysProgress;
 use super::replies::Replies;
@@ -65,6 +66,8 @@ pub(crate) struct Session {
     pub(super) is_blocked: bool,
     /// The shard that last blocked a command.
     pub(super) blocked_on: Option<u32>,
+    /// Set if the blocked command is an `XREAD` that has found no changes yet.
+    pub(super) blocked_read: Option<BlockedRead>,
     /// The blocked command is only yielding to other connections, and may run again at the next poll.
     pub(super) is_yielding: bool,
     /// The blocked command is heavy, and needs a permit (`client/pacing.rs`).
@@ -105,6 +108,7 @@ impl Session {
             write_rate: WriteRate::default(),
             is_blocked: false,
             blocked_on: None,
+            blocked_read: None,
             is_yielding: false,
             needs_permit: false,
             has_permit: false,

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use edkv_store::{Spec, fits_arity, lookup};
 use edkv_wire::resp::Writer;
 
+use super::feed::streams_in;
 use super::{Args, Session, Stop, bad_input};
 
 /// The most names that one `COMMAND INFO` may ask about.
@@ -38,6 +39,8 @@ pub(super) const IMMEDIATE: Flags = 1 << 4;
 /// As in Redis: the position of the first key, that of the last key or -1, and the step between keys.
 type Keys = [i32; 3];
 pub(super) const NO_KEYS: Keys = [0, 0, 0];
+/// The keys follow `STREAMS`, so they have no fixed position.
+const STREAM_KEYS: Keys = [-1, 0, 0];
 const FIRST_KEY: Keys = [1, 1, 1];
 const ALL_KEYS: Keys = [1, -1, 1];
 
@@ -69,6 +72,8 @@ static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
         row("ed.fate", -3, DATA | NO_MULTI, FIRST_KEY, Session::fate),
         Command { name: "ed.mark", arity: 2, flags: DATA, keys: FIRST_KEY, handler: Handler::Mark },
         row("ed.scan", -3, DATA | NO_MULTI, FIRST_KEY, Session::scan_shard),
+        row("ed.feed", 2, DATA | NO_MULTI, FIRST_KEY, Session::locate_feed),
+        row("xread", -4, DATA | NO_MULTI, STREAM_KEYS, Session::read_feed),
         row("ed.hold", 2, NONE, NO_KEYS, Session::set_block_limit),
         row("ed.resume", 2, NONE, NO_KEYS, Session::resume),
         row("ed.init", 3, ADMIN | NO_MULTI, NO_KEYS, Session::init),
@@ -162,6 +167,7 @@ impl Command {
         match (self.handler, self.keys) {
             (Handler::Store(spec), _) => spec.keys(args).collect(),
             (_, NO_KEYS) => Vec::new(),
+            (_, STREAM_KEYS) => streams_in(args).to_vec(),
             (_, [first, last, step]) => {
                 let end = if last < 0 { args.len() } else { last as usize + 1 };
                 args[first as usize..end].iter().copied().step_by(step as usize).collect()
@@ -175,13 +181,16 @@ impl Command {
         out.array(10);
         out.bulk(self.name);
         out.int(self.arity.into());
-        let is_movable = matches!(self.handler, Handler::Store(spec) if spec.has_movable_keys());
+        let is_movable =
+            self.keys == STREAM_KEYS || matches!(self.handler, Handler::Store(spec) if spec.has_movable_keys());
         out.set(1 + usize::from(is_movable));
         out.simple(if self.has(WRITE) { "write" } else { "fast" });
         if is_movable {
             out.simple("movablekeys");
         }
-        self.keys.into_iter().for_each(|position| out.int(position.into()));
+        (if self.keys == STREAM_KEYS { NO_KEYS } else { self.keys })
+            .into_iter()
+            .for_each(|position| out.int(position.into()));
         // ACL categories, tips, key specifications and subcommands are all empty.
         (0..4).for_each(|_| out.array(0));
     }

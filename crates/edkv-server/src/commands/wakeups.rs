@@ -12,6 +12,7 @@ pub(super) enum Ticket {
     Wait(u64),
 }
 
+#[derive(Clone)]
 pub(super) struct Wakeups(Arc<Mutex<Shared>>);
 
 struct Shared {

@@ -109,6 +109,8 @@ impl Shares {
         let garbage = if is_freeing { heap.saturating_sub(usage.keys) } else { 0 };
         Budget {
             free_for_keys: self.for_keys().saturating_sub(usage.keys),
+            // The feeds count as keys, and leave at least half of that share to the keys themselves.
+            feed: self.keys / 2 / replicas.max(1),
             window: part(usage.window + garbage.min(excess), log),
             // Twice the windows' share, so that a follower whose disk keeps up with one leader's never drops entries.
             unflushed: part(usage.unflushed, 2 * log),
@@ -144,7 +146,8 @@ mod tests {
     fn only_a_share_that_is_used_up_limits_a_replica() {
         let shares = Shares::of(256 * MIB);
         let calm = budget(shares, keys(60), 100);
-        assert_eq!(calm, Budget { free_for_keys: 84 * MIB, free_for_snapshots: 100 * MIB, ..Budget::default() });
+        let feed = 72 * MIB / 64;
+        assert_eq!(calm, Budget { free_for_keys: 84 * MIB, free_for_snapshots: 100 * MIB, feed, ..Budget::default() });
         let busy = budget(shares, Usage { window: 16 * MIB, ..Usage::default() }, 100);
         assert_eq!((busy.window, busy.retained), (Some(128 << 10), None));
     }
@@ -157,7 +160,7 @@ mod tests {
         assert!(busy.window.is_some() && busy.snapshot.is_none());
         assert_eq!(
             budget(shares, keys(500), 510),
-            Budget { free_for_keys: 0, free_for_snapshots: 0, ..Budget::default() }
+            Budget { free_for_keys: 0, free_for_snapshots: 0, feed: 72 * MIB / 64, ..Budget::default() }
         );
     }
 

@@ -16,6 +16,7 @@ pub(crate) use self::queue::SharedQueue;
 pub(crate) use self::undo::Undo;
 use crate::commands::{Error, Spec};
 use crate::effect::{Change, Effect, FORMAT_VERSION, Kind, MAX_EFFECT_BYTES, encode};
+use crate::feed::FeedSetting;
 use crate::keyspace::Keyspace;
 use crate::record::Record;
 use crate::table::{Key, Table};
@@ -170,6 +171,11 @@ impl<'a> Transaction<'a> {
         } else if let Err(abort) = self.write(Change::CLEAR) {
             self.abort.get_or_insert(abort);
         }
+    }
+
+    /// Changes the feed's setting, from the commit of this entry on. The transaction must do nothing else.
+    pub fn set_feed(&mut self, setting: FeedSetting) {
+        self.abort = self.write(Change::feed(&setting.to_body(self.context.index))).err();
     }
 
     /// Deletes expired keys, until `budget` of them are gone or a tenth as many leaves have been searched.

@@ -13,7 +13,7 @@ use crate::effect::{Change, Kind};
 use crate::record::{NEVER, Record};
 use crate::table::{Key, Reader, Table};
 use crate::transaction::Undo;
-use crate::work;
+use crate::{feed, work};
 
 /// A key's value, as commands read it.
 pub(crate) enum Value<'a> {
@@ -36,7 +36,7 @@ impl<'a> Value<'a> {
         match change.kind {
             Kind::String => Self::String(change.body),
             Kind::Fields => Self::Hash(hash::Fields::Packed(change.body)),
-            Kind::Members | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear => {
+            Kind::Members | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear | Kind::Feed => {
                 unreachable!("no record is packed from these")
             }
         }
@@ -134,6 +134,7 @@ impl Change<'_> {
             Kind::Copy => Undo::replace(table, key, table.get(table.key(self.body)).map(relabel)),
             Kind::Delete => Undo::replace(table, key, None),
             Kind::Clear => Undo::Cleared(Box::new(std::mem::replace(table, Table::new(table.hasher())))),
+            Kind::Feed => Undo::Nothing,
         }
     }
 
@@ -141,7 +142,7 @@ impl Change<'_> {
     pub(crate) fn cost(&self, table: &Table) -> usize {
         let get = |key| table.get(table.key(key));
         let rewriting = match self.kind {
-            Kind::String | Kind::Delete | Kind::Clear => 0,
+            Kind::String | Kind::Delete | Kind::Clear | Kind::Feed => 0,
             Kind::Expiry => work::repack(get(self.key)),
             Kind::Copy => work::repack(get(self.body)) + work::lookup(self.body),
             Kind::Fields => hash::effect::cost(self.body, get(self.key)),
@@ -155,6 +156,7 @@ impl Change<'_> {
         match self.kind {
             Kind::Fields => hash::effect::is_valid(self.body),
             Kind::Members => zset::effect::is_valid(self.body),
+            Kind::Feed => feed::is_valid(self.body),
             Kind::String | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear => true,
         }
     }
@@ -165,7 +167,7 @@ impl Change<'_> {
             Kind::String | Kind::Copy => true,
             Kind::Fields => hash::effect::sets_a_field(self.body),
             Kind::Members => zset::effect::sets_a_member(self.body),
-            Kind::Expiry | Kind::Delete | Kind::Clear => false,
+            Kind::Expiry | Kind::Delete | Kind::Clear | Kind::Feed => false,
         }
     }
 }

@@ -198,7 +198,7 @@ fn the_encoding_of_members_is_fixed_and_needs_format_2() {
     ];
     assert_eq!(*leader.uncommitted[0].1, changes.concat());
     assert_eq!(validate(b"\x06\x01z\0\x0c\x01a\x01\0\0\0\0\0\0\xf8\x7f\0"), Err(DecodeError::Malformed), "NaN");
-    assert_eq!(validate(b"\x04\x01z\0\0\x07\x01z\0\0"), Err(DecodeError::UnknownKind(7)));
+    assert_eq!(validate(b"\x04\x01z\0\0\x63\x01z\0\0"), Err(DecodeError::UnknownKind(99)));
 
     let mut out = Writer::default();
     let outcome = leader.store.execute_all(leader.context, &mut out, |transaction, out| {

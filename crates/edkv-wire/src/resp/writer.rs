@@ -4,7 +4,7 @@ use std::fmt::{Debug, Display};
 use std::io::Write;
 use std::sync::Arc;
 
-use crate::{MAX_REPLY_BYTES, Receipt};
+use crate::{FeedId, MAX_REPLY_BYTES, Receipt};
 
 /// A writer grows to this size without asking its [`Allowance`].
 const FREE_BYTES: usize = 16 << 10;
@@ -154,6 +154,14 @@ impl Writer {
     #[inline]
     pub fn receipt(&mut self, receipt: Receipt) {
         self.bulk(receipt.text().as_bytes());
+    }
+
+    /// A change's id, as a string.
+    pub fn feed_id(&mut self, id: FeedId) {
+        let (mut index, mut place) = (itoa::Buffer::new(), itoa::Buffer::new());
+        let parts = [index.format(id.index), "-", place.format(id.place), "\r\n"];
+        self.header(b'$', parts[0].len() + 1 + parts[2].len());
+        parts.into_iter().for_each(|part| self.raw(part.as_bytes()));
     }
 
     /// Text meant for people, such as the reply to `INFO`.

@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_cluster::Timing;
+use edkv_cluster::{Feed, Timing};
 use edkv_lab::{Cluster, Node, Options, Rtt, State, Threads};
 
 use self::action::Action;
@@ -26,6 +26,9 @@ const SPARES_PER_ZONE: usize = 4;
 
 /// A cluster with more nodes than this runs at [low priority](Options::low_priority).
 const MANY_NODES: usize = 100;
+
+/// The change feed is on, so that it can be tried.
+const FEED: Feed = Feed { keep: 4 << 20 };
 
 /// The flags of `edkv dev`.
 #[derive(clap::Args)]
@@ -75,8 +78,13 @@ fn run_cluster(args: Args) -> Result<()> {
     let threads = threads.map_or(Threads::FairShare, Threads::Each);
     let timing = Timing { lease, ..Timing::default() };
     let low_priority = replicas.saturating_mul(nodes_per_zone) > MANY_NODES;
-    let defaults =
-        Options { timing, low_priority, spares_per_zone: SPARES_PER_ZONE, ..Options::new(env::current_exe()?) };
+    let defaults = Options {
+        timing,
+        feed: FEED,
+        low_priority,
+        spares_per_zone: SPARES_PER_ZONE,
+        ..Options::new(env::current_exe()?)
+    };
     let options = Options { name, shards, replicas, nodes_per_zone, rtt, leader_zones, threads, port, dir, ..defaults };
 
     let cluster = Cluster::start_uninitialized(options)?;

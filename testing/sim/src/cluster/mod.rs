@@ -108,6 +108,7 @@ impl Cluster {
             max_memory: None,
             move_rate: rng.pick(&[1 << 10, ClusterFile::usual_move_rate()]),
             repair_after: None,
+            feed: Default::default(),
             window: Default::default(),
             timing: Default::default(),
         };

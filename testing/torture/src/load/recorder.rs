@@ -148,7 +148,7 @@ pub(super) fn error_reply(reply: &ErrorReply) -> Outcome {
         ErrorReply::TryAgain(_) | ErrorReply::Moved { .. } | ErrorReply::ClusterDown(_) => Outcome::Refused,
         ErrorReply::Timeout(_) | ErrorReply::Unknown(_) => Outcome::Unknown,
         ErrorReply::Lost(cut) => loss(*cut),
-        ErrorReply::Err(_) | ErrorReply::Other(_) => Outcome::Rejected,
+        ErrorReply::Err(_) | ErrorReply::Stale(_) | ErrorReply::Other(_) => Outcome::Rejected,
     }
 }
 

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::value::{Fields, as_pair};
 use crate::effect::{Change, Kind, decode, encode};
+use crate::feed::{EMPTY, FeedChange};
 use crate::record::Record;
 use crate::table::{Key, Table};
 use crate::transaction::Undo;
@@ -34,6 +35,13 @@ pub(crate) fn is_valid(body: &[u8]) -> bool {
 
 pub(crate) fn sets_a_field(body: &[u8]) -> bool {
     decode::<Field>(body).any(|(field, _)| field.value.is_some())
+}
+
+pub(crate) fn feed_changes<'a>(key: &'a [u8], body: &'a [u8]) -> impl Iterator<Item = FeedChange<'a>> {
+    decode(body).map(move |(Field { name, value }, _)| {
+        let op = if value.is_some() { "hset" } else { "hdel" };
+        FeedChange { op, key: Some(key), field: Some(name), value, ..EMPTY }
+    })
 }
 
 pub(crate) fn encode_field(field: &Record, body: &mut Vec<u8>) -> Kind {

@@ -1,7 +1,7 @@
 //! Hashes. A write logs only the fields that it changes.
 
 mod commands;
-pub(super) mod effect;
+pub(crate) mod effect;
 mod value;
 
 pub(crate) use self::commands::COMMANDS;

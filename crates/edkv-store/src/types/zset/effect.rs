@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::value::{Member, SortedSet};
 use crate::effect::{Change, Kind, decode, encode};
+use crate::feed::{EMPTY, FeedChange};
 use crate::record::{NEVER, Record};
 use crate::table::{Key, Table};
 use crate::transaction::Undo;
@@ -47,6 +48,13 @@ pub(crate) fn is_valid(body: &[u8]) -> bool {
 
 pub(crate) fn sets_a_member(body: &[u8]) -> bool {
     decode::<Edit>(body).any(|(edit, _)| edit.state.is_some())
+}
+
+pub(crate) fn feed_changes<'a>(key: &'a [u8], body: &'a [u8]) -> impl Iterator<Item = FeedChange<'a>> {
+    decode(body).map(move |(Edit { name, state }, _)| {
+        let (op, (score, expires_at)) = (if state.is_some() { "zadd" } else { "zrem" }, state.unzip());
+        FeedChange { op, key: Some(key), member: Some(name), score, expires_at: expires_at.flatten(), ..EMPTY }
+    })
 }
 
 pub(crate) fn encode_member(record: &Record, body: &mut Vec<u8>) -> Kind {

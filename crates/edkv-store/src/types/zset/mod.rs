@@ -5,7 +5,7 @@
 
 mod access;
 mod combine;
-pub(super) mod effect;
+pub(crate) mod effect;
 mod geo;
 mod members;
 mod ranges;
@@ -13,6 +13,7 @@ mod score;
 mod tree;
 mod value;
 
+pub(crate) use self::score::format as format_score;
 pub(crate) use self::value::SortedSet;
 use crate::commands::{Spec, read, write};
 

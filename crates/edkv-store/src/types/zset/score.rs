@@ -23,7 +23,7 @@ pub(super) fn parse(text: &[u8]) -> Option<f64> {
 }
 
 /// The shortest digits that read back as `score`, with an exponent in the cases where Valkey uses one.
-pub(super) fn format(score: f64) -> String {
+pub(crate) fn format(score: f64) -> String {
     const MAX_PLAIN_INTEGER: f64 = (1_u64 << 62) as f64;
     if score != 0.0 && score.fract() == 0.0 && score.abs() <= MAX_PLAIN_INTEGER {
         return (score as i64).to_string();

@@ -1,0 +1,227 @@
+//! The change feed: the newest committed effects, kept for consumers to read.
+//!
+//! The feed is part of the replicated state. A log entry switches it on and gives its size, each committed effect is
+//! appended to it, and a [snapshot](crate::Store::snapshot) includes it. So every replica keeps the same changes, also
+//! after a restart or a snapshot transfer, and speculation never reaches the feed.
+//!
+//! Effects are copied into blocks. Readers and snapshots share whole blocks, and decode them without the shard's lock.
+
+mod changes;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use edkv_wire::FeedId;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::changes::EMPTY;
+use self::changes::changes_in;
+pub use self::changes::{FeedChange, FeedChanges};
+use crate::effect::{Change, Effect, Kind, decode, encode};
+use crate::garbage::Garbage;
+use crate::record::allocation;
+
+/// The size of a block, unless it holds one larger effect. Old changes are dropped a block at a time.
+const BLOCK_BYTES: usize = 16 << 10;
+/// How much a feed may still grow once its node is out of memory, so that a consumer at the end is not made stale.
+const GRACE_BYTES: usize = 4 * BLOCK_BYTES;
+/// Upper bounds on the encoding of an [`Entry`] without its effect, and (below) on an effect that holds a setting.
+const ENTRY_HEADER_BYTES: usize = 14;
+const SETTING_BYTES: usize = 40;
+
+/// How much a shard's feed keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedSetting {
+    /// The bytes of effects to keep. At 0 the feed is off.
+    pub keep: u64,
+    /// Orders settings, so that a leader can tell that its own is outdated.
+    pub version: u64,
+}
+
+/// A change after the consumer's id is no longer kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stale;
+
+/// One shard's feed.
+#[derive(Default)]
+pub struct Feed {
+    setting: FeedSetting,
+    /// Every change after this id is in `blocks`.
+    start: FeedId,
+    /// Oldest first. Only the last block grows.
+    blocks: VecDeque<Arc<Block>>,
+    /// The total length of `blocks`.
+    bytes: usize,
+    /// The limit on `bytes` while the node is out of memory.
+    ceiling: Option<usize>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Block {
+    /// Encoded [`Entry`]s, by increasing index.
+    entries: Vec<u8>,
+    last: FeedId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry<'a> {
+    index: u64,
+    #[serde(with = "serde_bytes")]
+    effect: &'a [u8],
+}
+
+/// The body of a [`Kind::Feed`]. A snapshot has one `Setting`, followed by each block.
+#[derive(Serialize, Deserialize)]
+enum Part<'a> {
+    /// Replaces the setting. A feed that was off begins after `start`.
+    Setting {
+        setting: FeedSetting,
+        start: FeedId,
+    },
+    Block(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+impl<'a> Change<'a> {
+    pub(crate) fn feed(body: &'a [u8]) -> Self {
+        Self { kind: Kind::Feed, key: &[], expires_at: None, body }
+    }
+}
+
+impl Part<'_> {
+    fn to_body(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        encode(self, &mut body);
+        body
+    }
+}
+
+pub(crate) fn is_valid(body: &[u8]) -> bool {
+    matches!(postcard::take_from_bytes::<Part>(body), Ok((_, [])))
+}
+
+impl FeedSetting {
+    /// The body of the change that makes this setting in the log entry at `index`.
+    pub(crate) fn to_body(self, index: u64) -> Vec<u8> {
+        Part::Setting { setting: self, start: FeedId { index, place: 0 } }.to_body()
+    }
+
+    /// The snapshot chunk of a shard that has never had a change. Its feed can be read from `0-0`.
+    pub fn first_chunk(self) -> Vec<u8> {
+        Change::feed(&self.to_body(0)).to_shared().to_vec()
+    }
+}
+
+impl Feed {
+    /// The committed setting.
+    pub fn setting(&self) -> FeedSetting {
+        self.setting
+    }
+
+    /// Whether changes are being kept.
+    pub fn is_on(&self) -> bool {
+        self.setting.keep > 0
+    }
+
+    /// The id of the last committed change. Until the first change, the id at which the feed began.
+    pub fn end(&self) -> FeedId {
+        self.blocks.back().map_or(self.start, |block| block.last)
+    }
+
+    /// The first changes after `id`: more than one reply can take, or else all.
+    pub fn after(&self, id: FeedId) -> Result<FeedChanges, Stale> {
+        if id < self.start || !self.is_on() {
+            return Err(Stale);
+        }
+        let first = self.blocks.partition_point(|block| block.last <= id);
+        Ok(FeedChanges::new(id, self.blocks.range(first..)))
+    }
+
+    /// The heap bytes of the kept changes.
+    pub fn memory(&self) -> usize {
+        let unused = if self.blocks.is_empty() { 0 } else { BLOCK_BYTES };
+        self.bytes + unused + self.blocks.len() * allocation(size_of::<Block>())
+    }
+
+    /// While the node `is_full`, old changes make room for new ones even if the feed is within its setting.
+    pub(crate) fn note_memory(&mut self, is_full: bool) {
+        self.ceiling = is_full.then(|| self.ceiling.unwrap_or(self.bytes + GRACE_BYTES));
+    }
+
+    /// Takes in the next committed effect.
+    #[inline]
+    pub(crate) fn commit(&mut self, index: u64, effect: &Effect, garbage: &mut Garbage) {
+        // The length is checked first, so that a feed that is off seldom reads an effect.
+        if effect.len() <= SETTING_BYTES && effect.first() == Some(&(Kind::Feed as u8)) {
+            decode::<Change>(effect).take(1).for_each(|(change, _)| self.load(change.body, garbage));
+        } else if self.is_on() {
+            self.push(Entry { index, effect });
+            self.trim(garbage);
+        }
+    }
+
+    /// Applies the body of a [`Kind::Feed`].
+    pub(crate) fn load(&mut self, body: &[u8], garbage: &mut Garbage) {
+        match postcard::from_bytes(body) {
+            Ok(Part::Setting { setting, start }) => {
+                self.start = if self.is_on() { self.start } else { start };
+                self.setting = setting;
+            }
+            Ok(Part::Block(entries)) => decode(entries).for_each(|(entry, _)| self.push(entry)),
+            Err(_) => {}
+        }
+        self.trim(garbage);
+    }
+
+    fn push(&mut self, entry: Entry) {
+        let Some(place) = changes_in(entry.effect).count().checked_sub(1) else { return };
+        let (last, size) =
+            (FeedId { index: entry.index, place: place as u64 }, ENTRY_HEADER_BYTES + entry.effect.len());
+        if last.index <= self.end().index {
+            return;
+        }
+        if self.blocks.back().is_none_or(|block| block.entries.len() + size > BLOCK_BYTES) {
+            // A block that is left much shorter than its allocation would take memory that nothing counts.
+            if let Some(block) = self.blocks.back_mut().filter(|block| block.entries.len() < BLOCK_BYTES / 16 * 15) {
+                *block = Arc::new(Block::clone(block));
+            }
+            self.blocks.push_back(Arc::new(Block { entries: Vec::new(), last }));
+        }
+        let block = Arc::make_mut(self.blocks.back_mut().expect("there is a block with room"));
+        let before = block.entries.len();
+        block.entries.reserve_exact(size.max(BLOCK_BYTES - before));
+        encode(&entry, &mut block.entries);
+        (block.last, self.bytes) = (last, self.bytes + block.entries.len() - before);
+    }
+
+    fn trim(&mut self, garbage: &mut Garbage) {
+        while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
+            (self.bytes - oldest.entries.len()) as u64 >= self.setting.keep
+                || self.ceiling.is_some_and(|ceiling| self.bytes > ceiling)
+        }) {
+            (self.start, self.bytes) = (oldest.last, self.bytes - oldest.entries.len());
+            garbage.keep_block(oldest);
+        }
+    }
+
+    /// The feed as it is now, for a snapshot. Empty if the feed is off.
+    pub(crate) fn snapshot(&self) -> FeedSnapshot {
+        let setting = self.is_on().then_some(Part::Setting { setting: self.setting, start: self.start });
+        FeedSnapshot { setting, blocks: self.blocks.clone() }
+    }
+}
+
+/// The parts of a feed that a snapshot has yet to write.
+#[derive(Default)]
+pub(crate) struct FeedSnapshot {
+    setting: Option<Part<'static>>,
+    blocks: VecDeque<Arc<Block>>,
+}
+
+impl FeedSnapshot {
+    /// Appends the next part to `chunk`. Returns false if none is left.
+    pub(crate) fn write_next(&mut self, chunk: &mut Vec<u8>) -> bool {
+        let setting = self.setting.take().map(|part| part.to_body());
+        let body = setting.or_else(|| Some(Part::Block(&self.blocks.pop_front()?.entries).to_body()));
+        body.map(|body| encode(&Change::feed(&body), chunk)).is_some()
+    }
+}

@@ -1,0 +1,261 @@
+//! `ED.FEED` and `XREAD` on a running cluster.
+
+use anyhow::{Context, Result, bail, ensure};
+use edkv_cluster::{AdminOp, Feed};
+use edkv_lab::{Cluster, Connection, Node, Options, wait_for};
+use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, FeedId};
+
+use crate::support::{Records, Router, bulk, is_refusal, losing, ok, single, small, start, wait_until};
+
+/// One shard with the feed on.
+fn with_feed(keep: u64, options: Options) -> Options {
+    Options { shards: 1, feed: Feed { keep }, ..options }
+}
+
+fn words(line: &str) -> Vec<&str> {
+    line.split(' ').collect()
+}
+
+fn set_keep(cluster: &Cluster, value: &str) -> Result<()> {
+    cluster.admin(&AdminOp::Set { name: "feed.keep".into(), value: value.into() })
+}
+
+fn is_stale(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(ErrorReply::Stale(_)))
+}
+
+/// The id and the fields, joined by spaces, of each change in a RESP2 reply to `XREAD`.
+fn changes_in(reply: &Reply) -> Result<Vec<(FeedId, String)>> {
+    let change = |entry: &Reply| {
+        let [id, fields] = entry.as_array()? else { return None };
+        let fields: Option<Vec<_>> = fields.as_array()?.iter().map(Reply::as_str).collect();
+        Some((id.as_str()?.parse().ok()?, fields?.join(" ")))
+    };
+    let changes =
+        || reply.as_array()?.first()?.as_array()?.get(1)?.as_array()?.iter().map(change).collect::<Option<_>>();
+    changes().with_context(|| format!("XREAD replied {:.200}", format!("{reply:?}")))
+}
+
+/// A consumer of the only shard.
+#[derive(Clone)]
+struct Consumer {
+    name: String,
+    id: FeedId,
+}
+
+impl Consumer {
+    fn at_end(cluster: &Cluster) -> Result<Self> {
+        wait_for("the feed to be on", || match Router::new(cluster).call(&["ED.FEED", "key"])?.as_array() {
+            Some([name, id]) => {
+                Ok(Self { name: name.as_str().context("no name")?.into(), id: id.as_str().context("no id")?.parse()? })
+            }
+            other => bail!("ED.FEED replied {other:?}"),
+        })
+    }
+
+    fn request(&self, options: &str) -> Vec<String> {
+        format!("XREAD {options} STREAMS {} {}", self.name, self.id).split_whitespace().map(Into::into).collect()
+    }
+
+    /// One `XREAD` at the current leader.
+    fn read(&self, cluster: &Cluster, options: &str) -> Result<Reply> {
+        wait_for("a reply to XREAD", || {
+            let reply = cluster.leader(0).context("no leader")?.connect()?.call(&self.request(options))?;
+            ensure!(!is_refusal(&reply), "{reply:?}");
+            Ok(reply)
+        })
+    }
+
+    /// Makes every put durable, and reads to the end of the feed.
+    fn catch_up(&mut self, cluster: &Cluster) -> Result<Vec<(FeedId, String)>> {
+        let (mut router, mut all) = (Router::new(cluster), Vec::new());
+        let marks = router.mark_all()?;
+        router.sync_from(&marks)?;
+        loop {
+            match self.read(cluster, "")? {
+                Reply::Nil => return Ok(all),
+                reply => all.extend(changes_in(&reply)?),
+            }
+            self.id = all.last().context("a reply without changes")?.0;
+        }
+    }
+
+    fn texts(&mut self, cluster: &Cluster) -> Result<Vec<String>> {
+        Ok(self.catch_up(cluster)?.into_iter().map(|(_, text)| text).collect())
+    }
+
+    /// Leaves an `XREAD` blocked at `node`. The reply to the `PING` in the same packet shows that the node has it.
+    fn block_at(&self, node: &Node) -> Result<Connection> {
+        let mut connection = node.connect()?;
+        connection.send_raw(format!("PING\r\n{}\r\n", self.request("BLOCK 0").join(" ")).as_bytes())?;
+        connection.receive()?;
+        Ok(connection)
+    }
+}
+
+#[test]
+fn every_kind_of_write_has_its_change() -> Result<()> {
+    let cluster = start(with_feed(1 << 20, single()))?;
+    let (mut router, mut consumer) = (Router::new(&cluster), Consumer::at_end(&cluster)?);
+    assert_eq!(consumer.id, FeedId::default());
+    let cases: [(&str, &[&str]); 10] = [
+        ("SET {k}a 1 PXAT 99999999999999", &["op set key {k}a value 1 expires_at 99999999999999"]),
+        ("PERSIST {k}a", &["op expire key {k}a"]),
+        ("INCR {k}a", &["op set key {k}a value 2"]),
+        ("RENAME {k}a {k}b", &["op copy key {k}b source {k}a", "op del key {k}a"]),
+        ("HSET h f 1 g 2", &["op hset key h field f value 1", "op hset key h field g value 2"]),
+        ("HDEL h f none", &["op hdel key h field f"]),
+        ("PEXPIREAT h 99999999999999", &["op expire key h expires_at 99999999999999"]),
+        ("ZADD z 1.5 ann inf bob", &["op zadd key z member ann score 1.5", "op zadd key z member bob score inf"]),
+        ("ZREM z ann", &["op zrem key z member ann"]),
+        ("GET {k}b", &[]),
+    ];
+    for (command, changes) in cases {
+        router.call(&words(command))?;
+        assert_eq!(consumer.texts(&cluster)?, changes, "after {command}");
+        assert_eq!(Consumer::at_end(&cluster)?.id, consumer.id);
+    }
+
+    router.call(&words("ED.ZADD z PX 1 2 cy"))?;
+    router.call(&words("SET brief 1 PX 1"))?;
+    let mut seen = Vec::new();
+    wait_until("both expiries", || consumer.texts(&cluster).map(|texts| seen.extend(texts)).map(|()| seen.len() == 4))?;
+    assert!(seen[0].starts_with("op zadd key z member cy score 2 expires_at 1"), "{seen:?}");
+    assert!(seen.contains(&"op zrem key z member cy".into()) && seen.contains(&"op del key brief".into()), "{seen:?}");
+
+    assert_eq!(cluster.node("a0").connect()?.call(&["FLUSHALL"])?, ok());
+    assert_eq!(consumer.texts(&cluster)?, ["op flush"]);
+    Ok(())
+}
+
+#[test]
+fn xread_takes_redis_options_and_never_ends_inside_a_multi() -> Result<()> {
+    let cluster = start(with_feed(1 << 20, single()))?;
+    let (mut client, start) = (cluster.node("a0").connect()?, Consumer::at_end(&cluster)?);
+    for command in ["SET {k}a 1", "MULTI", "SET {k}b 2", "SET {k}c 3", "EXEC", "ED.SET {k}d 4 DURABLE"] {
+        client.call(&words(command))?;
+    }
+    let all = changes_in(&client.call(&start.request(""))?)?;
+    assert_eq!(all.iter().map(|(id, _)| id.place).collect::<Vec<_>>(), [0, 0, 1, 0]);
+    for (count, expected) in [(1, 1), (2, 3), (3, 3), (4, 4), (0, 4)] {
+        assert_eq!(changes_in(&client.call(&start.request(&format!("COUNT {count}")))?)?, all[..expected]);
+    }
+    let inside = Consumer { id: all[1].0, ..start.clone() };
+    assert_eq!(changes_in(&client.call(&inside.request("block 0"))?)?, all[2..]);
+
+    let name = start.name.as_str();
+    assert_eq!(client.call(&["XREAD", "BLOCK", "20", "STREAMS", name, "$"])?, Reply::Nil);
+    assert!(is_stale(&client.call(&["XREAD", "STREAMS", "feed:{0}:0000000000000001", "0"])?));
+    for bad in
+        ["COUNT x STREAMS s 0", "BLOCK -1 STREAMS s 0", "STREAMS s t 0 0", "STREAMS s 1-x", "A B C", "A 1 STREAMS s 0"]
+    {
+        let reply = client.call(&words(&format!("XREAD {bad}")))?;
+        assert!(matches!(reply, Reply::Error(ErrorReply::Err(_))), "{bad}: {reply:?}");
+    }
+    let keys = client.call(&words("COMMAND GETKEYS XREAD COUNT 5 BLOCK 0 STREAMS streams 0-0"))?;
+    assert_eq!(keys, Reply::Array(vec![bulk("streams")]));
+
+    // RESP3 has a map where RESP2 has an array of pairs.
+    let pairs = client.call(&start.request(""))?;
+    client.call(&["HELLO", "3"])?;
+    assert_eq!(Reply::Array(vec![client.call(&start.request(""))?]), pairs);
+    Ok(())
+}
+
+#[test]
+fn a_blocked_read_ends_at_a_change_at_a_failover_and_when_its_client_leaves() -> Result<()> {
+    let cluster = start(with_feed(1 << 20, small()))?;
+    let (leader, mut consumer) = (cluster.wait_for_leader(0)?, Consumer::at_end(&cluster)?);
+    let mut blocked = consumer.block_at(leader)?;
+    Router::new(&cluster).call(&words("SET a 1"))?;
+    assert_eq!(changes_in(&blocked.receive()?)?, consumer.catch_up(&cluster)?);
+
+    let (client_bytes, before) =
+        (|| leader.status().map(|it| it.memory.client_bytes), leader.status()?.memory.client_bytes);
+    let left: Vec<_> = (0..50).map(|_| consumer.block_at(leader)).collect::<Result<_>>()?;
+    let held = client_bytes()? - before;
+    drop(left);
+    wait_until("the node to close the connections", || Ok(client_bytes()? < before + held / 4))?;
+
+    let mut blocked = consumer.block_at(leader)?;
+    cluster.change_network(|network| network.isolate(&[leader.id()]));
+    let reply = blocked.receive()?;
+    assert!(matches!(reply, Reply::Error(ErrorReply::Moved { .. } | ErrorReply::TryAgain(_))), "{reply:?}");
+    Ok(())
+}
+
+#[test]
+fn a_lost_put_is_never_shown() -> Result<()> {
+    let cluster = start(with_feed(1 << 20, losing()))?;
+    let (mut router, mut consumer, a0) = (Router::new(&cluster), Consumer::at_end(&cluster)?, cluster.node("a0"));
+    router.call(&words("ED.SET before 1 DURABLE"))?;
+    let mut client = a0.connect()?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    assert_eq!(client.call(&words("SET lost 1"))?, ok());
+    assert_eq!(changes_in(&client.call(&consumer.request("BLOCK 100"))?)?.len(), 1);
+
+    a0.kill();
+    cluster.heal();
+    router.call(&words("SET after 1"))?;
+    assert_eq!(consumer.texts(&cluster)?, ["op set key before value 1", "op set key after value 1"]);
+    Ok(())
+}
+
+#[test]
+fn kept_changes_and_their_ids_survive_checkpoints_restarts_and_a_rebuild() -> Result<()> {
+    let cluster = start(with_feed(8 << 20, losing()))?;
+    let (mut router, a0) = (Router::new(&cluster), cluster.node("a0"));
+    let too_old = Consumer::at_end(&cluster)?;
+    router.save(&Records::large(0))?;
+    let start = Consumer::at_end(&cluster)?;
+    router.save(&Records { numbers: 0..100, ..Records::large(1) })?;
+    assert_eq!(a0.connect()?.call(&["FLUSHALL"])?, ok());
+    let kept = start.clone().catch_up(&cluster)?;
+    assert_eq!(kept.len(), 101);
+
+    // The log is now much larger than the state, so the idle node checkpoints, and deletes the log.
+    let has_checkpoint =
+        |node: &Node| node.metric("edkv_checkpoint_bytes").is_ok_and(|bytes| (8e6..9e6).contains(&bytes));
+    wait_until("a checkpoint of only the feed", || Ok(has_checkpoint(a0)))?;
+    cluster.kill_all();
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    cluster.wait_ready()?;
+    assert!(start.clone().catch_up(&cluster)? == kept, "after a restart");
+
+    a0.kill();
+    assert!(start.clone().catch_up(&cluster)? == kept, "after a failover");
+    a0.wipe_disk()?;
+    a0.start()?;
+    wait_until("a0 to lead again", || Ok(a0.serving()? == [0]))?;
+    assert!(start.clone().catch_up(&cluster)? == kept, "after a rebuild from a snapshot");
+    assert!(is_stale(&too_old.read(&cluster, "")?));
+    Ok(())
+}
+
+#[test]
+fn the_setting_switches_the_feed_on_and_off_also_for_a_node_that_was_down() -> Result<()> {
+    let cluster = start(with_feed(0, losing()))?;
+    let (mut router, a0) = (Router::new(&cluster), cluster.node("a0"));
+    let is_off = |reply: Reply| matches!(reply, Reply::Error(ErrorReply::Err(why)) if why.contains("feed.keep"));
+    assert!(is_off(router.call(&words("ED.FEED key"))?));
+    router.call(&words("SET unseen 1"))?;
+
+    a0.stop()?;
+    set_keep(&cluster, "1MiB")?;
+    let mut consumer = Consumer::at_end(&cluster)?;
+    assert!(is_stale(&Consumer { id: FeedId::default(), ..consumer.clone() }.read(&cluster, "")?));
+    router.call(&words("SET seen 1"))?;
+    a0.start()?;
+    wait_until("a0 to lead again", || Ok(a0.serving()? == [0]))?;
+    assert_eq!(consumer.texts(&cluster)?, ["op set key seen value 1"]);
+
+    let mut blocked = consumer.block_at(a0)?;
+    set_keep(&cluster, "0")?;
+    assert!(is_off(blocked.receive()?));
+    router.call(&words("SET unseen 2"))?;
+    set_keep(&cluster, "1MiB")?;
+    Consumer::at_end(&cluster)?;
+    assert!(is_stale(&consumer.read(&cluster, "")?));
+    Ok(())
+}
