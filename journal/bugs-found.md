@@ -994,3 +994,8 @@ Held by `checkpoints_that_the_log_has_not_heard_of_do_not_make_the_disk_full`.
 
 **Not fixed:** that fill still failed in 3 runs of 128, with 416, 440 and 449 values. In the one that was traced, the log took a refused write for a quota and counted 8 MiB of free space as none.
 Two runs that barely passed were refused for a moment because the data had grown by 1 to 8 MiB during one slow flush, so that the checkpoints did not all fit at once.
+
+## Store: `HSCAN` refused a hash of large values
+
+A step paused at half of its work, but writing the reply is charged as well. So with values of 4 MiB and the default `COUNT`, every step got `ERR too much work`, whose advice is to
+use `HSCAN`. Now a step also ends at 1 MiB of reply. Found by `edkv import`'s verifying pass. Held by `a_scan_of_the_largest_values_is_not_refused`.

@@ -17,6 +17,8 @@ const FINGERPRINT_BITS: u32 = 20;
 const POSITION_BITS: u32 = 20;
 /// `COUNT` is only a hint. A step also ends early if its keys take much [`Work`].
 const MAX_COUNT: usize = 1000;
+/// A step ends once its reply is this long, so that writing the reply cannot exceed the work that the step has left.
+const MAX_STEP_BYTES: usize = 1 << 20;
 const MAX_PATTERN_BYTES: usize = 1024;
 
 /// The options of a scan.
@@ -95,10 +97,11 @@ impl<'a> Scan<'a> {
             slots.sort_unstable_by_key(|slot| slot.hash);
             slots
         });
-        let mut previous = start;
+        let (mut previous, mut bytes) = (start, 0);
         for (seen, slot) in in_order.enumerate() {
+            let is_full = seen >= self.step_size() || bytes >= MAX_STEP_BYTES || work.should_pause();
             // Keys that share a position must be in one step, since no cursor lies between them.
-            if seen > 0 && (seen >= self.step_size() || work.should_pause()) && position(slot) != previous {
+            if seen > 0 && is_full && position(slot) != previous {
                 return Ok(fingerprint << POSITION_BITS | position(slot));
             }
             work.pay(ELEMENT)?;
@@ -108,6 +111,7 @@ impl<'a> Scan<'a> {
                 self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(record.value().type_name().as_bytes()));
             if has_type && self.matches(record.key(), work)? {
                 work.pay(2 * reply_bytes(record))?;
+                bytes += reply_bytes(record);
                 found(record);
             }
         }

@@ -133,3 +133,13 @@ fn many_middling_hashes_are_freed_elsewhere_like_one_large_one() {
     let (index, effect) = leader.uncommitted.pop_front().unwrap();
     assert!(leader.store.commit(index, &effect).unwrap().is_large());
 }
+
+#[test]
+fn a_scan_of_the_largest_values_is_not_refused() {
+    let mut leader = Leader::new();
+    for field in 0..9 {
+        leader.run(&format!("HSET hash {field} {}", "v".repeat(edkv_wire::MAX_VALUE_BYTES)));
+        leader.commit_all();
+    }
+    assert!(!leader.run("HSCAN hash 0 COUNT 1000").starts_with("ERR"));
+}
