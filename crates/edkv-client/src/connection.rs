@@ -43,15 +43,25 @@ impl Connection {
     pub async fn call(&mut self, args: &[impl AsRef<[u8]>]) -> io::Result<Reply> {
         let mut request = Vec::new();
         encode_request(&mut request, args);
-        self.stream.write_all(&request).await?;
+        Ok(self.pipeline(&request, 1).await?.remove(0))
+    }
+
+    /// Sends `count` commands that are already encoded in RESP, and then reads their replies.
+    pub async fn pipeline(&mut self, commands: &[u8], count: usize) -> io::Result<Vec<Reply>> {
+        self.stream.write_all(commands).await?;
         self.stream.flush().await?;
-        loop {
-            if let Some((reply, len)) = Reply::parse(&self.inbox).map_err(io::Error::other)? {
-                self.inbox.drain(..len);
-                return Ok(reply);
+        let (mut replies, mut parsed) = (Vec::with_capacity(count), 0);
+        while replies.len() < count {
+            if let Some((reply, len)) = Reply::parse(&self.inbox[parsed..]).map_err(io::Error::other)? {
+                replies.push(reply);
+                parsed += len;
+            } else {
+                self.inbox.drain(..std::mem::take(&mut parsed));
+                read_more(&mut self.stream, &mut self.inbox).await?;
             }
-            read_more(&mut self.stream, &mut self.inbox).await?;
         }
+        self.inbox.drain(..parsed);
+        Ok(replies)
     }
 
     /// The node's view of every shard.

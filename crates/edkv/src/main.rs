@@ -8,6 +8,7 @@ mod config;
 mod descriptors;
 #[cfg(feature = "testing")]
 mod dev;
+mod import;
 mod init;
 mod inspect;
 mod keys;
@@ -76,6 +77,8 @@ enum Command {
     Config(config::Args),
     /// Copy every shard's durable state to a directory, while the cluster serves
     Backup(recovery::backup::Args),
+    /// Copy the keys of a running Redis or Valkey, and verify the copy
+    Import(Box<import::Args>),
     /// Force shards that have permanently lost their quorum back into service. This may lose synced puts
     Recover(recovery::recover::Args),
     /// Show the contents of a stopped node's data directory
@@ -120,6 +123,7 @@ fn main() -> ExitCode {
         Command::Home(args) => node::home(args),
         Command::Config(args) => config::run(args),
         Command::Backup(args) => recovery::backup::run(args),
+        Command::Import(args) => import::run(*args),
         Command::Recover(args) => recovery::recover::run(args),
         Command::Inspect(args) => inspect::run(args),
         Command::Completions { shell } => completions(shell),

@@ -102,13 +102,13 @@ impl PeerFlags {
     }
 }
 
-fn identity(certificate: &Option<PathBuf>, key: &Option<PathBuf>) -> Result<Option<Identity>> {
+pub(crate) fn identity(certificate: &Option<PathBuf>, key: &Option<PathBuf>) -> Result<Option<Identity>> {
     let paths = certificate.as_deref().zip(key.as_deref());
     Ok(paths.map(|(certificate, key)| Identity::load(certificate, key)).transpose()?)
 }
 
 /// Loads the passwords in `file`, or else the single password in the environment `variable`.
-fn passwords(file: Option<&Path>, variable: &str) -> Result<Vec<Password>> {
+pub(crate) fn passwords(file: Option<&Path>, variable: &str) -> Result<Vec<Password>> {
     match (file, env::var_os(variable)) {
         (Some(file), _) => Ok(Password::load_all(file)?),
         (None, Some(secret)) => {

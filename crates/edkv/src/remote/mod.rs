@@ -89,7 +89,7 @@ pub(crate) fn conclude(result: Result<Report, Failure>, as_json: bool) -> anyhow
     Ok(ExitCode::from(report.exit as u8))
 }
 
-fn address(text: &str) -> Result<String, &'static str> {
+pub(crate) fn address(text: &str) -> Result<String, &'static str> {
     let has_port = text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
     has_port.then(|| text.to_owned()).ok_or("it needs a port, as in 127.0.0.1:7000")
 }

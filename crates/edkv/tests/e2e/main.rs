@@ -21,6 +21,7 @@ mod full_memory;
 mod handovers;
 mod heavy_commands;
 mod identity;
+mod import;
 mod impostors;
 mod info;
 mod init;

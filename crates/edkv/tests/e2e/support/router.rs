@@ -54,8 +54,15 @@ impl<'a> Router<'a> {
 
     /// Sends a command whose first argument is a key. The reply is never a refusal or a `TIMEOUT`.
     pub(crate) fn call(&mut self, command: &[&str]) -> Result<Reply> {
-        let shard = shard_of(slot(command[1].as_bytes()), self.cluster.file().shards);
-        wait_for(&format!("an answer to {} in shard {shard}", command[0]), || self.attempt(shard, command))
+        self.call_bytes(&command.iter().map(|word| word.as_bytes()).collect::<Vec<_>>())
+    }
+
+    /// Like [`call`](Self::call), for arguments that may not be text.
+    pub(crate) fn call_bytes(&mut self, command: &[&[u8]]) -> Result<Reply> {
+        let shard = shard_of(slot(command[1]), self.cluster.file().shards);
+        wait_for(&format!("an answer to {} in shard {shard}", command[0].escape_ascii()), || {
+            self.attempt(shard, command)
+        })
     }
 
     /// A key of each shard, and a receipt to sync that shard from.
@@ -88,7 +95,7 @@ impl<'a> Router<'a> {
         Ok(())
     }
 
-    fn attempt(&mut self, shard: u32, command: &[&str]) -> Result<Reply> {
+    fn attempt(&mut self, shard: u32, command: &[&[u8]]) -> Result<Reply> {
         let known = self.leaders.remove(&shard).filter(|node| node.state() != State::Paused);
         let node = known.or_else(|| self.cluster.leader(shard)).context("no node serves the shard")?;
         let connection = match self.connections.entry(node.id()) {

@@ -1,0 +1,239 @@
+//! `edkv import`: copies a running Redis or Valkey.
+//!
+//! There is one step, the [pass]: mark every shard, compare every key of the source with edkv's, write the keys that
+//! are missing, and sync from the marks. A shard is finished by a pass that wrote nothing to the shard and whose sync
+//! succeeded, because that pass has read a durable copy of every key. So copying, verifying, redoing what a failover
+//! lost and resuming after an interruption are all the same code, and the import keeps no state between runs.
+
+mod pass;
+mod pipeline;
+mod source;
+mod target;
+mod value;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use edkv_client::Client;
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+use tokio::time::timeout;
+
+use self::pass::{Findings, Pass};
+use self::pipeline::{RateFlags, RateLimit};
+use self::source::{Source, SourceFlags};
+use self::target::Target;
+use crate::remote::{Exit, Failure, Remote, Report};
+use crate::text::list;
+
+/// How many uninterrupted passes a shard gets: one to copy, one to verify and catch up, and one to verify that.
+const MAX_COMPLETE_PASSES: u32 = 3;
+/// How many passes there are at most, if failovers keep interrupting them.
+const MAX_PASSES: u32 = 10;
+/// Expiries are copied as Unix times, so a larger difference between the clocks would change the keys' lifetimes.
+const MAX_CLOCK_SKEW_MS: i64 = 2000;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    policy: Policy,
+    #[command(flatten)]
+    remote: Remote,
+    #[command(flatten)]
+    source: SourceFlags,
+    #[command(flatten)]
+    rate: RateFlags,
+}
+
+/// Which keys the import may touch.
+#[derive(clap::Args)]
+struct Policy {
+    /// Only the keys that match this pattern, as in SCAN
+    #[arg(long = "match", value_name = "PATTERN", default_value = "*")]
+    pattern: OsString,
+    /// Overwrite a key that edkv holds with another value or expiry [default: keep the key, and name it]
+    #[arg(long)]
+    replace: bool,
+    /// Delete the keys that edkv has and the source lacks [default: keep the keys, and count them]
+    #[arg(long)]
+    delete: bool,
+}
+
+impl Policy {
+    fn pattern(&self) -> &[u8] {
+        self.pattern.as_bytes()
+    }
+}
+
+/// What can go wrong with a key, by how much of the import it stops.
+enum Fault {
+    /// The key cannot be taken.
+    Skipped(String),
+    /// The key's shard needs another pass.
+    Interrupted(String),
+    /// The import ends.
+    Fatal(anyhow::Error),
+}
+
+impl Fault {
+    fn into_error(self) -> anyhow::Error {
+        match self {
+            Self::Skipped(why) | Self::Interrupted(why) => anyhow!(why),
+            Self::Fatal(error) => error,
+        }
+    }
+}
+
+impl From<anyhow::Error> for Fault {
+    fn from(error: anyhow::Error) -> Self {
+        Self::Fatal(error)
+    }
+}
+
+#[derive(Default)]
+struct Summary {
+    passes: u32,
+    written: u64,
+    verified: u64,
+    extra: u64,
+    /// The reason for each database and key.
+    skipped: BTreeMap<(u32, Vec<u8>), String>,
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    args.remote.run(async |client| {
+        let prepared = prepare(&args, &client).await;
+        let source = prepared.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), "Nothing changed."))?;
+        let advice = "The import is incomplete. Remove the cause, and run the same command again.";
+        let summary = import(&source, &Target::new(client), &args.policy).await;
+        Ok(summary.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), advice))?.report(&args.policy))
+    })
+}
+
+async fn prepare(args: &Args, client: &Client) -> Result<Source> {
+    let source = Source::discover(&args.source, RateLimit::new(args.rate)).await?;
+    ensure!(source.key_count() > 0 || !args.policy.delete, "the source is empty, so --delete would delete every key");
+    let offset_ms = clock_offset_ms(client, args.remote.timeout).await.context("cannot read edkv's clock")?;
+    for master in &source.masters {
+        let (skew_ms, address) = ((master.clock_offset_ms - offset_ms).abs(), &master.address);
+        ensure!(
+            skew_ms <= MAX_CLOCK_SKEW_MS,
+            "the clocks of edkv and of {address} differ by {skew_ms} ms, so keys would expire at the wrong time"
+        );
+    }
+    Ok(source)
+}
+
+/// How far edkv's clock is ahead of this machine's.
+async fn clock_offset_ms(client: &Client, time_limit: Duration) -> Result<i64> {
+    let leader = client.mark("").await?.node;
+    let time = timeout(time_limit, async { client.connection_to(&leader.address).await?.call(&["TIME"]).await });
+    Ok(value::time_ms(&time.await??)? - unix_ms())
+}
+
+async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Summary> {
+    let mut summary = Summary::default();
+    // How many uninterrupted passes each unfinished shard has had.
+    let mut unfinished: BTreeMap<u32, u32> = (0..target.client.shard_count()).map(|shard| (shard, 0)).collect();
+    while !unfinished.is_empty() {
+        let shards: Vec<_> = unfinished.keys().copied().collect();
+        ensure!(summary.passes < MAX_PASSES, "{MAX_PASSES} passes were not enough for {}", list(&shards));
+        summary.passes += 1;
+        let start = |(&shard, &passes)| (shard, Findings::new(passes + 1 == MAX_COMPLETE_PASSES));
+        let shards = unfinished.iter().map(start).collect::<BTreeMap<_, _>>().into();
+        let progress = progress_bar(summary.passes, source.key_count());
+        let findings = Pass { source, target, policy, shards }.run(&progress).await;
+        progress.finish_and_clear();
+        let findings = findings?;
+        eprintln!("Pass {}: {}", summary.passes, describe(&findings));
+        for (shard, findings) in findings {
+            summary.written += findings.written;
+            if findings.is_final() {
+                unfinished.remove(&shard);
+                summary.verified += findings.verified;
+                summary.extra += findings.extra;
+                summary.skipped.extend(findings.skipped.into_iter().map(|(key, why)| ((source.db(), key), why)));
+            } else if findings.interruption.is_none() {
+                *unfinished.entry(shard).or_default() += 1;
+            }
+        }
+    }
+    if source.chosen_db.is_none() {
+        let why = "edkv has only one database; --db chooses the one to copy";
+        summary.skipped.extend(other_databases(source, policy).await?.into_iter().map(|key| (key, why.to_owned())));
+    }
+    Ok(summary)
+}
+
+/// Lists the keys outside database 0.
+async fn other_databases(source: &Source, policy: &Policy) -> Result<BTreeSet<(u32, Vec<u8>)>> {
+    let mut found = BTreeSet::new();
+    for master in &source.masters {
+        for &db in master.databases.keys().filter(|&&db| db != 0) {
+            let (from, mut cursor) = (source.open(master, db).await?, Some(b"0".to_vec()));
+            while let Some(at) = cursor {
+                let keys;
+                (cursor, keys) = from.scan(&at, policy.pattern()).await?;
+                found.extend(keys.into_iter().map(|key| (db, key)));
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// Shown only if standard error is a terminal.
+fn progress_bar(pass: u32, keys: u64) -> ProgressBar {
+    let template = "{prefix} {wide_bar} {human_pos}/{human_len} keys, {eta} left";
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    let bar = ProgressBar::new(keys).with_style(style).with_prefix(format!("Pass {pass}"));
+    bar.enable_steady_tick(Duration::from_millis(200));
+    bar
+}
+
+fn describe(findings: &BTreeMap<u32, Findings>) -> String {
+    let total = |count: fn(&Findings) -> u64| findings.values().map(count).sum::<u64>();
+    let text = format!("wrote {} keys, and verified {}.", total(|it| it.written), total(|it| it.verified));
+    let interrupted = findings.iter().filter_map(|(&shard, it)| Some((shard, it.interruption.as_ref()?)));
+    match interrupted.unzip::<_, _, Vec<_>, Vec<_>>() {
+        (shards, reasons) if !shards.is_empty() => format!("{text} Redoing {} ({}).", list(&shards), reasons[0]),
+        _ => text,
+    }
+}
+
+impl Summary {
+    fn report(self, policy: &Policy) -> Report {
+        let Self { passes, written, verified, extra, skipped } = self;
+        let mut advice = format!("{verified} keys are verified and durable.");
+        if policy.delete {
+            advice += &format!(" Deleted {extra} keys that the source lacks.");
+        } else if extra > 0 {
+            advice += &format!(" edkv also has {extra} keys that the source lacks; --delete would delete them.");
+        }
+        if !skipped.is_empty() {
+            advice += &format!("\nerror: {} keys were not taken. Standard output names them.", skipped.len());
+        }
+        let skipped = skipped.iter().map(|((db, key), why)| (db, quote(key), why));
+        let text: String = skipped.clone().map(|(db, key, why)| format!("{db}\t{key}\t{why}\n")).collect();
+        let skipped: Vec<_> = skipped.map(|(db, key, why)| json!({ "db": db, "key": key, "reason": why })).collect();
+        let exit = if skipped.is_empty() { Exit::Done } else { Exit::Failed };
+        let (deleted, extra) = if policy.delete { (extra, 0) } else { (0, extra) };
+        let json = json!({
+            "passes": passes, "written": written, "verified": verified, "deleted": deleted, "only_in_edkv": extra,
+            "not_taken": skipped,
+        });
+        Report { exit, text: text.into_bytes(), advice, json }
+    }
+}
+
+/// Quotes a key so that `redis-cli` reads the same bytes back.
+fn quote(key: &[u8]) -> String {
+    format!("\"{}\"", key.escape_ascii())
+}
+
+fn unix_ms() -> i64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
+}

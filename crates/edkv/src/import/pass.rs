@@ -1,0 +1,203 @@
+//! One pass over the source: compare each key with edkv's, write the keys that are missing, and sync.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result};
+use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use futures_util::future::{join_all, try_join_all};
+use indicatif::ProgressBar;
+use tokio::sync::Semaphore;
+
+use super::pipeline::Pipeline;
+use super::source::{Master, Source};
+use super::target::{TEMPORARY_KEYS, Target};
+use super::value::{Server, Type, Value, check_size, integer};
+use super::{Fault, MAX_CLOCK_SKEW_MS, Policy, unix_ms};
+
+/// The most bytes of values that are being copied at a time. A larger collection is copied alone.
+const BYTES_IN_FLIGHT: usize = 4 * MAX_VALUE_BYTES;
+
+/// What a pass found in one shard.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// Whether this is the shard's last pass, even if the pass has to write.
+    is_last: bool,
+    /// Keys that edkv already held exactly.
+    pub(super) verified: u64,
+    pub(super) written: u64,
+    /// Whether a key was written that a later pass must verify.
+    needs_verifying: bool,
+    /// Keys that only edkv had. They have been deleted if the policy says so.
+    pub(super) extra: u64,
+    /// The keys that were not taken or not verified, with the reasons.
+    pub(super) skipped: BTreeMap<Vec<u8>, String>,
+    /// If set, the other findings are incomplete or may not be durable.
+    pub(super) interruption: Option<String>,
+}
+
+impl Findings {
+    pub(super) fn new(is_last: bool) -> Self {
+        Self { is_last, ..Self::default() }
+    }
+
+    /// Whether the shard needs no further pass.
+    pub(super) fn is_final(&self) -> bool {
+        self.interruption.is_none() && (self.is_last || !self.needs_verifying)
+    }
+}
+
+pub(super) struct Pass<'a> {
+    pub(super) source: &'a Source,
+    pub(super) target: &'a Target,
+    pub(super) policy: &'a Policy,
+    /// The shards that this pass covers. Never borrowed across an `await`.
+    pub(super) shards: RefCell<BTreeMap<u32, Findings>>,
+}
+
+enum Outcome {
+    Gone,
+    Verified,
+    Written { expires_at: Option<i64> },
+}
+
+impl Pass<'_> {
+    pub(super) async fn run(self, progress: &ProgressBar) -> Result<BTreeMap<u32, Findings>> {
+        let (client, shards) = (&self.target.client, self.shards.borrow().keys().copied().collect::<Vec<_>>());
+        let marks = try_join_all(shards.iter().map(|&shard| client.mark(self.target.key_for(shard)))).await?;
+        for master in &self.source.masters {
+            self.copy_master(master, progress).await?;
+        }
+        // Opening checks that no master has changed during the scans.
+        let masters = self.source.open_all().await?;
+        for &shard in &shards {
+            if self.shards.borrow()[&shard].is_final() {
+                self.record_fault(shard, &[], self.sweep(shard, &masters).await)?;
+            }
+        }
+        // The sync also covers what was only read, which an interrupted run may have left speculative.
+        for (&shard, synced) in shards.iter().zip(join_all(marks.iter().map(|mark| client.sync(mark.receipt))).await) {
+            self.record_fault(shard, &[], synced.map_err(Fault::from))?;
+        }
+        Ok(self.shards.into_inner())
+    }
+
+    async fn copy_master(&self, master: &Master, progress: &ProgressBar) -> Result<()> {
+        let (from, memory) = (self.source.open(master, self.source.db()).await?, Semaphore::new(BYTES_IN_FLIGHT));
+        let copy = async |key: Vec<u8>| {
+            let shard = self.target.client.shard_of(&key);
+            if self.shards.borrow().get(&shard).is_some_and(|findings| findings.interruption.is_none())
+                && let Some(outcome) = self.record_fault(shard, &key, self.copy_key(&from, &key, &memory).await)?
+            {
+                self.record(shard, key, &outcome, unix_ms() + master.clock_offset_ms);
+            }
+            progress.inc(1);
+            anyhow::Ok(())
+        };
+        let mut cursor = Some(b"0".to_vec());
+        while let Some(at) = cursor {
+            let keys;
+            (cursor, keys) = from.scan(&at, self.policy.pattern()).await?;
+            try_join_all(keys.into_iter().map(copy)).await?;
+        }
+        Ok(())
+    }
+
+    async fn copy_key(&self, from: &Pipeline, key: &[u8], memory: &Semaphore) -> Result<Outcome, Fault> {
+        check_size("the key", key.len(), MAX_KEY_BYTES)?;
+        let Some(of_type) = Type::of(from, key).await? else { return Ok(Outcome::Gone) };
+        let size = from.size(key, of_type).await?.min(BYTES_IN_FLIGHT);
+        let _reserved = memory.acquire_many(size as u32).await.context("the semaphore is never closed")?;
+        let Some(value) = Value::read(from, key, of_type).await? else { return Ok(Outcome::Gone) };
+        value.check_limits()?;
+        from.check_no_field_expires(key, &value).await?;
+
+        let is_equal = match Type::of(self.target, key).await? {
+            Some(same) if same == of_type => {
+                Value::read(self.target, key, same).await?.map(|old| old.matches(&value, from.expiry_tolerance_ms()))
+            }
+            other => other.map(|_| false),
+        };
+        match is_equal {
+            Some(true) => Ok(Outcome::Verified),
+            Some(false) if !self.policy.replace => {
+                Err(Fault::Skipped("edkv holds another value or expiry; --replace would overwrite it".to_owned()))
+            }
+            _ => {
+                self.target.write(key, &value, self.policy.replace).await?;
+                Ok(Outcome::Written { expires_at: value.expires_at })
+            }
+        }
+    }
+
+    /// Deletes abandoned temporary keys, and then counts or deletes the keys that the source lacks.
+    async fn sweep(&self, shard: u32, masters: &[Pipeline]) -> Result<(), Fault> {
+        let delete = async |key: &[u8]| self.target.call("DEL", key, &[]).await.map(drop);
+        self.for_each_key(shard, TEMPORARY_KEYS, delete).await?;
+        // A scan repeats keys after a change of leader.
+        let extra = RefCell::new(BTreeSet::new());
+        let check = async |key: &[u8]| {
+            let master = &masters[self.source.owner_of(key)];
+            let exists = match master.call("EXISTS", key, &[]).await {
+                // The user may not read the key, so the key is not this import's concern.
+                Err(Fault::Skipped(_)) => true,
+                reply => integer(&reply?)? > 0,
+            };
+            if !exists && extra.borrow_mut().insert(key.to_vec()) && self.policy.delete {
+                delete(key).await?;
+            }
+            Ok(())
+        };
+        self.for_each_key(shard, self.policy.pattern(), check).await?;
+        self.findings(shard, |findings| findings.extra = extra.borrow().len() as u64);
+        Ok(())
+    }
+
+    async fn for_each_key(
+        &self,
+        shard: u32,
+        pattern: &[u8],
+        visit: impl AsyncFn(&[u8]) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let mut cursor = Some(b"0".to_vec());
+        while let Some(at) = cursor {
+            let keys;
+            (cursor, keys) = self.target.scan(shard, &at, pattern).await?;
+            self.source.limit.pay_for_keys(keys.len()).await;
+            try_join_all(keys.iter().map(|key| visit(key))).await?;
+        }
+        Ok(())
+    }
+
+    fn record(&self, shard: u32, key: Vec<u8>, outcome: &Outcome, now_ms: i64) {
+        self.findings(shard, |findings| match *outcome {
+            Outcome::Gone => {}
+            Outcome::Verified => findings.verified += 1,
+            Outcome::Written { expires_at } => {
+                findings.written += 1;
+                // edkv's clock may already have expired such a key, and then no pass could ever verify the key.
+                if expires_at.is_none_or(|time| time > now_ms + MAX_CLOCK_SKEW_MS) {
+                    findings.needs_verifying = true;
+                    if findings.is_last {
+                        findings.skipped.insert(key, "copied, but not verified: the source is changing".to_owned());
+                    }
+                }
+            }
+        });
+    }
+
+    /// Records a fault that concerns only `key` or `shard`, and fails for any other fault.
+    fn record_fault<T>(&self, shard: u32, key: &[u8], outcome: Result<T, Fault>) -> Result<Option<T>> {
+        match outcome {
+            Ok(value) => return Ok(Some(value)),
+            Err(Fault::Fatal(error)) => return Err(error),
+            Err(Fault::Skipped(why)) => self.findings(shard, |findings| drop(findings.skipped.insert(key.into(), why))),
+            Err(Fault::Interrupted(why)) => self.findings(shard, |findings| findings.interruption = Some(why)),
+        }
+        Ok(None)
+    }
+
+    fn findings(&self, shard: u32, update: impl FnOnce(&mut Findings)) {
+        update(self.shards.borrow_mut().get_mut(&shard).expect("the pass covers the shard"));
+    }
+}

@@ -1,0 +1,248 @@
+//! The Redis or Valkey to copy from: how to reach it, and which masters hold its keys.
+//!
+//! A `SCAN` of each master finds every key only if no master restarts and no slot moves meanwhile. So every new
+//! connection checks that its master is still as it was at the start, and a broken connection ends the import.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use edkv_client::{Authorities, Connection, Connector, Credentials, Password, Reply};
+use edkv_secure::Identity;
+use edkv_wire::{SLOTS, slot};
+use tokio::time::timeout;
+
+use super::pipeline::{Pipeline, RateLimit, SILENCE_LIMIT};
+use super::value::time_ms;
+use crate::remote::address;
+use crate::secrets::{identity, passwords};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The source")]
+pub(super) struct SourceFlags {
+    /// The address of the Redis or Valkey, or of any node of its cluster
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    from: String,
+    /// The ACL user to log in as
+    #[arg(long, value_name = "NAME")]
+    from_user: Option<String>,
+    /// A file whose first line is the source's password [default: $EDKV_FROM_PASSWORD]
+    #[arg(long, value_name = "FILE")]
+    from_password_file: Option<PathBuf>,
+    /// Use TLS, and trust the certificate authorities in this PEM file
+    #[arg(long, value_name = "FILE")]
+    from_tls_ca: Option<PathBuf>,
+    /// A PEM certificate to present to the source
+    #[arg(long, value_name = "FILE", requires_all = ["from_tls_key", "from_tls_ca"])]
+    from_tls_cert: Option<PathBuf>,
+    /// The private key for --from-tls-cert
+    #[arg(long, value_name = "FILE", requires = "from_tls_cert")]
+    from_tls_key: Option<PathBuf>,
+    /// Copy this database, and ignore the others [default: copy database 0, and name the keys of the others]
+    #[arg(long, value_name = "N")]
+    db: Option<u32>,
+}
+
+pub(super) struct Source {
+    login: Login,
+    pub(super) masters: Vec<Master>,
+    /// For each slot, an index into `masters`.
+    owners: Vec<usize>,
+    /// The database that the user chose, if any.
+    pub(super) chosen_db: Option<u32>,
+    pub(super) limit: RateLimit,
+}
+
+pub(super) struct Master {
+    pub(super) address: String,
+    /// The run id, and in a cluster the configuration epoch and the slots.
+    state: String,
+    /// The number of keys in each database that is not empty.
+    pub(super) databases: BTreeMap<u32, u64>,
+    /// How far the master's clock is ahead of this machine's.
+    pub(super) clock_offset_ms: i64,
+    pub(super) features: Features,
+}
+
+/// The commands that not every version has.
+#[derive(Clone, Copy)]
+pub(super) struct Features {
+    /// `PEXPIRETIME`, since Redis 7.0.
+    pub(super) expire_time: bool,
+    /// `HPTTL`, since Redis 7.4 and Valkey 9.
+    pub(super) field_expiries: bool,
+}
+
+struct Login {
+    user: Option<String>,
+    password: Option<Password>,
+    tls: Option<Connector>,
+}
+
+impl Source {
+    /// Finds the masters.
+    pub(super) async fn discover(flags: &SourceFlags, limit: RateLimit) -> Result<Self> {
+        let login = Login::load(flags)?;
+        let (addresses, owners) =
+            login.visit(&flags.from, async |connection| find_masters(connection, &flags.from).await).await?.1;
+        let mut masters = Vec::new();
+        for address in addresses {
+            masters.push(login.visit(&address, async |connection| describe(connection, &address).await).await?.1);
+        }
+        Ok(Self { login, masters, owners, chosen_db: flags.db, limit })
+    }
+
+    /// The database to copy.
+    pub(super) fn db(&self) -> u32 {
+        self.chosen_db.unwrap_or(0)
+    }
+
+    /// About how many keys that database has.
+    pub(super) fn key_count(&self) -> u64 {
+        self.masters.iter().filter_map(|master| master.databases.get(&self.db())).sum()
+    }
+
+    /// The index of the master that would hold `key`.
+    pub(super) fn owner_of(&self, key: &[u8]) -> usize {
+        self.owners[usize::from(slot(key))]
+    }
+
+    /// Connects to one database of `master`. Fails if the master has restarted, or its slots have changed.
+    pub(super) async fn open(&self, master: &Master, db: u32) -> Result<Pipeline> {
+        let prepare = async |connection: &mut Connection| {
+            let info = ask_text(connection, &["INFO"]).await?;
+            let is_same = state_of(connection, &info).await? == master.state;
+            ensure!(is_same, "it has restarted or failed over, or its slots have moved, since the import began");
+            if db != 0 {
+                ask(connection, &["SELECT", &db.to_string()]).await?;
+            }
+            Ok(())
+        };
+        let (connection, ()) = self.login.visit(&master.address, prepare).await?;
+        Ok(Pipeline::start(connection, master, self.limit.clone()))
+    }
+
+    /// Connects to every master, in the order of `masters`.
+    pub(super) async fn open_all(&self) -> Result<Vec<Pipeline>> {
+        futures_util::future::try_join_all(self.masters.iter().map(|master| self.open(master, self.db()))).await
+    }
+}
+
+impl Login {
+    fn load(flags: &SourceFlags) -> Result<Self> {
+        let password = passwords(flags.from_password_file.as_deref(), "EDKV_FROM_PASSWORD")?.into_iter().next();
+        ensure!(password.is_some() || flags.from_user.is_none(), "--from-user needs --from-password-file");
+        let own: Option<Identity> = identity(&flags.from_tls_cert, &flags.from_tls_key)?;
+        let authorities = flags.from_tls_ca.as_deref().map(Authorities::load).transpose()?;
+        let tls = authorities.map(|authorities| Connector::new(&authorities, own.as_ref()));
+        Ok(Self { user: flags.from_user.clone(), password, tls })
+    }
+
+    /// Logs in at `address`, and runs `first` on the new connection.
+    async fn visit<T>(
+        &self,
+        address: &str,
+        first: impl AsyncFnOnce(&mut Connection) -> Result<T>,
+    ) -> Result<(Connection, T)> {
+        let visit = async {
+            let mut connection =
+                Connection::open(address, &Credentials { password: None, tls: self.tls.clone() }).await?;
+            if let Some(password) = &self.password {
+                let user = self.user.as_deref().map(str::as_bytes);
+                let auth: Vec<_> = [Some(&b"AUTH"[..]), user, Some(password.reveal())].into_iter().flatten().collect();
+                // The error for an unknown command quotes the arguments, so keep only the error's first word.
+                if let Reply::Error(error) = connection.call(&auth).await? {
+                    let code = error.to_string().split(' ').next().unwrap_or_default().to_owned();
+                    return Err(anyhow!("it refused the user or the password ({code})"));
+                }
+            }
+            let outcome = first(&mut connection).await?;
+            Ok((connection, outcome))
+        };
+        let outcome = timeout(SILENCE_LIMIT, visit).await.unwrap_or_else(|_| Err(anyhow!("it does not answer")));
+        outcome.with_context(|| format!("cannot use the source at {address}"))
+    }
+}
+
+/// Returns the masters' addresses, and the owner of each slot.
+async fn find_masters(connection: &mut Connection, seed: &str) -> Result<(Vec<String>, Vec<usize>)> {
+    if !is_cluster(&ask_text(connection, &["INFO"]).await?) {
+        return Ok((vec![seed.to_owned()], vec![0; SLOTS.into()]));
+    }
+    let (mut addresses, mut owners) = (Vec::new(), vec![None; SLOTS.into()]);
+    for row in ask(connection, &["CLUSTER", "SLOTS"]).await?.as_array().unwrap_or_default() {
+        let (slots, address) = slot_range(row, seed).context("CLUSTER SLOTS got a malformed reply")?;
+        if !addresses.contains(&address) {
+            addresses.push(address.clone());
+        }
+        let owner = addresses.iter().position(|known| *known == address);
+        owners.get_mut(slots).context("CLUSTER SLOTS gave slots that do not exist")?.fill(owner);
+    }
+    Ok((addresses, owners.into_iter().collect::<Option<_>>().context("some slots of its cluster have no master")?))
+}
+
+fn slot_range(row: &Reply, seed: &str) -> Option<(std::ops::RangeInclusive<usize>, String)> {
+    let [first, last, master, ..] = row.as_array()? else { return None };
+    let [host, port, ..] = master.as_array()? else { return None };
+    let host = match host.as_str().unwrap_or_default() {
+        // No host means the host that was asked.
+        "" => seed.rsplit_once(':')?.0.to_owned(),
+        ipv6 if ipv6.contains(':') => format!("[{ipv6}]"),
+        host => host.to_owned(),
+    };
+    Some((first.as_int()?..=last.as_int()?, format!("{host}:{}", port.as_int::<u16>()?)))
+}
+
+async fn describe(connection: &mut Connection, address: &str) -> Result<Master> {
+    let info = ask_text(connection, &["INFO"]).await?;
+    let database = |line: &str| {
+        let (db, rest) = line.strip_prefix("db")?.split_once(":keys=")?;
+        Some((db.parse().ok()?, rest.split(',').next()?.parse().ok()?))
+    };
+    let mut has = async |command: &str| {
+        // Without arguments, a command that exists complains about their number.
+        let reply = connection.call(&[command]).await?;
+        anyhow::Ok(!matches!(reply, Reply::Error(error) if error.to_string().contains("unknown command")))
+    };
+    Ok(Master {
+        address: address.to_owned(),
+        features: Features { expire_time: has("PEXPIRETIME").await?, field_expiries: has("HPTTL").await? },
+        state: state_of(connection, &info).await?,
+        databases: info.lines().filter_map(database).collect(),
+        clock_offset_ms: time_ms(&ask(connection, &["TIME"]).await?)? - super::unix_ms(),
+    })
+}
+
+async fn state_of(connection: &mut Connection, info: &str) -> Result<String> {
+    let run_id = info.lines().find(|line| line.starts_with("run_id:")).unwrap_or_default();
+    if !is_cluster(info) {
+        return Ok(run_id.to_owned());
+    }
+    let nodes = ask_text(connection, &["CLUSTER", "NODES"]).await?;
+    let rows = nodes.lines().map(|line| line.split(' ').collect::<Vec<_>>());
+    let own = rows.into_iter().find(|row| row.get(2).is_some_and(|flags| flags.contains("myself")));
+    let Some([_, _, flags, _, _, _, epoch, _, slots @ ..]) = own.as_deref() else {
+        return Err(anyhow!("CLUSTER NODES got a malformed reply"));
+    };
+    ensure!(flags.contains("master"), "it is no longer a master");
+    ensure!(!slots.iter().any(|slot| slot.starts_with('[')), "its slots are being moved; wait until that has ended");
+    Ok(format!("{run_id} {epoch} {}", slots.join(" ")))
+}
+
+fn is_cluster(info: &str) -> bool {
+    info.lines().any(|line| line == "cluster_enabled:1")
+}
+
+async fn ask(connection: &mut Connection, command: &[&str]) -> Result<Reply> {
+    match connection.call(command).await.context("the connection failed (does it need --from-tls-ca?)")? {
+        Reply::Error(error) if error.to_string().starts_with("NOAUTH") => {
+            Err(anyhow!("it needs a password: give --from-password-file"))
+        }
+        Reply::Error(error) => Err(anyhow!("{} was answered with \"{error}\"", command.join(" "))),
+        reply => Ok(reply),
+    }
+}
+
+async fn ask_text(connection: &mut Connection, command: &[&str]) -> Result<String> {
+    Ok(String::from_utf8_lossy(ask(connection, command).await?.as_bytes().unwrap_or_default()).into_owned())
+}

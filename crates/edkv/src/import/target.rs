@@ -1,0 +1,117 @@
+//! Writing to edkv. A key appears whole or not at all, whenever the import is killed or a leader fails.
+//!
+//! A string takes one `SET`. A collection may take many commands, and a failover could lose one in the middle. So a
+//! collection is built under a *temporary key* in the same slot, synced, and then renamed.
+
+use anyhow::anyhow;
+use edkv_client::{Client, Error, Reply};
+use edkv_wire::{SLOTS, slot};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::Fault;
+use super::value::{Collection, Contents, Elements, ScanStep, Server, Value, integer, scan_step};
+
+/// Matches every temporary key.
+pub(super) const TEMPORARY_KEYS: &[u8] = b"{[0-9]*}edkv-import-in-progress:*";
+/// The most elements and bytes in one write. Such a write is not a heavy command, so it delays no other client.
+const CHUNK: (usize, usize) = (128, 256 << 10);
+/// How many writes to one collection are in flight.
+const CHUNKS_IN_FLIGHT: usize = 8;
+
+pub(super) struct Target {
+    pub(super) client: Client,
+    /// For each slot, a number whose text hashes to the slot.
+    tags: Vec<u32>,
+}
+
+impl Target {
+    pub(super) fn new(client: Client) -> Self {
+        let (mut tags, mut missing) = (vec![0; SLOTS.into()], SLOTS);
+        for number in 1.. {
+            let tag = &mut tags[usize::from(slot(u32::to_string(&number).as_bytes()))];
+            missing -= u16::from(*tag == 0);
+            *tag = number;
+            if missing == 0 {
+                break;
+            }
+        }
+        Self { client, tags }
+    }
+
+    /// Stores `value`. If the key exists and may not be replaced, nothing changes: the next pass compares the key.
+    pub(super) async fn write(&self, key: &[u8], value: &Value, may_replace: bool) -> Result<(), Fault> {
+        let expires_at = value.expires_at.map(|time| time.to_string());
+        match &value.contents {
+            Contents::String(string) => {
+                let mut args = vec![&string[..]];
+                args.extend(expires_at.iter().flat_map(|time| [b"PXAT", time.as_bytes()]));
+                args.extend((!may_replace).then_some(&b"NX"[..]));
+                self.call("SET", key, &args).await.map(drop)
+            }
+            Contents::Collection(collection, elements) => {
+                // No name is used twice, so a late write of an abandoned attempt can spoil no later attempt.
+                let tag = self.tags[usize::from(slot(key))];
+                let temporary = format!("{{{tag}}}edkv-import-in-progress:{:032x}", fastrand::u128(..)).into_bytes();
+                let mark = self.client.mark(key).await?;
+                self.build(&temporary, *collection, elements).await?;
+                if let Some(time) = &expires_at {
+                    self.call("PEXPIREAT", &temporary, &[time.as_bytes()]).await?;
+                }
+                self.client.sync(mark.receipt).await?;
+                match self.client.command(if may_replace { "RENAME" } else { "RENAMENX" }, &temporary, &[key]).await {
+                    // The collection has just expired.
+                    Err(Error::Rejected(error)) if error.to_string() == "ERR no such key" => Ok(()),
+                    outcome => Ok(outcome.map(drop)?),
+                }
+            }
+        }
+    }
+
+    async fn build(&self, key: &[u8], collection: Collection, elements: &Elements) -> Result<(), Fault> {
+        let (add, count) = if collection == Collection::Hash { ("HSET", "HLEN") } else { ("ZADD", "ZCARD") };
+        let mut pairs = elements.iter().peekable();
+        let chunks = std::iter::from_fn(|| {
+            let (mut args, mut bytes) = (Vec::<&[u8]>::new(), 0);
+            while let Some((name, value)) = pairs.next_if(|(name, value)| {
+                bytes += name.len() + value.len();
+                args.is_empty() || (args.len() < 2 * CHUNK.0 && bytes <= CHUNK.1)
+            }) {
+                args.extend(if collection == Collection::Hash { [&name[..], value] } else { [&value[..], name] });
+            }
+            (!args.is_empty()).then_some(args)
+        });
+        let write = async |args: Vec<&[u8]>| self.call(add, key, &args).await.map(drop);
+        stream::iter(chunks).map(Ok).try_for_each_concurrent(CHUNKS_IN_FLIGHT, write).await?;
+        if integer(&self.call(count, key, &[]).await?)? as usize == elements.len() {
+            return Ok(());
+        }
+        // A failover lost a chunk, or a concurrent import took the temporary key for an abandoned one.
+        Err(Fault::Interrupted("a collection was incomplete".to_owned()))
+    }
+
+    /// One step of a scan of `shard`.
+    pub(super) async fn scan(&self, shard: u32, cursor: &[u8], pattern: &[u8]) -> Result<ScanStep, Fault> {
+        let args = [cursor, b"MATCH", pattern, b"COUNT", b"1000"];
+        scan_step(self.call("ED.SCAN", self.key_for(shard), &args).await?)
+    }
+
+    pub(super) fn key_for(&self, shard: u32) -> &[u8] {
+        self.client.key_for_shard(shard).expect("the shard exists").as_bytes()
+    }
+}
+
+impl Server for Target {
+    async fn call(&self, name: &str, key: &[u8], rest: &[&[u8]]) -> Result<Reply, Fault> {
+        Ok(self.client.command(name, key, rest).await?.value)
+    }
+}
+
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable { .. } | Error::Unknown { .. } | Error::Lost(_) => Self::Interrupted(error.to_string()),
+            // Every size has been checked, so the cause is one that other keys would meet too, such as full memory.
+            _ => Self::Fatal(anyhow!("edkv answered \"{error}\"")),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! A key's value and expiry, read with the same commands from the source and from edkv.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context;
+use edkv_client::Reply;
+use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+
+use super::Fault;
+
+/// How many elements the first step of a collection's scan asks for, before their size is known.
+const FIRST_STEP: usize = 16;
+/// The most elements and bytes that a later step asks for.
+const STEP: (usize, usize) = (1000, 256 << 10);
+
+/// The source or edkv.
+pub(super) trait Server {
+    /// Sends a command whose first argument is a key. An error reply becomes a [`Fault`].
+    async fn call(&self, name: &str, key: &[u8], rest: &[&[u8]]) -> Result<Reply, Fault>;
+
+    /// Returns what `PEXPIRETIME` does: Unix milliseconds, -1 for no expiry, or -2 for no key.
+    async fn expire_time(&self, key: &[u8]) -> Result<i64, Fault> {
+        integer(&self.call("PEXPIRETIME", key, &[]).await?)
+    }
+}
+
+/// A type that edkv has.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Type {
+    String,
+    Collection(Collection),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Collection {
+    Hash,
+    SortedSet,
+}
+
+/// Fields and their values, or members and their scores.
+pub(super) type Elements = BTreeMap<Vec<u8>, Vec<u8>>;
+
+#[derive(PartialEq)]
+pub(super) enum Contents {
+    String(Vec<u8>),
+    Collection(Collection, Elements),
+}
+
+pub(super) struct Value {
+    pub(super) contents: Contents,
+    /// In Unix milliseconds.
+    pub(super) expires_at: Option<i64>,
+}
+
+impl Type {
+    /// Returns `None` if there is no such key.
+    pub(super) async fn of(server: &impl Server, key: &[u8]) -> Result<Option<Self>, Fault> {
+        Ok(Some(match server.call("TYPE", key, &[]).await?.as_str().context("TYPE got a malformed reply")? {
+            "none" => return Ok(None),
+            "string" => Self::String,
+            "hash" => Self::Collection(Collection::Hash),
+            "zset" => Self::Collection(Collection::SortedSet),
+            other => return Err(Fault::Skipped(format!("edkv has no type {other}"))),
+        }))
+    }
+}
+
+impl Value {
+    /// Returns `None` if the key has gone. The reads are not atomic, so a key that changes meanwhile may come out as a
+    /// mixture of its versions. The next pass then finds a difference.
+    pub(super) async fn read(server: &impl Server, key: &[u8], of_type: Type) -> Result<Option<Self>, Fault> {
+        let contents = match of_type {
+            Type::String => match server.call("GET", key, &[]).await? {
+                Reply::Bulk(string) => Contents::String(string),
+                _ => return Ok(None),
+            },
+            Type::Collection(collection) => match collection.read(server, key).await? {
+                elements if elements.is_empty() => return Ok(None),
+                elements => Contents::Collection(collection, elements),
+            },
+        };
+        let expire_time = server.expire_time(key).await?;
+        Ok((expire_time != -2).then_some(Self { contents, expires_at: (expire_time != -1).then_some(expire_time) }))
+    }
+
+    /// Whether the values are the same, and their expiries differ by at most `tolerance_ms`.
+    pub(super) fn matches(&self, other: &Self, tolerance_ms: u64) -> bool {
+        let is_same_expiry = match (self.expires_at, other.expires_at) {
+            (Some(one), Some(other)) => one.abs_diff(other) <= tolerance_ms,
+            (one, other) => one == other,
+        };
+        is_same_expiry && self.contents == other.contents
+    }
+
+    /// Fails if edkv would refuse any part of the value.
+    pub(super) fn check_limits(&self) -> Result<(), Fault> {
+        match &self.contents {
+            Contents::String(string) => check_size("the string", string.len(), MAX_VALUE_BYTES),
+            Contents::Collection(_, elements) => elements.iter().try_for_each(|(name, value)| {
+                check_size("the name of a field or member", name.len(), MAX_KEY_BYTES)?;
+                check_size("the value of a field", value.len(), MAX_VALUE_BYTES)
+            }),
+        }
+    }
+}
+
+impl Collection {
+    async fn read(self, server: &impl Server, key: &[u8]) -> Result<Elements, Fault> {
+        let command = if self == Self::Hash { "HSCAN" } else { "ZSCAN" };
+        let (mut elements, mut bytes) = (Elements::new(), 0);
+        let (mut cursor, mut count) = (b"0".to_vec(), FIRST_STEP);
+        loop {
+            let reply = server.call(command, key, &[&cursor, b"COUNT", count.to_string().as_bytes()]).await?;
+            let (next, items) = scan_step(reply)?;
+            let mut items = items.into_iter();
+            while let Some((name, value)) = items.next().zip(items.next()) {
+                bytes += name.len() + value.len();
+                elements.insert(name, if self == Self::Hash { value } else { canonical_score(&value)? });
+            }
+            let Some(next) = next else { return Ok(elements) };
+            (cursor, count) = (next, (STEP.1 * elements.len() / bytes.max(1)).clamp(1, STEP.0));
+        }
+    }
+}
+
+/// Servers print one score in different ways, and edkv stores -0 as 0.
+fn canonical_score(text: &[u8]) -> Result<Vec<u8>, Fault> {
+    let score: f64 = String::from_utf8_lossy(text).parse().context("ZSCAN gave a malformed score")?;
+    Ok(format!("{:e}", score + 0.0).into_bytes())
+}
+
+pub(super) fn check_size(what: &str, bytes: usize, limit: usize) -> Result<(), Fault> {
+    if bytes <= limit {
+        return Ok(());
+    }
+    Err(Fault::Skipped(format!("{what} has {bytes} bytes, and edkv's limit is {limit}")))
+}
+
+/// The next cursor of a scan, unless the scan is over, and the items of one step.
+pub(super) type ScanStep = (Option<Vec<u8>>, Vec<Vec<u8>>);
+
+pub(super) fn scan_step(reply: Reply) -> Result<ScanStep, Fault> {
+    let bulk = |reply| if let Reply::Bulk(bytes) = reply { Some(bytes) } else { None };
+    let parse = || {
+        let Reply::Array(parts) = reply else { return None };
+        let [Reply::Bulk(cursor), Reply::Array(items)] = <[Reply; 2]>::try_from(parts).ok()? else { return None };
+        Some(((cursor != b"0").then_some(cursor), items.into_iter().map(bulk).collect::<Option<_>>()?))
+    };
+    Ok(parse().context("a scan got a malformed reply")?)
+}
+
+pub(super) fn integer(reply: &Reply) -> Result<i64, Fault> {
+    Ok(reply.as_int().with_context(|| format!("expected a number, and got {reply:?}"))?)
+}
+
+/// Converts the reply to `TIME` to Unix milliseconds.
+pub(super) fn time_ms(reply: &Reply) -> anyhow::Result<i64> {
+    let part = |at: usize| reply.as_array()?.get(at)?.as_str()?.parse::<i64>().ok();
+    let (seconds, micros) = part(0).zip(part(1)).with_context(|| format!("TIME was answered with {reply:?}"))?;
+    Ok(seconds * 1000 + micros / 1000)
+}

@@ -1,0 +1,183 @@
+//! Imports during which edkv, the source or the import itself fails.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::{Context, Result};
+use edkv_lab::{Cluster, Options, wait_until};
+use edkv_wire::resp::Reply;
+use edkv_wire::slot;
+
+use super::redis::{REDIS, Redis, Server, VALKEY};
+use super::{Import, key_count};
+use crate::support::{Router, bulk, losing, ready_to_lose, single, small, start};
+
+fn keys_on(cluster: &Cluster, node: &str, pattern: &str) -> Result<usize> {
+    Ok(cluster.node(node).connect()?.call(&["KEYS", pattern])?.as_array().context("KEYS was refused")?.len())
+}
+
+/// Every write succeeds and reads back, so only a sync can tell the import that nothing has been replicated.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn writes_that_a_failover_loses_are_done_again() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    (0..500).try_for_each(|n| redis.call(&["SET", &n.to_string(), "x"]).map(drop))?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    let import = Import::start(&cluster, &redis, &[])?;
+    wait_until("a0 to hold every key", || Ok(keys_on(&cluster, "a0", "*")? == 500))?;
+    cluster.node("a0").kill();
+    let ended = import.expect(0)?;
+    ended.says("Redoing shards 0-5");
+    ended.says("Pass 2: wrote 500 keys");
+    redis.check_copied(&cluster, &[])
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_killed_import_leaves_no_partial_key_and_the_next_run_finishes() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    redis.grow("HSET", "hash", 2000)?;
+    redis.call(&["EXPIRE", "hash", "9000"])?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    let import = Import::start(&cluster, &redis, &[])?;
+    // The expiry is the last write before the sync, which cannot succeed.
+    let mut a0 = cluster.node("a0").connect()?;
+    wait_until("a temporary key with an expiry", || {
+        let keys = a0.call(&["KEYS", "*edkv-import-in-progress:*"])?;
+        let key = keys.as_array().and_then(<[_]>::first).and_then(Reply::as_str).context("there is none")?;
+        Ok(a0.call(&["TTL", key])?.as_int::<u64>().is_some())
+    })?;
+    drop(import);
+    assert_eq!(a0.call(&["EXISTS", "hash"])?, Reply::Int(0));
+    cluster.heal();
+
+    Import::start(&cluster, &redis, &[])?.expect(0)?.says("1 keys are verified and durable.\n");
+    assert_eq!(key_count(&cluster)?, 1);
+    redis.check_copied(&cluster, &[])
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn an_import_beside_other_writers_outlasts_a_failure_of_each_node() -> Result<()> {
+    let cluster = start(small())?;
+    let redis = Redis::cluster(&cluster, VALKEY, &[])?;
+    redis.populate(3000)?;
+    redis.grow("ZADD", "large zset", 100_000)?;
+    let (mut import, is_over) =
+        (Import::start(&cluster, &redis, &["--keys-per-second", "3000"])?, AtomicBool::new(false));
+    let confirmed = thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let (mut router, mut confirmed) = (Router::new(&cluster), Vec::new());
+            for key in (0..).map(|n| format!("other:{n}")).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                confirmed.extend(router.call(&["ED.SET", &key, &key, "DURABLE"])?.as_array().map(|_| key.clone()));
+            }
+            anyhow::Ok(confirmed)
+        });
+        let fail_each = || {
+            wait_until("the import to begin", || Ok(keys_on(&cluster, "a0", "hash:*")? > 0))?;
+            assert!(import.is_running()?);
+            for node in cluster.nodes() {
+                node.kill();
+                node.start()?;
+                cluster.wait_ready()?;
+            }
+            import.expect(0)
+        };
+        let ended = scope.spawn(fail_each).join();
+        is_over.store(true, Ordering::Relaxed);
+        ended.expect("the import succeeds")?.says("Redoing");
+        writer.join().expect("the writer does not panic")
+    })?;
+    cluster.node("a0").kill();
+    redis.check_copied(&cluster, &[])?;
+    let mut router = Router::new(&cluster);
+    for key in confirmed {
+        assert_eq!(router.call(&["GET", &key])?, bulk(&key));
+    }
+    assert_eq!(keys_on(&cluster, "b0", "*edkv-import*")? + keys_on(&cluster, "c0", "*edkv-import*")?, 0);
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_key_that_keeps_changing_is_never_reported_as_verified() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    redis.populate(100)?;
+    // Under the limit a pass takes a second, in which the loop below changes the key many times.
+    redis.call(&["INCR", "counter"])?;
+    let mut import = Import::start(&cluster, &redis, &["--replace", "--keys-per-second", "300"])?;
+    for n in 0.. {
+        if !import.is_running()? {
+            break;
+        }
+        redis.call(&["INCR", "counter"])?;
+        // Keys that expire during the import are no reason to fail.
+        redis.call(&["SET", &format!("brief:{}", n % 10), "x", "PX", "50"])?;
+    }
+    import.expect(1)?.names(&[("0\t\"counter\"", "not verified")]);
+    Ok(())
+}
+
+/// The slot moves from the master that is scanned last to the master that is scanned first, so no scan finds the key.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_slot_that_moves_in_the_source_fails_the_import() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::cluster(&cluster, REDIS, &[])?;
+    redis.populate(100)?;
+    let [first, .., last] = &redis.servers[..] else { unreachable!() };
+    let key = (0..).map(|n| format!("moving:{n}")).find(|key| redis.owner(key.as_bytes()).address == last.address);
+    let key = key.context("there is one")?;
+    let (number, ip, port) = (slot(key.as_bytes()).to_string(), first.address.ip(), first.address.port());
+    let [to, from] = [first.text(&["CLUSTER", "MYID"])?, last.text(&["CLUSTER", "MYID"])?];
+    redis.call(&["SET", &key, "x"])?;
+
+    let import = Import::start(&cluster, &redis, &["--keys-per-second", "20"])?;
+    wait_until("the import to begin", || Ok(key_count(&cluster)? > 0))?;
+    first.call(&["CLUSTER", "SETSLOT", &number, "IMPORTING", &from])?;
+    last.call(&["CLUSTER", "SETSLOT", &number, "MIGRATING", &to])?;
+    Import::start(&cluster, &redis, &[])?.expect(1)?.says("its slots are being moved");
+    let moved = last.call(&["CLUSTER", "GETKEYSINSLOT", &number, "1000"])?;
+    for key in moved.as_array().unwrap_or_default().iter().filter_map(Reply::as_str) {
+        last.call(&["MIGRATE", &ip.to_string(), &port.to_string(), key, "0", "60000"])?;
+    }
+    redis.servers.iter().try_for_each(|server| server.call(&["CLUSTER", "SETSLOT", &number, "NODE", &to]).map(drop))?;
+    import.expect(1)?.says("its slots");
+
+    Import::start(&cluster, &redis, &[])?.expect(0)?.says("301 keys are verified");
+    assert_eq!(Router::new(&cluster).call(&["GET", &key])?, bulk("x"));
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_source_that_restarts_empty_fails_the_import_and_deletes_nothing() -> Result<()> {
+    let cluster = start(single())?;
+    let mut redis = Redis::single(&cluster, REDIS, &[])?;
+    redis.populate(100)?;
+    Import::start(&cluster, &redis, &[])?.expect(0)?;
+    redis.servers[0].call(&["CONFIG", "RESETSTAT"])?;
+    let import = Import::start(&cluster, &redis, &["--delete", "--keys-per-second", "20"])?;
+    wait_until("a scan", || Ok(redis.servers[0].text(&["INFO", "commandstats"])?.contains("cmdstat_scan")))?;
+    redis.servers.clear();
+    let _empty = Server::start(&cluster, REDIS, 0, &[])?;
+    import.expect(1)?.says("run the same command again");
+    assert_eq!(key_count(&cluster)?, 300);
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn full_memory_stops_the_import_until_there_is_room() -> Result<()> {
+    let cluster = start(Options { max_memory: Some(128 << 20), ..single() })?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    (0..1500).try_for_each(|n| redis.call(&["SET", &n.to_string(), &"x".repeat(100_000)]).map(drop))?;
+    Import::start(&cluster, &redis, &["--rate", "1GB"])?.expect(1)?.says("OOM");
+    assert!(cluster.tool(&["config", "set", "max_memory", "1GiB"])?.output()?.status.success());
+    wait_until("the new limit", || Ok(cluster.node("a0").status()?.max_memory_bytes > 128 << 20))?;
+    Import::start(&cluster, &redis, &["--rate", "1GB"])?.expect(0)?.says("1500 keys are verified");
+    Ok(())
+}
