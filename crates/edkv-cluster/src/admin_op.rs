@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Node, NodeEntry, NodeState, Placement};
@@ -45,6 +46,13 @@ pub enum AdminOp {
         name: String,
         /// The new value.
         value: String,
+    },
+    /// Raises the cluster version. This cannot be undone.
+    Finalize {
+        /// The new version.
+        version: Version,
+        /// The nodes that the caller has just seen running a build with that version. Every member must be listed.
+        nodes: BTreeSet<String>,
     },
 }
 
@@ -90,6 +98,13 @@ impl Placement {
             AdminOp::Home { shards, zone } => draft.set_home(shards, zone)?,
             AdminOp::Pace(pace) => draft.pace = *pace,
             AdminOp::Set { name, value } => draft.settings = self.settings.with(name, value)?,
+            AdminOp::Finalize { version, nodes } => draft.finalize(*version, nodes)?,
+        }
+        let needed = draft.settings.version();
+        if needed > draft.cluster_version {
+            return refuse(format!(
+                "that setting needs cluster version {needed}; upgrade every node, and then run `edkv upgrade finalize`"
+            ));
         }
         Ok(self.succeeded_by(draft))
     }
@@ -119,6 +134,20 @@ impl Placement {
             Ok(node) => node.take_addresses(entry),
             Err(_) => self.nodes.push(Node::new(number, entry.clone())),
         }
+        Ok(())
+    }
+
+    fn finalize(&mut self, version: Version, upgraded: &BTreeSet<String>) -> Result<(), BadAdminOp> {
+        if version <= self.cluster_version {
+            return Ok(());
+        }
+        if version.check().is_err() {
+            return refuse(format!("the meta group's leader runs a build that lacks cluster version {version}"));
+        }
+        if let Some(node) = self.nodes.iter().find(|node| !upgraded.contains(&node.id)) {
+            return refuse(format!("{} is not known to run a build with cluster version {version}", node.id));
+        }
+        self.cluster_version = version;
         Ok(())
     }
 

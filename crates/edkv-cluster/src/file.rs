@@ -65,6 +65,7 @@ pub struct ClusterFile {
     pub timing: Timing,
     /// The change feed.
     #[serde(default, skip_serializing_if = "Feed::is_off")]
+    #[cfg_attr(previous_version, serde(skip))]
     pub feed: Feed,
     /// The nodes, in any order.
     #[serde(rename = "node")]

@@ -8,13 +8,15 @@
 //! The remaining replicas are assigned one home zone at a time, so that the shards of a lost zone fail over evenly. In
 //! shard order, two zones' shards would alternate, and half of the nodes could get all of one zone's shards.
 
+use edkv_wire::Version;
+
 use crate::{ClusterFile, ClusterId, Node, Placement, ShardPlacement};
 
 /// The default pace. With two, one replica is copied while another is being handed over.
 const INITIAL_PACE: u32 = 2;
 
 impl Placement {
-    /// The placement of a new cluster, without its cluster id. The order of the nodes in `file` does not matter.
+    /// The placement of a new cluster, without its cluster id, and at the first cluster version. The order of the nodes in `file` does not matter.
     ///
     /// # Panics
     /// If `file` would not pass [`ClusterFile::validate`].
@@ -37,6 +39,7 @@ impl Placement {
         let meta_group = shards[0].clone();
         let (name, settings) = (file.name.clone(), file.settings());
         Self {
+            cluster_version: Version::FIRST,
             name,
             cluster_id: ClusterId::default(),
             initial_nodes: nodes.len() as u32,

@@ -11,6 +11,7 @@ use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
+use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeEntry, Settings};
@@ -36,6 +37,9 @@ impl FromStr for ClusterId {
 /// The nodes of a cluster, and the replicas of each shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
+    /// Which formats the cluster may store and send. Only [finalizing](crate::AdminOp::Finalize) raises it. This field
+    /// stays first, so that a later version can change the encoding of the rest.
+    pub cluster_version: Version,
     /// The cluster's name, as operators and the nodes' certificates use it.
     pub name: String,
     /// Distinguishes this cluster from every other, even one made from the same file.
@@ -47,6 +51,7 @@ pub struct Placement {
     /// The most moves that one node may take part in at once. At zero, no move begins.
     pub pace: u32,
     /// The cluster's settings. Nodes read them only from here.
+    #[serde(with = "crate::settings::by_name")]
     pub settings: Settings,
     /// The nodes, sorted by number.
     pub nodes: Vec<Node>,

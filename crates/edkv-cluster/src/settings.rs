@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
@@ -18,6 +19,10 @@ const LEASES: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::f
 const MIN_HEARTBEATS_PER_LEASE: u32 = 5;
 /// Gossip runs twice a second, so a shorter time could not distinguish a dead node from a live one.
 const MIN_REPAIR_AFTER: Duration = Duration::from_secs(2);
+
+/// The settings, or sections of settings, that came after the first cluster version. Before its version, such a setting
+/// must keep its default. At its default it is not stored, so that an older build can read the placement.
+const ADDED: &[(&str, Version)] = &[("feed", Version::SECOND)];
 
 /// A cluster's settings. Each has the same name and form as in the cluster file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +43,7 @@ pub struct Settings {
     pub timing: Timing,
     /// The change feed.
     #[serde(default)]
+    #[cfg_attr(previous_version, serde(skip))]
     pub feed: Feed,
 }
 
@@ -144,6 +150,13 @@ impl Settings {
         changed.validate().map(|()| changed)
     }
 
+    /// The oldest cluster version that has these settings.
+    pub fn version(&self) -> Version {
+        let stored = self.to_stored();
+        let in_use = ADDED.iter().filter(|(name, _)| stored.contains_key(*name));
+        in_use.map(|&(_, version)| version).max().unwrap_or(Version::FIRST)
+    }
+
     pub(crate) fn validate(&self) -> Result<(), Error> {
         let zero = [
             ("max_memory", self.max_memory == Some(0)),
@@ -164,5 +177,38 @@ impl Settings {
 
     fn to_table(self) -> Table {
         Table::try_from(self).expect("every setting has a TOML form")
+    }
+
+    fn to_stored(self) -> Table {
+        let (mut table, defaults) = (self.to_table(), Self::default().to_table());
+        table.retain(|name, value| ADDED.iter().all(|(added, _)| *added != name) || defaults.get(name) != Some(value));
+        table
+    }
+}
+
+/// The encoding of settings in a placement. Binary formats get TOML text, so that adding a setting changes no other
+/// setting's encoding, and an unknown setting is an error.
+pub(crate) mod by_name {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use toml::Table;
+
+    use super::Settings;
+
+    pub(crate) fn serialize<S: Serializer>(settings: &Settings, serializer: S) -> Result<S::Ok, S::Error> {
+        let table = settings.to_stored();
+        if serializer.is_human_readable() {
+            table.serialize(serializer)
+        } else {
+            table.to_string().serialize(serializer)
+        }
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Settings, D::Error> {
+        let table = match deserializer.is_human_readable() {
+            true => Table::deserialize(deserializer)?,
+            false => String::deserialize(deserializer)?.parse().map_err(D::Error::custom)?,
+        };
+        table.try_into().map_err(|error| D::Error::custom(error.message()))
     }
 }

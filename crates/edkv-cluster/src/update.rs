@@ -3,6 +3,7 @@
 //! Every node and group records the version in which it last changed. So one step of a move sends each node only tens
 //! of bytes, and one update applies to any version in its range.
 
+use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, Placement, RemovedNode, Settings, ShardPlacement};
@@ -29,9 +30,11 @@ enum Contents {
 /// Everything that changed after version `since`, with its value at `version`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Changes {
+    cluster_version: Version,
     since: u64,
     version: u64,
     pace: u32,
+    #[serde(with = "crate::settings::by_name")]
     settings: Settings,
     nodes: Vec<Node>,
     removed: Vec<RemovedNode>,
@@ -79,6 +82,7 @@ impl Placement {
     fn changes(&self, since: u64) -> Changes {
         let groups = self.groups().filter(|(_, placed)| placed.revision > since);
         Changes {
+            cluster_version: self.cluster_version,
             since,
             version: self.version,
             pace: self.pace,
@@ -100,6 +104,7 @@ impl Placement {
             return None;
         }
         let mut next = Self { version: update.version, pace: update.pace, settings: update.settings, ..self.clone() };
+        next.cluster_version = update.cluster_version;
         for node in update.nodes {
             match next.nodes.binary_search_by_key(&node.number, |node| node.number) {
                 Ok(position) => next.nodes[position] = node,

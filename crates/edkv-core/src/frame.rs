@@ -7,12 +7,10 @@ use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
 use crate::rebalance::{Ages, GossipUpdate};
 use crate::replica::PeerMessage;
 
-/// Increase this whenever a frame's encoding changes. Nodes of different versions refuse to connect.
-pub const VERSION: u32 = 8;
 /// Twice the largest entry.
 const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
 
-/// One message from a node to another node.
+/// One message from a node to another node. The encoding is part of the [cluster version](edkv_wire::Version).
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// From one replica of a shard to another.

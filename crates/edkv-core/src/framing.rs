@@ -1,8 +1,8 @@
 //! The framing of peer connections and backup files: a length and a CRC-32, each four bytes and little-endian, and then
 //! the value in postcard. TCP's checksum is too weak for data that will be stored.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = 8;
@@ -16,9 +16,29 @@ pub enum BadFrame {
     /// The body does not match the checksum.
     #[error("a frame fails its checksum")]
     Checksum,
-    /// The body is not in this version's format.
-    #[error("a frame cannot be read: {0}")]
-    Format(#[from] postcard::Error),
+    /// The body is intact, but cannot be decoded.
+    #[error("a frame {0}")]
+    Undecodable(#[from] Undecodable),
+}
+
+/// Why bytes that passed their checksum cannot be decoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Undecodable {
+    /// There is a variant, a setting or a trailing field that this build does not know.
+    #[error("has a part that is unknown to this build; run a newer edkv")]
+    Newer,
+    /// No build writes these bytes.
+    #[error("is malformed")]
+    Malformed,
+}
+
+/// Decodes all of `bytes`. Unlike `postcard::from_bytes`, this never ignores bytes at the end.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok(_) | Err(postcard::Error::SerdeDeCustom) => Err(Undecodable::Newer),
+        Err(_) => Err(Undecodable::Malformed),
+    }
 }
 
 /// Appends `value` to `bytes`, as one frame.
@@ -54,6 +74,6 @@ impl Header {
         if crc32fast::hash(body) != self.checksum {
             return Err(BadFrame::Checksum);
         }
-        Ok(postcard::from_bytes(body)?)
+        Ok(decode(body)?)
     }
 }

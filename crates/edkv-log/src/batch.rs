@@ -4,7 +4,7 @@
 //! form, so the thread that fills the batch does the encoding, not the log's thread.
 
 use crate::file_header::{take_u32, take_u64};
-use crate::{Group, Position};
+use crate::{Error, Group, Position, Result};
 
 const RECORD: u8 = 1;
 const BEGIN_CHECKPOINT: u8 = 2;
@@ -12,6 +12,7 @@ const FINISH_CHECKPOINT: u8 = 3;
 const FORGET: u8 = 4;
 const CATALOG: u8 = 5;
 const ABANDON_CHECKPOINT: u8 = 6;
+const LAST_KIND: u8 = ABANDON_CHECKPOINT;
 
 /// A cleared batch always keeps a buffer of up to this size.
 const KEPT_BYTES: usize = 1 << 20;
@@ -148,9 +149,13 @@ impl<'a> Entries<'a> {
         self.rest.len()
     }
 
-    pub(crate) fn are_well_formed(mut self) -> bool {
+    /// Whether all the entries can be decoded. An entry of a later release is an error, and not damage.
+    pub(crate) fn are_well_formed(mut self) -> Result<bool> {
         self.by_ref().for_each(drop);
-        self.rest.is_empty()
+        match self.rest.first() {
+            Some(&kind) if kind > LAST_KIND => Err(Error::UnknownEntry(kind)),
+            left => Ok(left.is_none()),
+        }
     }
 }
 

@@ -18,6 +18,8 @@ use crate::recycled::RecycledFiles;
 use crate::{Error, Group, Result};
 
 const MAGIC: &Magic = b"edkv-chk";
+/// No release may give a checkpoint a longer header.
+const MAX_HEADER_BYTES: u64 = 4096;
 
 /// The writer syncs after each piece of this size, so that a log flush never waits behind more checkpoint data than
 /// this.
@@ -142,6 +144,11 @@ impl Reader {
         let mut found = Vec::new();
         reader.require(reader.file.size()? == reader.size)?;
         reader.read(expected.len(), &mut found)?;
+        if found != expected {
+            let mut start = vec![0; reader.size.min(MAX_HEADER_BYTES) as usize];
+            reader.file.read_at(0, &mut start)?;
+            file_header::refuse_newer(MAGIC, &start)?;
+        }
         reader.require(found == expected)?;
         Ok(reader)
     }

@@ -3,7 +3,6 @@
 use std::io;
 
 use crate::Owner;
-use crate::file_header::FORMAT;
 
 /// The result of this crate's calls.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -28,9 +27,12 @@ pub enum Error {
         /// The node that tried to open the directory.
         expected: Owner,
     },
-    /// The directory was written by a later release.
-    #[error("the data directory has format {0}, and this build reads only format {FORMAT}: run a newer edkv")]
+    /// A file of the directory, or its freshness marker, was written by a later release.
+    #[error("a file is of cluster version {0}, whose files this build cannot read; run a newer edkv")]
     NewerFormat(u32),
+    /// An intact frame of the log has an entry that only a later release writes.
+    #[error("the log has an entry of kind {0}, which is unknown to this build; run a newer edkv")]
+    UnknownEntry(u8),
     /// A checkpoint or a segment fails its checksum.
     #[error("{0} is damaged")]
     Damaged(String),

@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 
 use crate::{Error, Result};
 
-/// The format version of every file that this crate writes.
-pub(crate) const FORMAT: u32 = 1;
+/// The cluster version in which the layout of this crate's files last changed. Records carry their own kinds.
+const FORMAT: u32 = 1;
 
 /// Identifies the kind of file.
 pub(crate) type Magic = [u8; 8];
@@ -27,6 +27,11 @@ pub(crate) fn unwrap<T: DeserializeOwned>(magic: &Magic, file: &[u8]) -> Result<
         Some((format, ..)) if format > FORMAT => Err(Error::NewerFormat(format)),
         _ => Ok(None),
     }
+}
+
+/// Fails if `file` starts with an intact header of a newer format.
+pub(crate) fn refuse_newer(magic: &Magic, file: &[u8]) -> Result<()> {
+    unwrap::<()>(magic, file).map(drop)
 }
 
 fn verify<'a>(magic: &Magic, file: &'a [u8]) -> Option<(u32, &'a [u8], usize)> {

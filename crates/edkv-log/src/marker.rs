@@ -57,6 +57,12 @@ impl FreshnessMarker {
         self.0.as_ref().err().map(String::as_str)
     }
 
+    /// Fails if a later release wrote the marker. Such a marker must not count as missing, or be overwritten.
+    pub(crate) fn refuse_newer(&self) -> crate::Result<()> {
+        let bytes = self.0.as_ref().ok().and_then(|present| present.file.read_all().ok());
+        file_header::refuse_newer(MAGIC, &bytes.unwrap_or_default())
+    }
+
     /// The last record written since the machine booted, unless the record is missing or damaged.
     pub(crate) fn read(&self) -> Option<MarkerRecord> {
         let present = self.0.as_ref().ok()?;

@@ -47,6 +47,7 @@ pub fn open(
     let reserve = Reserve::new(disk, options);
     let disk: Arc<dyn Disk> = Arc::new(reserve.clone());
     let lock = disk.lock()?.ok_or(Error::Locked)?;
+    marker.refuse_newer()?;
     let mut scan = Scan::take(&*disk, Some(owner))?;
     let verdict = Verdict::reach(&scan, marker.read());
     let mut rng = Rng::with_seed(entropy);

@@ -165,16 +165,16 @@ impl Segment {
             (bytes.len() as u64, header.is_some(), Default::default());
         let mut segment = Segment { number, size, is_ours, spans, frame_count, last_frame, bad_frames_at_end: 0 };
         if let Some((header, length)) = header {
-            segment.find_frames(&bytes, header.nonce, length);
+            segment.find_frames(&bytes, header.nonce, length)?;
         }
         Ok(segment)
     }
 
-    fn find_frames(&mut self, bytes: &[u8], nonce: u64, mut offset: usize) {
+    fn find_frames(&mut self, bytes: &[u8], nonce: u64, mut offset: usize) -> Result<()> {
         let nonce = nonce.to_le_bytes();
         let finder = memmem::Finder::new(&nonce);
         while let Some(skipped) = finder.find(&bytes[offset..]) {
-            if let Some(frame) = frame_at(bytes, offset + skipped) {
+            if let Some(frame) = frame_at(bytes, offset + skipped).transpose()? {
                 offset = frame.extent.end;
                 self.add(frame);
             } else {
@@ -182,6 +182,7 @@ impl Segment {
                 self.bad_frames_at_end += 1;
             }
         }
+        Ok(())
     }
 
     fn add(&mut self, frame: Span) {
@@ -211,7 +212,7 @@ impl Span {
         disk.open(&name)?.read_at(self.extent.start as u64, &mut bytes)?;
         let (mut offset, mut boundary) = (0, self.start);
         while offset < bytes.len() {
-            let frame = frame_at(&bytes, offset).filter(|frame| frame.start == boundary);
+            let frame = frame_at(&bytes, offset).transpose()?.filter(|frame| frame.start == boundary);
             let frame = frame.ok_or_else(|| Error::Damaged(name.clone()))?;
             let mut entries = Entries::new(&bytes[frame.extent.clone()][FRAME_HEADER..], boundary.position);
             while let Some((position, entry)) = entries.next() {
@@ -223,7 +224,7 @@ impl Span {
     }
 }
 
-fn frame_at(bytes: &[u8], offset: usize) -> Option<Span> {
+fn frame_at(bytes: &[u8], offset: usize) -> Option<Result<Span>> {
     let mut rest = bytes.get(offset + CHECKSUM.start..)?;
     let checksum = take_u32(&mut rest)?;
     let start = FrameBoundary { checksum: take_u32(&mut rest)?, position: take_u64(&mut rest)? };
@@ -231,10 +232,9 @@ fn frame_at(bytes: &[u8], offset: usize) -> Option<Span> {
     let sealed = *rest.split_off_first()? != 0;
     let entries = rest.get(..usize::try_from(length).ok()?)?;
     let extent = offset..offset + FRAME_HEADER + entries.len();
-    let verifies = checksum == crc32fast::hash(&bytes[extent.clone()][CHECKSUM.end..])
-        && start.position < MAX_POSITION
-        && Entries::new(entries, start.position).are_well_formed();
-    verifies.then(|| {
+    let verifies = checksum == crc32fast::hash(&bytes[extent.clone()][CHECKSUM.end..]) && start.position < MAX_POSITION;
+    let is_well_formed = verifies.then(|| Entries::new(entries, start.position).are_well_formed())?;
+    let span = || {
         let starts_with_catalog = matches!(Entries::new(entries, 0).next(), Some((_, Entry::Catalog(_))));
         Span {
             start,
@@ -243,5 +243,6 @@ fn frame_at(bytes: &[u8], offset: usize) -> Option<Span> {
             starts_with_catalog,
             extent,
         }
-    })
+    };
+    is_well_formed.map(|it| it.then(span)).transpose()
 }

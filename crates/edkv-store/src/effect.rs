@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
 /// The bytes of one log entry: all that one command, or one `MULTI`, changed.
@@ -19,7 +20,7 @@ pub enum DecodeError {
     #[error("malformed effect or snapshot chunk")]
     Malformed,
     /// A change has a kind that this build does not know.
-    #[error("a change of kind {0} was written by a newer edkv; upgrade this node")]
+    #[error("a change of kind {0} is unknown to this build; run a newer edkv")]
     UnknownKind(u32),
 }
 
@@ -39,24 +40,21 @@ pub(crate) enum Kind {
     /// Deletes every key.
     Clear,
     /// Sets or removes members of a sorted set. Removing the last member deletes the key.
+    #[cfg_attr(previous_version, serde(skip))]
     Members,
     /// Changes no key. Holds the setting of the change feed or, in a snapshot, some of the changes that it keeps.
+    #[cfg_attr(previous_version, serde(skip))]
     Feed,
 }
 
-/// The newest format of effects and snapshot chunks that this build reads and writes.
-pub const FORMAT_VERSION: u32 = 2;
-
 impl Kind {
-    /// The first format that has this kind. An older build cannot read it.
+    /// The first cluster version that has this kind. See [`Transaction::limit_version`].
     ///
-    /// This is the only place that says what needs a new format. See [`Transaction::limit_format`].
-    ///
-    /// [`Transaction::limit_format`]: crate::Transaction::limit_format
-    pub(crate) fn format_version(self) -> u32 {
+    /// [`Transaction::limit_version`]: crate::Transaction::limit_version
+    pub(crate) fn version(self) -> Version {
         match self {
-            Self::String | Self::Fields | Self::Expiry | Self::Copy | Self::Delete | Self::Clear => 1,
-            Self::Members | Self::Feed => 2,
+            Self::String | Self::Fields | Self::Expiry | Self::Copy | Self::Delete | Self::Clear => Version::FIRST,
+            Self::Members | Self::Feed => Version::SECOND,
         }
     }
 }
@@ -126,6 +124,12 @@ pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>,
 /// Checks that an effect or a chunk can be decoded to its end, bodies included.
 pub fn validate(bytes: &[u8]) -> Result<(), DecodeError> {
     decode_checked(bytes, |_, _| {})
+}
+
+/// The oldest cluster version that has every change in an effect or a chunk. Also [validates](validate) the bytes.
+pub fn version_of(bytes: &[u8]) -> Result<Version, DecodeError> {
+    let mut version = Version::FIRST;
+    decode_checked(bytes, |change, _| version = version.max(change.kind.version())).map(|()| version)
 }
 
 /// Calls `visit` with each change and its encoding, and [validates](validate) `bytes` in the same pass.

@@ -51,7 +51,7 @@ mod watch;
 mod work;
 
 pub use commands::{COMMANDS, Spec, fits_arity, lookup};
-pub use effect::{DecodeError, Effect, FORMAT_VERSION, MAX_EFFECT_BYTES, split_chunk, strings_in, validate};
+pub use effect::{DecodeError, Effect, MAX_EFFECT_BYTES, split_chunk, strings_in, validate, version_of};
 pub use feed::{Feed, FeedChange, FeedChanges, FeedSetting, Stale};
 pub use garbage::Garbage;
 pub use scan::{CURSOR_BITS, Scan};

@@ -11,12 +11,14 @@ pub mod resp;
 mod slots;
 pub mod status;
 mod topology;
+mod version;
 
 pub use error::{ErrorReply, Loss};
 pub use feed::{BadFeedId, FeedId, feed_name, history_of_feed};
 pub use receipt::{BadReceipt, Receipt, ReceiptText};
 pub use slots::{SLOTS, key_for_shard, shard_of, slot, slots_of};
 pub use topology::{NodeInfo, ShardInfo};
+pub use version::{Unsupported, Version, Versions};
 
 /// The longest key that a node accepts.
 pub const MAX_KEY_BYTES: usize = 64 << 10;

@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Version, Versions};
+
 /// A node's report on itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -15,6 +17,12 @@ pub struct NodeStatus {
     pub cluster_id: Option<String>,
     /// The node's id.
     pub node: String,
+    /// The release of edkv that the node runs.
+    pub release: String,
+    /// The cluster versions that the node's build can run.
+    pub versions: Versions,
+    /// The cluster version that is in force on the node, once the node belongs to a cluster.
+    pub cluster_version: Option<Version>,
     /// The node's zone.
     pub zone: String,
     /// Whether all the node's replicas are verified and caught up, and its disk works, so that another node can safely

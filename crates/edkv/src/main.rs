@@ -24,6 +24,7 @@ mod text;
 mod top;
 #[cfg(feature = "testing")]
 mod torture;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -75,6 +76,8 @@ enum Command {
     Home(node::HomeArgs),
     /// Show the cluster's settings, or change one while the cluster serves
     Config(config::Args),
+    /// Show each node's version, or finalize an upgrade
+    Upgrade(upgrade::Args),
     /// Copy every shard's durable state to a directory, while the cluster serves
     Backup(recovery::backup::Args),
     /// Copy the keys of a running Redis or Valkey, and verify the copy
@@ -122,6 +125,7 @@ fn main() -> ExitCode {
         Command::Node(command) => node::run(command),
         Command::Home(args) => node::home(args),
         Command::Config(args) => config::run(args),
+        Command::Upgrade(args) => upgrade::run(args),
         Command::Backup(args) => recovery::backup::run(args),
         Command::Import(args) => import::run(*args),
         Command::Recover(args) => recovery::recover::run(args),

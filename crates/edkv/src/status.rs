@@ -10,6 +10,7 @@ use serde_json::json;
 use crate::cluster_status::{ClusterStatus, Node};
 use crate::remote::{Exit, Remote, Report, line};
 use crate::text::table;
+use crate::upgrade::Upgrade;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -58,10 +59,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
             ),
             node_table(nodes),
         ];
+        let upgrade = Upgrade::of(&cluster_status);
+        parts.extend(upgrade.is_under_way().then(|| upgrade.summary()));
         parts.extend(args.shards.then(|| shard_table(&shards)));
         parts.extend((!problems.is_empty()).then(|| problems.join("\n")));
         let json =
-            json!({ "cluster": cluster, "cluster_id": cluster_status.cluster_id(), "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_admin_op": cluster_status.has_pending_admin_op(), "repairs": cluster_status.repairs(), "problems": problems });
+            json!({ "cluster": cluster, "cluster_id": cluster_status.cluster_id(), "cluster_version": upgrade.version, "health": health, "nodes": nodes, "shards": shards, "pending_recoveries": pending, "pending_admin_op": cluster_status.has_pending_admin_op(), "repairs": cluster_status.repairs(), "problems": problems });
         Ok(Report { exit, text: line(parts.join("\n\n")), advice: String::new(), json })
     })
 }
@@ -90,11 +93,15 @@ fn node_table(nodes: &[Node]) -> String {
                 node.replicas().map(|replica| replica.keys).sum::<u64>().to_string(),
                 indicatif::HumanBytes(status.memory_bytes).to_string(),
                 indicatif::HumanBytes(status.disk.growth_bytes).to_string(),
+                status.versions.newest.to_string(),
             ]);
         }
         row
     };
-    table(&["NODE", "ZONE", "ADDRESS", "STATE", "LEADS", "KEYS", "MEMORY", "DISK ROOM"], nodes.iter().map(row))
+    table(
+        &["NODE", "ZONE", "ADDRESS", "STATE", "LEADS", "KEYS", "MEMORY", "DISK ROOM", "VERSION"],
+        nodes.iter().map(row),
+    )
 }
 
 fn shard_table(shards: &[Shard]) -> String {

@@ -1,4 +1,6 @@
-//! The two files that tie a data directory to a cluster. Each has a line with a CRC-32 in hex, followed by JSON.
+//! The two files that tie a data directory to a cluster. Each has a line with a CRC-32 in hex, a line with the
+//! cluster version, and then JSON. The first two lines will never change, so every release can tell a newer file from a
+//! damaged one.
 //!
 //! `identity` records the node's stage during an init, and never changes after the node is sealed. `cluster_meta` holds
 //! the latest placement, and only a sealed node writes it. Both files contain a placement, so a node can start from
@@ -9,6 +11,7 @@ use std::sync::Arc;
 
 use edkv_cluster::Placement;
 use edkv_log::{Disk, TempFile};
+use edkv_wire::Version;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +34,7 @@ impl Identity {
     }
 
     pub(super) fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        save(disk, IDENTITY, self)
+        save(disk, IDENTITY, self.placement.cluster_version, self)
     }
 
     pub(super) fn remove(disk: &dyn Disk) -> io::Result<()> {
@@ -50,7 +53,7 @@ pub fn load_placement(disk: &dyn Disk) -> io::Result<Option<Placement>> {
 
 /// Replaces the placement of a sealed node, atomically and durably.
 pub fn save_placement(disk: &dyn Disk, placement: &Placement) -> io::Result<()> {
-    save(disk, CLUSTER_META, placement)
+    save(disk, CLUSTER_META, placement.cluster_version, placement)
 }
 
 fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
@@ -59,19 +62,26 @@ fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T
         opened => opened?.read_all()?,
     };
     let text = String::from_utf8_lossy(&bytes);
-    let intact = text.split_once('\n').filter(|(checksum, json)| *checksum == checksum_of(json));
-    let contents = intact.and_then(|(_, json)| serde_json::from_str(json).ok());
-    if contents.is_none() {
+    let Some((_, intact)) = text.split_once('\n').filter(|(checksum, rest)| *checksum == checksum_of(rest)) else {
         tracing::warn!("the file `{name}` in the data directory is damaged");
-    }
-    Ok(contents)
+        return Ok(None);
+    };
+    let unreadable = |why| io::Error::new(io::ErrorKind::Unsupported, format!("cannot read the file `{name}`: {why}"));
+    parse(intact).map(Some).map_err(unreadable)
 }
 
-fn save(disk: &dyn Disk, name: &str, contents: &impl Serialize) -> io::Result<()> {
-    let json = serde_json::to_string(contents)?;
-    TempFile::new(name).write(disk, format!("{}\n{json}", checksum_of(&json)).as_bytes())
+fn parse<T: DeserializeOwned>(intact: &str) -> Result<T, String> {
+    let split = intact.split_once('\n').and_then(|(version, json)| Some((version.parse::<Version>().ok()?, json)));
+    let (version, json) = split.ok_or("it does not say its cluster version")?;
+    version.check().map_err(|why| why.to_string())?;
+    serde_json::from_str(json).map_err(|why| format!("it is intact, but {why}; run a newer edkv"))
 }
 
-fn checksum_of(json: &str) -> String {
-    format!("{:08x}", crc32fast::hash(json.as_bytes()))
+fn save(disk: &dyn Disk, name: &str, version: Version, contents: &impl Serialize) -> io::Result<()> {
+    let text = format!("{version}\n{}", serde_json::to_string(contents)?);
+    TempFile::new(name).write(disk, format!("{}\n{text}", checksum_of(&text)).as_bytes())
+}
+
+fn checksum_of(text: &str) -> String {
+    format!("{:08x}", crc32fast::hash(text.as_bytes()))
 }

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use edkv_cluster::{ClusterFile, ClusterId, Placement};
+use edkv_wire::{Version, Versions};
 
 use super::{Claim, Request, Resharder, Stage};
 
@@ -21,6 +22,8 @@ pub struct Init {
     /// Its cluster id is always `claim.id`.
     placement: Arc<Placement>,
     claim: Claim,
+    /// The versions at which the cluster may start.
+    versions: Versions,
     is_cancel: bool,
     rng: fastrand::Rng,
     phase: Phase,
@@ -67,6 +70,8 @@ pub enum Outcome {
     ClaimedOtherwise(String),
     /// This node has data of an unknown cluster.
     Unidentified(String),
+    /// The settings or the backup need this cluster version, which this node's build lacks.
+    TooOld(String, Version),
     /// No node is claimed by an unfinished init any more.
     Cancelled,
 }
@@ -77,7 +82,8 @@ impl Init {
         let placement = Placement::initial(file);
         let checksum = crc32fast::hash(&postcard::to_stdvec(&placement).expect("plain data can be written to memory"));
         Self {
-            claim: Claim { id: placement.cluster_id, file: checksum, backup },
+            claim: Claim { id: placement.cluster_id, file: checksum, backup, version: placement.cluster_version },
+            versions: Versions::since(placement.settings.version()),
             placement: Arc::new(placement),
             is_cancel: false,
             rng: fastrand::Rng::with_seed(entropy),
@@ -85,6 +91,12 @@ impl Init {
             stages: BTreeMap::new(),
             has_claimed: false,
         }
+    }
+
+    /// Limits the cluster version. Within the limits, the cluster starts at the newest version that all its nodes have.
+    pub fn within(mut self, Versions { oldest, newest }: Versions) -> Self {
+        self.versions = Versions { oldest: self.versions.oldest.max(oldest), newest: self.versions.newest.min(newest) };
+        self
     }
 
     /// Releases the nodes of `file` from any init that has sealed no node.
@@ -149,7 +161,7 @@ impl Init {
 
     /// Chooses the next step from the stages that the nodes reported.
     fn begin(&mut self) -> Step {
-        let is_same_source = |other: Claim| Claim { id: self.claim.id, ..other } == self.claim;
+        let is_same_source = |other: Claim| (other.file, other.backup) == (self.claim.file, self.claim.backup);
         let sealed = self.sealed();
         let claims = || self.stages.iter().filter_map(|(node, stage)| Some((node, stage.claim()?)));
         let unfinished = claims().filter(|(_, claim)| is_same_source(*claim)).map(|(_, claim)| claim.id);
@@ -172,9 +184,17 @@ impl Init {
             return self.wait(self.silent().collect());
         }
 
-        let adopted = self.stage(&self.placement.nodes[0].id).and_then(Stage::cluster_id);
-        self.claim.id = adopted.unwrap_or_else(|| ClusterId(self.rng.u64(1..)));
-        Arc::make_mut(&mut self.placement).cluster_id = self.claim.id;
+        let versions = self.stages.iter().filter_map(|(node, stage)| Some((stage.version()?, node)));
+        let (common, oldest_node) = versions.min().expect("every node is empty or claimed");
+        if common < self.versions.oldest {
+            return Step::Done(Outcome::TooOld(oldest_node.clone(), self.versions.oldest));
+        }
+
+        let adopted = self.stage(&self.placement.nodes[0].id).and_then(Stage::claim);
+        let version = common.min(self.versions.newest);
+        self.claim = adopted.unwrap_or_else(|| Claim { id: ClusterId(self.rng.u64(1..)), version, ..self.claim });
+        let placement = Arc::make_mut(&mut self.placement);
+        (placement.cluster_id, placement.cluster_version) = (self.claim.id, self.claim.version);
         (self.phase, self.has_claimed) = (Phase::ClaimFirst, true);
         Step::Send(self.claims(0..1))
     }

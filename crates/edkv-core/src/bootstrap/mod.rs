@@ -25,6 +25,7 @@ use std::{fmt, io};
 
 use edkv_cluster::{ClusterId, Placement};
 use edkv_log::{Disk, Log, Owner, Recovered};
+use edkv_wire::{Unsupported, Version};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -41,6 +42,8 @@ pub enum Stage {
     Empty {
         /// Changes whenever the node starts or is released, which invalidates earlier requests.
         token: u64,
+        /// The newest cluster version that the node's build has.
+        newest: Version,
     },
     /// An init has reserved the node.
     Claimed(Claim),
@@ -61,6 +64,8 @@ pub struct Claim {
     pub file: u32,
     /// A checksum of the backup being restored, if any.
     pub backup: Option<u32>,
+    /// The version at which the cluster will start.
+    pub version: Version,
 }
 
 /// A request to a node, sent as `ED.INIT`. A request that does not fit the node's stage does nothing, so duplicates and
@@ -127,6 +132,9 @@ pub enum Error {
     /// The request is for some other node, or is malformed.
     #[error("{0}")]
     BadRequest(String),
+    /// This build cannot run in the cluster.
+    #[error("cannot join the cluster: {0}")]
+    Unsupported(#[from] Unsupported),
     /// The cluster's members agree that the node has been removed.
     #[error("node {0} has been removed from the cluster; to use its machine again, add it under a new id")]
     Removed(String),
@@ -145,6 +153,11 @@ impl Stage {
             Self::Claimed(claim) | Self::Created(claim) => Some(claim),
             Self::Empty { .. } | Self::Sealed(_) | Self::Unidentified => None,
         }
+    }
+
+    /// A cluster version that the node is known to have, if an init may claim the node.
+    fn version(self) -> Option<Version> {
+        if let Self::Empty { newest, .. } = self { Some(newest) } else { self.claim().map(|claim| claim.version) }
     }
 
     /// The cluster that the node belongs to, or is claimed for.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use ed_raft::{HistoryId, NodeId};
 use edkv_cluster::{ClusterId, Placement};
 use edkv_store::Store;
+use edkv_wire::{Version, Versions};
 use serde_bytes::ByteBuf;
 
 use super::files::{Identity, load_placement};
@@ -72,7 +73,8 @@ impl Newcomer {
             }
             (Request::Keys { id, number, chunks }, Stage::Claimed(claim), Some(placement)) if id == claim.id => {
                 let (room, seed) = ((self.room_for_keys)(placement.settings.max_memory), self.token);
-                self.loaded_for(id).add(number, chunks, seed)?;
+                check_chunks(&chunks, placement.cluster_version)?;
+                self.loaded_for(id).add(number, chunks, seed);
                 if self.loaded.stores.values().map(|store| store.memory() as u64).sum::<u64>() > room {
                     self.loaded = Loaded::default();
                     return Err(Error::BadRequest(format!(
@@ -145,7 +147,7 @@ impl Newcomer {
     }
 
     fn empty(&self) -> Stage {
-        Stage::Empty { token: self.token }
+        Stage::Empty { token: self.token, newest: Versions::OF_BUILD.newest }
     }
 
     fn accepts_name(&self, placement: &Placement) -> bool {
@@ -155,6 +157,7 @@ impl Newcomer {
     /// The node's number in `placement`, or an error if the node cannot run with that placement.
     fn check(&self, placement: &Placement) -> Result<u32, Error> {
         let Self { node, cluster_name, .. } = self;
+        placement.cluster_version.check()?;
         match placement.node_named(node) {
             _ if !self.accepts_name(placement) => Err(Error::BadRequest(format!(
                 "node {node} was started for the cluster {:?}, not {:?}",
@@ -211,6 +214,15 @@ impl Newcomer {
     }
 }
 
+/// Fails unless a cluster at `version` can hold the keys.
+fn check_chunks(chunks: &[(u32, ByteBuf)], version: Version) -> Result<(), Error> {
+    chunks.iter().try_for_each(|(_, chunk)| match edkv_store::version_of(chunk) {
+        Ok(needed) if needed <= version => Ok(()),
+        Ok(needed) => Err(Error::BadRequest(format!("the backup needs cluster version {needed}"))),
+        Err(error) => Err(Error::BadRequest(error.to_string())),
+    })
+}
+
 fn into_chunks(store: Store) -> impl Iterator<Item = Vec<u8>> {
     let (mut snapshot, mut chunk) = (store.snapshot(), Vec::new());
     std::iter::from_fn(move || snapshot.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk)))
@@ -218,9 +230,7 @@ fn into_chunks(store: Store) -> impl Iterator<Item = Vec<u8>> {
 
 impl Loaded {
     /// Every run of one init sends the same requests in the same order, so an out-of-sequence request can be dropped.
-    fn add(&mut self, number: u64, chunks: Vec<(u32, ByteBuf)>, seed: u64) -> Result<(), Error> {
-        let checked = chunks.iter().try_for_each(|(_, chunk)| edkv_store::validate(chunk));
-        checked.map_err(|error| Error::BadRequest(error.to_string()))?;
+    fn add(&mut self, number: u64, chunks: Vec<(u32, ByteBuf)>, seed: u64) {
         if number == self.requests {
             self.requests += 1;
             for (shard, chunk) in chunks {
@@ -228,6 +238,5 @@ impl Loaded {
                 store.load_chunk(&chunk).expect("it has been validated");
             }
         }
-        Ok(())
     }
 }

@@ -9,6 +9,7 @@ use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
 use super::Host;
+use crate::framing;
 use crate::replica::{Now, Shard};
 
 const KEY: &[u8] = b"placement";
@@ -113,7 +114,8 @@ fn read(host: &impl Host) -> Result<Reading, Refusal> {
         let generation = meta_group.replica().committed_meta().recovery_generation().unwrap_or_default();
         Ok((receipt.index <= meta_group.serving(now)?.index, meta_group.mark(now)?, generation))
     })?;
-    let decode = |bytes: &[u8]| postcard::from_bytes::<Placement>(bytes).expect("only `write` sets the key");
+    let decode =
+        |bytes: &[u8]| framing::decode::<Placement>(bytes).unwrap_or_else(|why| panic!("the stored placement {why}"));
     let stored = Reply::parse(reply.as_bytes()).ok().flatten().and_then(|(reply, _)| reply.as_bytes().map(decode));
     // The meta group starts empty, and a forced recovery may have rolled it back.
     let known = host.placement();

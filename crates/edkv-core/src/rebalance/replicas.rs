@@ -15,7 +15,9 @@ use crate::replica::{RecoveryError, Shard, Start, Target};
 /// restart would recreate a deleted replica, empty.
 pub fn concerns(host: &impl Host, placement: &Placement, saved: u64) -> bool {
     let mut changed = placement.groups().filter(|(_, placed)| placed.revision > saved);
+    let is_finalized = |group| host.with_shard(group, |it| it.cluster_version() != placement.cluster_version);
     changed.any(|(group, placed)| placed.is_held_by(host.id().0) || host.with_shard(group, |_| ()).is_some())
+        || placement.groups_on(host.id().0).find_map(is_finalized) == Some(true)
 }
 
 /// The groups to start replicas for. Includes groups that are only in the log, because only a shard's leader can allow
@@ -76,6 +78,7 @@ fn apply_placement(shard: &mut Shard, placement: &Placement, home: &Node) {
     let placed = placement.group(shard.number());
     shard.configure(protocol_config(placement, shard.number()));
     shard.configure_feed(feed_setting(placement, shard.number()));
+    shard.set_cluster_version(placement.cluster_version);
     shard.set_home(NodeId(home.number));
     let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
     shard.set_target(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });

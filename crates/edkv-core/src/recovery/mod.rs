@@ -77,11 +77,26 @@ struct Description {
     version: u64,
     /// The node's placement, if it is later than the command's.
     placement: Option<Box<Placement>>,
+    #[serde(with = "as_json")]
     replicas: Vec<ReplicaStatus>,
     /// For each group, the latest epoch known from gossip.
     epochs: Vec<Term>,
     /// The version of the placement on the node's disk.
     saved: u64,
+}
+
+/// A status may gain fields in any release, which JSON allows and postcard does not.
+mod as_json {
+    use edkv_wire::status::ReplicaStatus;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub(super) fn serialize<S: Serializer>(replicas: &[ReplicaStatus], serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::to_string(replicas).map_err(ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<ReplicaStatus>, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
 }
 
 impl Request {

@@ -31,6 +31,7 @@ use std::task::Waker;
 
 use ed_raft::{Body, Boot, Entry, HistoryId, Message, NodeId, Payload, Refusal, Replica, Term, Time, WriteId};
 use edkv_store::{DecodeError, Store, Work, validate};
+use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use self::admission::Flow;
@@ -177,6 +178,8 @@ pub struct Shard {
     is_superseded: bool,
     /// Set if a leader has sent a change that only a newer build can read. The replica then stores and sends nothing.
     unreadable: Option<DecodeError>,
+    /// Clients may write only what this version has. The host sets it before the replica serves.
+    cluster_version: Version,
     flow: Flow,
     /// Why the shard refuses clients even when the protocol would allow serving.
     paused: Option<Refusal>,
@@ -222,6 +225,16 @@ impl Shard {
     /// [serving](Self::serving).
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// The cluster version that limits clients' writes.
+    pub fn cluster_version(&self) -> Version {
+        self.cluster_version
+    }
+
+    /// Sets [`Self::cluster_version`], from a placement that is on the node's disk.
+    pub fn set_cluster_version(&mut self, version: Version) {
+        self.cluster_version = version;
     }
 
     /// How soon the host should call [`Self::poll_ready`].
@@ -398,8 +411,7 @@ impl Shard {
     /// log: once that entry had committed, the node could neither continue nor restart.
     fn can_apply(&mut self, message: &Message) -> bool {
         let Body::AppendEntries(append) = &message.body else { return true };
-        let check = |entry: &Entry| if let Payload::Data(effect) = &entry.payload { validate(effect) } else { Ok(()) };
-        append.entries.iter().try_for_each(check).map_err(|error| self.refuse_undecodable(error)).is_ok()
+        validate_entries(&append.entries).map_err(|error| self.refuse_undecodable(error)).is_ok()
     }
 
     /// Drops malformed bytes from a peer as bad input. A change from a newer build halts the replica instead, because
@@ -413,4 +425,10 @@ impl Shard {
             }
         }
     }
+}
+
+fn validate_entries(entries: &[Entry]) -> Result<(), DecodeError> {
+    entries
+        .iter()
+        .try_for_each(|entry| if let Payload::Data(effect) = &entry.payload { validate(effect) } else { Ok(()) })
 }

@@ -9,10 +9,15 @@ use std::ops::Range;
 use ed_raft::{Boot, Config, Entry, Gap, HistoryId, NodeId, Replica, Stored, Write, WriteId};
 use edkv_log::{Batch, Log, Recovered};
 use edkv_store::{DecodeError, Store, Work};
+use edkv_wire::Versions;
 use serde::{Deserialize, Serialize};
 
 use super::new_history::apply_all;
-use super::{Budget, DiskLimits, Fence, HistorySearch, LeaderTransfer, Moving, Now, Output, Reports, Shard, Urgency};
+use super::{
+    Budget, DiskLimits, Fence, HistorySearch, LeaderTransfer, Moving, Now, Output, Reports, Shard, Urgency,
+    validate_entries,
+};
+use crate::framing::{Undecodable, decode};
 
 /// The variants' order is the format on disk: add new variants at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
@@ -91,10 +96,10 @@ pub enum RecoveryError {
     /// The checkpoint or the log could not be read.
     #[error(transparent)]
     Disk(#[from] edkv_log::Error),
-    /// A record is not in any format that this version knows.
-    #[error("a record cannot be read, perhaps because a newer edkv wrote it: {0}")]
-    Format(#[from] postcard::Error),
-    /// A snapshot's keys cannot be read.
+    /// A record cannot be decoded.
+    #[error("a record {0}")]
+    Record(#[from] Undecodable),
+    /// An entry, or a snapshot's keys, cannot be decoded.
     #[error(transparent)]
     Keys(#[from] DecodeError),
     /// A write does not continue the previous one.
@@ -103,6 +108,13 @@ pub enum RecoveryError {
     /// A snapshot has no `Begin` record.
     #[error("a snapshot has no beginning")]
     MissingBegin,
+}
+
+impl RecoveryError {
+    /// Whether a newer build wrote the data, which is then not damaged.
+    pub fn is_from_newer_build(&self) -> bool {
+        matches!(self, Self::Record(Undecodable::Newer) | Self::Keys(DecodeError::UnknownKind(_)))
+    }
 }
 
 /// A snapshot whose installing write has not been read yet, and may not exist.
@@ -131,7 +143,7 @@ impl Replay {
         let mut again = None;
         for (number, record) in records() {
             let record = record?;
-            let record = postcard::from_bytes(&record)?;
+            let record = decode(&record)?;
             if let Record::Write(Write { snapshot: Some(_), .. }) = record {
                 match self.unfinished.take().ok_or(RecoveryError::MissingBegin)? {
                     Unfinished::Loading(store) => self.store = *store,
@@ -156,7 +168,7 @@ impl Replay {
             if number == numbers.end {
                 break;
             } else if numbers.contains(&number)
-                && let Record::Keys(chunk) = postcard::from_bytes(&record)?
+                && let Record::Keys(chunk) = decode(&record)?
             {
                 self.store.load_chunk(&chunk)?;
             }
@@ -175,6 +187,7 @@ impl Replay {
                 Unfinished::Deferred(_) => {}
             },
             Record::Write(write) => {
+                validate_entries(&write.entries)?;
                 self.recent_bytes += write.entries.iter().map(Entry::size).sum::<u64>();
                 self.stored.apply(write)?;
                 if self.recent_bytes > self.kept_bytes / 4 {
@@ -232,6 +245,7 @@ impl Shard {
             search: HistorySearch::default(),
             is_superseded: false,
             unreadable: None,
+            cluster_version: Versions::OF_BUILD.newest,
             paused: None,
             outgoing: None,
             incoming: None,

@@ -28,6 +28,9 @@ impl Shard {
 
     /// Adds the chunk of keys that follows `before` earlier chunks. Returns `Busy` if the disk is behind.
     pub fn restore_keys(&mut self, now: Now, generation: Term, before: u64, keys: &[u8]) -> Result<(), StepError> {
+        if !edkv_store::version_of(keys).is_ok_and(|version| version <= self.cluster_version) {
+            return Err(StepError::Interrupted);
+        }
         let number = before.saturating_add(1);
         if self.chunks_restored(generation)? == number {
             let incoming = self.incoming.as_mut().expect("it has parts");

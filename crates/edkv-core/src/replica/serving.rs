@@ -44,7 +44,11 @@ impl Shard {
         commands: impl FnOnce(&mut Transaction, &mut Writer),
     ) -> Result<Receipt, Refusal> {
         let committed = self.serving(now)?;
-        let context = self.context(now);
+        let (context, version) = (self.context(now), self.cluster_version);
+        let commands = |transaction: &mut Transaction, out: &mut Writer| {
+            transaction.limit_version(version);
+            commands(transaction, out);
+        };
         let outcome =
             self.store.execute_all(context, out, commands).map_err(|reason| self.refuse_write(context, reason))?;
         Ok(match outcome.effect {

@@ -1,5 +1,6 @@
 //! The same log on the machine's own file system, with its freshness marker in `/dev/shm`.
 
+use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 use std::path::{Path, PathBuf};
@@ -23,6 +24,24 @@ impl Machine {
         Machine { disk, tmpfs: tmpfs.unwrap(), entropy: 0 }
     }
 
+    fn with_a_checkpoint() -> Machine {
+        let mut machine = Machine::new();
+        let ((mut log, _), mut batch) = (machine.start().unwrap(), Batch::new());
+        batch.begin_checkpoint(5, 1);
+        batch.finish_checkpoint(5, 1, log.checkpoints().create(5, 1).unwrap().finish().unwrap());
+        log.write([&batch]).unwrap();
+        batch.clear();
+        batch.record(5, |bytes| bytes.extend(b"last"));
+        log.write([&batch]).unwrap();
+        machine
+    }
+
+    /// The contents of the data directory, and the marker.
+    fn files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
+        let files = [self.data(), self.tmpfs.path().to_owned()].into_iter().flat_map(|it| fs::read_dir(it).unwrap());
+        files.map(|file| file.unwrap().path()).map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
     fn data(&self) -> PathBuf {
         self.disk.path().join("not/yet/made")
     }
@@ -39,14 +58,14 @@ impl Machine {
     }
 }
 
-/// Adds one to a byte of a file that holds only a file header, and recomputes the checksum.
-fn forge(path: &Path, at: usize) -> Vec<u8> {
+/// Adds one to a byte of a file's header, and recomputes the header's checksum.
+fn forge(path: &Path, at: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[at] += 1;
-    bytes.truncate(bytes.len() - 4);
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    let covered = 16 + usize::from(bytes[12]);
+    let checksum = crc32fast::hash(&bytes[..covered]);
+    bytes[covered..][..4].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, &bytes).unwrap();
-    bytes
 }
 
 #[test]
@@ -102,12 +121,34 @@ fn a_directory_is_refused_to_another_node_or_cluster() {
 
 #[test]
 fn a_newer_format_is_refused_and_not_taken_for_damage() {
-    let mut machine = Machine::new();
-    machine.start().unwrap();
-    let path = machine.data().join("owner");
-    let bytes = forge(&path, 8);
-    assert!(matches!(machine.start(), Err(Error::NewerFormat(2))));
-    assert_eq!(fs::read(&path).unwrap(), bytes);
+    const IN_THE_VERSION: usize = 8;
+    for kind in ["owner", "segment-", "checkpoint-", ".marker"] {
+        let mut machine = Machine::with_a_checkpoint();
+        let (path, _) = machine.files().into_iter().find(|(path, _)| path.to_string_lossy().contains(kind)).unwrap();
+        forge(&path, IN_THE_VERSION);
+        let before = machine.files();
+        assert!(matches!(machine.start(), Err(Error::NewerFormat(2))), "{kind}");
+        assert!(machine.files() == before, "{kind}");
+    }
+}
+
+#[test]
+fn an_unknown_entry_is_refused_and_not_taken_for_a_torn_write() {
+    const FRAME_HEADER: usize = 33;
+    let mut machine = Machine::with_a_checkpoint();
+    let (path, mut bytes) =
+        machine.files().into_iter().find(|(path, _)| path.to_string_lossy().contains("segment-")).unwrap();
+    // The last frame has one entry: a kind, a group, a length and the record.
+    let end = bytes.windows(4).position(|it| it == b"last").unwrap() + 4;
+    let (entry, frame) = (end - 13, end - 13 - FRAME_HEADER);
+    bytes[entry] = 99;
+    let checksum = crc32fast::hash(&bytes[frame + 12..end]);
+    bytes[frame + 8..frame + 12].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(path, bytes).unwrap();
+
+    let before = machine.files();
+    assert!(matches!(machine.start(), Err(Error::UnknownEntry(99))));
+    assert!(machine.files() == before);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 use edkv_cluster::AdminOp;
 use edkv_core::bootstrap::{Request, Stage};
+use edkv_core::framing;
 use edkv_core::rebalance::{self, Outcome};
 use edkv_wire::ErrorReply;
 
@@ -13,7 +14,7 @@ pub(crate) fn init_request(node: &str, args: Args) -> Result<Request, ErrorReply
     let refuse = |why: String| ErrorReply::Err(why.into());
     match args {
         [_, to, request] if *to == node.as_bytes() => {
-            postcard::from_bytes(request).map_err(|error| refuse(format!("bad request: {error}")))
+            framing::decode(request).map_err(|why| refuse(format!("the request {why}")))
         }
         _ => Err(refuse(format!("the request is for another node, and this is {node}"))),
     }

@@ -72,7 +72,9 @@ static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
         row("ed.fate", -3, DATA | NO_MULTI, FIRST_KEY, Session::fate),
         Command { name: "ed.mark", arity: 2, flags: DATA, keys: FIRST_KEY, handler: Handler::Mark },
         row("ed.scan", -3, DATA | NO_MULTI, FIRST_KEY, Session::scan_shard),
+        #[cfg(not(previous_version))]
         row("ed.feed", 2, DATA | NO_MULTI, FIRST_KEY, Session::locate_feed),
+        #[cfg(not(previous_version))]
         row("xread", -4, DATA | NO_MULTI, STREAM_KEYS, Session::read_feed),
         row("ed.hold", 2, NONE, NO_KEYS, Session::set_block_limit),
         row("ed.resume", 2, NONE, NO_KEYS, Session::resume),

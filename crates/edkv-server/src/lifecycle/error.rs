@@ -34,6 +34,9 @@ pub enum Error {
     /// A shard cannot be rebuilt from the data directory.
     #[error("cannot recover shard {0}: {1}; move the data directory away to rebuild this node from its peers")]
     Recover(u32, RecoveryError),
+    /// The node has met something that only a newer build can read.
+    #[error("{0}. Nothing is damaged, so keep the data directory as it is")]
+    Unreadable(String),
     /// A write to the disk failed. Nothing that depends on that write was confirmed.
     #[error("stopping, because the disk cannot be written: {0}; mend or replace it, and start the node again")]
     Disk(edkv_log::Error),

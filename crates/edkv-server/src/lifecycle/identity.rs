@@ -36,7 +36,7 @@ pub(super) async fn identify(options: &Options, placement: &Placement) -> Result
 /// such as a staging clone, and would take over the real node's clients and replicas.
 async fn check_not_running(options: &Options, placement: &Placement, me: &edkv_cluster::Node) -> Result<(), Error> {
     let (cluster, id, tls) = (Some(&*placement.name), Some(placement.cluster_id), options.security.peer_tls.as_ref());
-    let (answers, _) = PlacementQuery { node: &me.id, cluster, id, tls }.ask_some([&me.peer], 1).await;
+    let answers = PlacementQuery { node: &me.id, cluster, id, tls }.ask_some([&me.peer], 1).await.answers;
     match answers.iter().any(|answer| answer.node == me.id) {
         true => Err(Error::RunningElsewhere(me.id.clone(), me.peer.clone())),
         false => Ok(()),

@@ -90,7 +90,9 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
             watchdog.into_iter().for_each(Watchdog::stop);
             outcome
         };
+        let mut unreadable = cluster.unreadable.subscribe();
         tokio::select! {
+            Ok(why) = unreadable.wait_for(Option::is_some) => Err(Error::Unreadable(why.clone().unwrap_or_default())),
             Some(error) = disk_failure.recv() => Err(Error::Disk(error)),
             Err(error) = reconciler.run() => Err(Error::Disk(error.into())),
             outcome = told_to_stop => outcome,
@@ -164,7 +166,10 @@ fn recover(host: LocalHost, memory: &Memory, options: &Options) -> Result<(Log, 
     let waiting = Mutex::new(edkv_core::rebalance::groups_to_start(&host, &placement, &recovered).into_iter());
     let work = || -> Result<(), Error> {
         while let Some(group) = { waiting.lock().next() } {
-            reconciler.start(group, &placement, &recovered).map_err(|error| Error::Recover(group, error))?;
+            reconciler.start(group, &placement, &recovered).map_err(|error| match error.is_from_newer_build() {
+                true => Error::Unreadable(format!("cannot recover shard {group}: {error}")),
+                false => Error::Recover(group, error),
+            })?;
         }
         Ok(())
     };

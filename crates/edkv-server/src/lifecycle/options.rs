@@ -58,6 +58,7 @@ impl Options {
     pub(crate) fn data_error(&self, error: bootstrap::Error) -> Error {
         match error {
             bootstrap::Error::Removed(node) => Error::Removed(node),
+            error @ bootstrap::Error::Unsupported(_) => Error::Unreadable(error.to_string()),
             error => Error::Open(self.data.clone(), error),
         }
     }

@@ -25,8 +25,12 @@ const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.
 /// A metric's name, type and help text, and how to read its value.
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
-const OF_THE_NODE: [Metric<NodeStatus>; 23] = [
+const OF_THE_NODE: [Metric<NodeStatus>; 25] = [
     ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
+    ("cluster_version", GAUGE, "The cluster version in force", |node| {
+        node.cluster_version.unwrap_or_default().0.into()
+    }),
+    ("newest_version", GAUGE, "The newest cluster version of its build", |node| node.versions.newest.0.into()),
     ("clock_skew_seconds", GAUGE, "How far its wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
     ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
     ("memory_bytes", GAUGE, "The memory that the keys take", |node| node.memory_bytes as f64),

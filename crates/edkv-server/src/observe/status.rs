@@ -4,6 +4,7 @@ use ed_raft::NodeId;
 use edkv_cluster::NodeState;
 use edkv_core::rebalance::repair_status;
 use edkv_core::replica::Shard;
+use edkv_wire::Versions;
 use edkv_wire::status::{NodeStatus, ReplicaStatus};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -59,6 +60,15 @@ impl StatusReporter {
             problems: self.host.cluster.foreign_callers.problems(),
             repairs: repair_status(&self.host),
             node: self.host.cluster.me.id.clone(),
+            release: env!("CARGO_PKG_VERSION").to_owned(),
+            versions: Versions::OF_BUILD,
+            // The replicas follow a new placement a moment later.
+            cluster_version: self
+                .host
+                .replicas
+                .each_group(|shard| shard.cluster_version())
+                .chain([placement.cluster_version])
+                .min(),
             zone: self.host.cluster.me.zone.clone(),
             ready: self.is_ready(),
             draining: placement.node(self.host.cluster.me.number).is_some_and(|me| me.state != NodeState::Active),

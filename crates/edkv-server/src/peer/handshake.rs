@@ -2,7 +2,7 @@
 //! any TLS starts after its first line: see [`preamble`](super::preamble).
 //!
 //! ```text
-//! dialler:  edkv-peer <version> <cluster> <from> <to>
+//! dialler:  edkv-peer <versions> <cluster> <from> <to>
 //!           <cluster id> <worker> <the dialler's number>
 //! listener: welcome <version of its placement>            or            refused: <why>
 //! ```
@@ -29,7 +29,8 @@ use tokio::time::{sleep, timeout};
 
 use super::placement_query::{MemberQueries, answer_query, refuse_foreign};
 use super::preamble::{
-    HANDSHAKE_TIMEOUT, Preamble, accept, connect, read_line, read_long_line, refusal, refuse, send, tls_error,
+    HANDSHAKE_TIMEOUT, Preamble, accept, check_not_left_behind, check_versions, connect, read_line, read_long_line,
+    refusal, refuse, send, tls_error,
 };
 use crate::state::Cluster;
 
@@ -97,12 +98,15 @@ async fn dial_once(cluster: &Cluster, to: NodeId, worker: usize) -> io::Result<(
 
 async fn dial_address(cluster: &Cluster, address: &str, to: &str, worker: usize) -> io::Result<(Stream, u64)> {
     let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, to]);
-    let mut stream = connect(address, tls, names, &details(cluster, worker)).await?;
+    let mut stream = connect(address, tls, cluster.versions(), names, &details(cluster, worker)).await?;
     // If the peer rejects this node's certificate, this read is where the error appears.
     let mut answer = read_line(&mut stream).await.map_err(|error| tls_error("the call", error))?;
     if let Some(Ok(version)) = answer.strip_prefix("since ").map(str::parse) {
         send(&mut stream, serde_json::to_string(&cluster.placement().since(version))? + "\n").await?;
         answer = read_line(&mut stream).await?;
+    }
+    if let Err(why) = check_not_left_behind(&answer) {
+        cluster.stop_for(format!("cannot follow the cluster, according to {to}: {why}"));
     }
     let removed_by = answer.strip_prefix("refused: ").and_then(|why| why.strip_prefix(REMOVED)?.parse().ok());
     if removed_by > Some(cluster.placement().version) {
@@ -125,19 +129,22 @@ pub(super) async fn answer(
     queries: &MemberQueries,
     tcp: TcpStream,
 ) -> io::Result<Option<(Stream, Caller)>> {
-    let Preamble { mut stream, from, is_to_any, details } = timeout(HANDSHAKE_TIMEOUT, accept(cluster, tcp)).await??;
+    let Preamble { mut stream, from, is_to_any, versions, details } =
+        timeout(HANDSHAKE_TIMEOUT, accept(cluster, tcp)).await??;
     if is_to_any {
-        return answer_query(cluster, &mut stream, &from, &details).await.map(|()| None);
+        return answer_query(cluster, &mut stream, &from, versions, &details).await.map(|()| None);
     }
     let Some((id, worker, number)) = parse_details(&details) else {
         return refuse(&mut stream, format!("the caller is {from:?}, and did not say of which cluster")).await;
     };
     let admission = || admit(&cluster.placement(), id, &from, number);
     if admission() == Admission::Unknown && !queries.ask_members(cluster).await && admission() == Admission::Unknown {
+        check_versions(cluster, &mut stream, versions).await?;
         take_placement(cluster, &mut stream, &from).await?;
     }
     let why = match admission() {
         Admission::Member => {
+            check_versions(cluster, &mut stream, versions).await?;
             send(&mut stream, format!("welcome {}\n", cluster.placement().version)).await?;
             return Ok(Some((stream, Caller { node: NodeId(number), worker })));
         }

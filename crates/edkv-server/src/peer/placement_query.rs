@@ -2,7 +2,7 @@
 //! know, and gets an answer only if the placement names it.
 //!
 //! ```text
-//! dialler:  edkv-peer <version> <cluster> <from> *
+//! dialler:  edkv-peer <versions> <cluster> <from> *
 //!           <cluster id>
 //! listener: welcome <its id and its placement>            or            refused: <why>
 //! ```
@@ -13,10 +13,13 @@ use std::time::{Duration, Instant};
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch};
 use edkv_secure::{PeerTls, Stream};
+use edkv_wire::{Unsupported, Versions};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::preamble::{ANY, HANDSHAKE_TIMEOUT, connect, read_long_line, refusal, refuse, send};
+use super::preamble::{
+    ANY, HANDSHAKE_TIMEOUT, check_not_left_behind, check_versions, connect, read_long_line, refusal, refuse, send,
+};
 use crate::clock;
 use crate::state::Cluster;
 
@@ -31,22 +34,27 @@ pub(crate) struct PlacementQuery<'a> {
     pub(crate) tls: Option<&'a PeerTls>,
 }
 
+/// What some nodes replied to a query.
+#[derive(Default)]
+pub(crate) struct Replies {
+    pub(crate) answers: Vec<Answer>,
+    pub(crate) refusals: Vec<String>,
+    /// Set if a node's cluster lists the querying node, and is at a version that this build lacks.
+    pub(crate) unsupported: Option<Unsupported>,
+}
+
 impl PlacementQuery<'_> {
     /// Queries a few random members of `placement`, on behalf of the member `node`.
     pub(crate) async fn ask_members(placement: &Placement, node: &str, tls: Option<&PeerTls>) -> Vec<Answer> {
         let query = PlacementQuery { node, cluster: Some(&placement.name), id: Some(placement.cluster_id), tls };
         let others: Vec<_> = placement.nodes.iter().filter(|other| other.id != node).map(|other| &other.peer).collect();
-        let (mut answers, _) = query.ask_some(others, 2 * ENOUGH_ANSWERS).await;
+        let Replies { mut answers, .. } = query.ask_some(others, 2 * ENOUGH_ANSWERS).await;
         answers.retain(|answer| answer.placement.cluster_id == placement.cluster_id);
         answers
     }
 
-    /// Queries at most `most` of `addresses`, chosen at random, in parallel. Returns the answers and the refusals.
-    pub(crate) async fn ask_some(
-        &self,
-        addresses: impl IntoIterator<Item = &String>,
-        most: usize,
-    ) -> (Vec<Answer>, Vec<String>) {
+    /// Queries at most `most` of `addresses`, chosen at random, in parallel.
+    pub(crate) async fn ask_some(&self, addresses: impl IntoIterator<Item = &String>, most: usize) -> Replies {
         let mut asking = JoinSet::new();
         for address in fastrand::Rng::with_seed(clock::entropy()).choose_multiple(addresses, most) {
             let (address, tls) = (address.clone(), self.tls.cloned());
@@ -57,28 +65,43 @@ impl PlacementQuery<'_> {
                 (timeout(HANDSHAKE_TIMEOUT, request).await, address.clone())
             });
         }
-        let (mut answers, mut refusals) = (Vec::new(), Vec::new());
+        let mut replies = Replies::default();
         for (outcome, address) in asking.join_all().await {
             match outcome {
-                Ok(Ok(answer)) => answers.push(answer),
+                Ok(Ok(Ok(answer))) => replies.answers.push(answer),
+                Ok(Ok(Err(why))) => replies.unsupported = Some(why),
                 Ok(Err(why)) if why.kind() == io::ErrorKind::PermissionDenied => {
-                    refusals.push(format!("at the peer address {address}, {why}"));
+                    replies.refusals.push(format!("at the peer address {address}, {why}"));
                 }
                 Ok(Err(_)) | Err(_) => {}
             }
         }
-        (answers, refusals)
+        replies
     }
 }
 
-async fn query_one(address: &str, tls: Option<&PeerTls>, names: [&str; 3], details: &str) -> io::Result<Answer> {
-    let line = read_long_line(&mut connect(address, tls, names, details).await?).await?;
+async fn query_one(
+    address: &str,
+    tls: Option<&PeerTls>,
+    names: [&str; 3],
+    details: &str,
+) -> io::Result<Result<Answer, Unsupported>> {
+    let line = read_long_line(&mut connect(address, tls, Versions::OF_BUILD, names, details).await?).await?;
+    if let Err(why) = check_not_left_behind(&line) {
+        return Ok(Err(why));
+    }
     let json = line.strip_prefix("welcome ").ok_or_else(|| refusal(format!("it answered {line:?}")))?;
     let answer: Answer = serde_json::from_str(json)?;
-    if answer.placement.is_valid() { Ok(answer) } else { Err(refusal("its placement is malformed".to_owned())) }
+    if answer.placement.is_valid() { Ok(Ok(answer)) } else { Err(refusal("its placement is malformed".to_owned())) }
 }
 
-pub(super) async fn answer_query(cluster: &Cluster, stream: &mut Stream, from: &str, details: &str) -> io::Result<()> {
+pub(super) async fn answer_query(
+    cluster: &Cluster,
+    stream: &mut Stream,
+    from: &str,
+    versions: Versions,
+    details: &str,
+) -> io::Result<()> {
     let placement = cluster.placement();
     if let Some(id) = details.parse().ok().filter(|&id| id != placement.cluster_id) {
         return refuse(stream, refuse_foreign(cluster, from, id)).await;
@@ -86,6 +109,7 @@ pub(super) async fn answer_query(cluster: &Cluster, stream: &mut Stream, from: &
     if placement.node_named(from).is_none() && !placement.has_removed(from) {
         return refuse(stream, format!("this cluster has no node {from:?}; waiting for `edkv node add {from}`")).await;
     }
+    check_versions(cluster, stream, versions).await?;
     let answer = Answer { node: cluster.me.id.clone(), placement: Placement::clone(&placement) };
     send(stream, format!("welcome {}\n", serde_json::to_string(&answer)?)).await
 }

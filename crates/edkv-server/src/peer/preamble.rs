@@ -1,7 +1,7 @@
 //! The first lines of a connection between nodes, up to the point where each end knows the other's id.
 //!
 //! ```text
-//! dialler:  edkv-peer <version> <cluster> <from> <to>
+//! dialler:  edkv-peer <versions> <cluster> <from> <to>
 //!           starttls                                            ┐
 //! listener: proceed <its id>       or       refused: <why>      │ only between nodes that have certificates
 //!           (the TLS handshake, which covers all that follows)  ┘
@@ -10,12 +10,16 @@
 //!
 //! The first line is always plain text, so that a proxy or a person can read it. Anybody can forge that line, so with
 //! TLS each end's certificate must match the id that it claimed.
+//!
+//! `<versions>` is a range such as `1-2`: from the cluster version that the dialler knows of, to the newest that its
+//! build has. The listener compares that with its own range only after both ends are identified, because a refusal for
+//! that reason can stop the dialler. These lines, and that refusal, are the same in every release.
 
 use std::io;
 use std::time::Duration;
 
-use edkv_core::frame::VERSION;
 use edkv_secure::{PeerTls, Stream};
+use edkv_wire::{Unsupported, Versions};
 use rustix::net::sockopt;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -24,6 +28,8 @@ use crate::state::Cluster;
 
 /// Stands for a cluster or a node that the dialler does not know.
 pub(super) const ANY: &str = "*";
+/// The refusal of a caller that has no version in common with the listener. The listener's range follows.
+const OTHER_VERSIONS: &str = "this node runs only cluster versions ";
 const START_TLS: &str = "starttls";
 const MAX_LINE_BYTES: usize = 1024;
 /// Many times the size of the largest placement.
@@ -42,6 +48,7 @@ pub(super) struct Preamble {
     pub(super) from: String,
     /// Whether the dialler addressed [`ANY`] node, as a placement query does.
     pub(super) is_to_any: bool,
+    pub(super) versions: Versions,
     pub(super) details: String,
 }
 
@@ -49,12 +56,13 @@ pub(super) struct Preamble {
 pub(super) async fn connect(
     address: &str,
     tls: Option<&PeerTls>,
+    versions: Versions,
     [cluster, from, to]: [&str; 3],
     details: &str,
 ) -> io::Result<Stream> {
     let mut tcp = TcpStream::connect(address).await?;
     tune(&tcp)?;
-    let greeting = format!("edkv-peer {VERSION} {cluster} {from} {to}");
+    let greeting = format!("edkv-peer {versions} {cluster} {from} {to}");
     let Some(tls) = tls else {
         send(&mut tcp, format!("{greeting}\n{details}\n")).await?;
         return Ok(tcp.into());
@@ -73,7 +81,7 @@ pub(super) async fn connect(
 pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<Preamble> {
     tune(&tcp)?;
     let greeting = read_line(&mut tcp).await?;
-    let (from, to) = match check(cluster, &greeting) {
+    let (versions, from, to) = match check(cluster, &greeting) {
         Ok(ends) => ends,
         Err(why) => return refuse(&mut tcp, why).await,
     };
@@ -89,7 +97,7 @@ pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<
         }
         _ => return refuse(&mut tcp, format!("only one of {from:?} and {:?} has a certificate", cluster.me.id)).await,
     };
-    Ok(Preamble { stream, from: from.to_owned(), is_to_any: to == ANY, details })
+    Ok(Preamble { stream, from: from.to_owned(), is_to_any: to == ANY, versions, details })
 }
 
 /// Whether the first line is addressed to `node` by id, as a member's connection is and a placement query is not.
@@ -97,21 +105,31 @@ pub(crate) async fn is_addressed_to(node: &str, mut tcp: TcpStream) -> io::Resul
     Ok(read_line(&mut tcp).await?.rsplit(' ').next() == Some(node))
 }
 
-/// Parses the first line into the ids of the dialler and the listener, or the reason to refuse it.
-fn check<'a>(cluster: &Cluster, greeting: &'a str) -> Result<(&'a str, &'a str), String> {
-    let ["edkv-peer", version, name, from, to] = greeting.split(' ').collect::<Vec<_>>()[..] else {
+/// Parses the first line into the dialler's versions and the ids of both ends, or the reason to refuse it.
+fn check<'a>(cluster: &Cluster, greeting: &'a str) -> Result<(Versions, &'a str, &'a str), String> {
+    let ["edkv-peer", versions, name, from, to] = greeting.split(' ').collect::<Vec<_>>()[..] else {
         return Err("this is the port for edkv's own nodes; clients use the `client` address".to_owned());
     };
-    if version != VERSION.to_string() {
-        return Err(format!("the caller speaks version {version:?} of the peer protocol, and this node {VERSION}"));
-    }
+    let versions = versions.parse().map_err(|_| format!("{versions:?} is no range of cluster versions"))?;
     if name != cluster.name && [name, to] != [ANY, ANY] {
         return Err(format!("the caller is of cluster {name:?}, and this node of {:?}", cluster.name));
     }
     if to != cluster.me.id && to != ANY {
         return Err(format!("the caller wants node {to:?}, and this is {:?}", cluster.me.id));
     }
-    Ok((from, to))
+    Ok((versions, from, to))
+}
+
+/// The listener's side: refuses an identified caller that has no version in common with this node.
+pub(super) async fn check_versions(cluster: &Cluster, stream: &mut Stream, theirs: Versions) -> io::Result<()> {
+    let ours = cluster.versions();
+    if ours.overlaps(theirs) { Ok(()) } else { refuse(stream, format!("{OTHER_VERSIONS}{ours}")).await }
+}
+
+/// The dialler's side: fails if `answer` shows that the cluster has been finalized at a version that this build lacks.
+pub(super) fn check_not_left_behind(answer: &str) -> Result<(), Unsupported> {
+    let theirs = answer.strip_prefix("refused: ").and_then(|why| why.strip_prefix(OTHER_VERSIONS)?.parse().ok());
+    theirs.map_or(Ok(()), |Versions { oldest, .. }| oldest.max(Versions::OF_BUILD.oldest).check())
 }
 
 /// An error that retrying will not fix. Errors of this kind are logged for the operator.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ed_raft::NodeId;
 use edkv_core::Frame;
+use edkv_core::framing::{BadFrame, Undecodable};
 use edkv_secure::Stream;
 use parking_lot::Mutex;
 
@@ -47,7 +48,7 @@ pub(crate) async fn receive_from(
             break;
         }
         let (now, mut slice) = (clock::now(), TimeSlice::begin());
-        while let Some((frame, size)) = Frame::decode(input.unread()).map_err(io::Error::other)? {
+        while let Some((frame, size)) = Frame::decode(input.unread()).map_err(|bad| refuse_frame(host, caller, bad))? {
             input.consume(size);
             slice.pause_if_over().await;
             match frame {
@@ -75,4 +76,13 @@ pub(crate) async fn receive_from(
         }
     }
     Ok(())
+}
+
+/// A bad frame ends the connection. A frame from a newer build also stops the node, which could never get past it.
+fn refuse_frame(host: LocalHost, caller: NodeId, bad: BadFrame) -> io::Error {
+    if let BadFrame::Undecodable(Undecodable::Newer) = bad {
+        let peer = host.cluster.placement().node(caller.0).map(|peer| peer.id.clone());
+        host.cluster.stop_for(format!("cannot follow {}: {bad}", peer.unwrap_or_default()));
+    }
+    io::Error::other(bad)
 }

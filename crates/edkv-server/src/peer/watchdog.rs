@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edkv_secure::PeerTls;
+use edkv_wire::Versions;
 use tokio::io::AsyncWriteExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -65,8 +66,8 @@ async fn deliver_all(mut notice: DeathNotice, tls: Option<PeerTls>) {
 }
 
 async fn deliver(notice: &DeathNotice, tls: Option<&PeerTls>, peer_notice: PeerNotice) -> io::Result<()> {
-    let mut stream =
-        connect(&peer_notice.address, tls, [&notice.cluster, &notice.from, &peer_notice.to], &notice.details).await?;
+    let names = [&*notice.cluster, &notice.from, &peer_notice.to];
+    let mut stream = connect(&peer_notice.address, tls, Versions::OF_BUILD, names, &notice.details).await?;
     let mut packet = Vec::new();
     peer_notice.frames.iter().for_each(|frame| frame.encode(&mut packet));
     // Send without waiting for `welcome`, but read it before closing: unread input would reset the connection.

@@ -218,7 +218,7 @@ impl Worker {
     /// Adds the output just taken from `shard` to the peers' queues and to the log batch.
     fn deliver(&mut self, shard: u32) {
         if let Some(error) = self.output.unreadable {
-            panic!("shard {shard} cannot follow its leader: {error}");
+            self.shared.cluster.stop_for(format!("shard {shard} cannot follow its leader: {error}"));
         }
         let token = self.output.deliver(shard, &mut self.batch, |to, peer_message| match peer_message.is_control() {
             true => self.shared.control.send(to, shard, peer_message),

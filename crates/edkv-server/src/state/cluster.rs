@@ -5,6 +5,7 @@ use edkv_cluster::NodeEntry;
 use edkv_cluster::{Placement, Settings};
 use edkv_core::rebalance::{Availability, Detector, Leaders};
 use edkv_secure::PeerTls;
+use edkv_wire::Versions;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -39,6 +40,8 @@ pub(crate) struct Cluster {
     pub(crate) closed_peers: Mutex<BTreeSet<NodeId>>,
     /// Notified when the node learns that it has been removed from the cluster.
     pub(crate) removed: Notify,
+    /// Set, to an explanation, when the node meets something that only a newer build can read. The node then exits.
+    pub(crate) unreadable: watch::Sender<Option<String>>,
     /// Given the `max_memory` of each new placement.
     memory: Arc<Memory>,
 }
@@ -67,6 +70,7 @@ impl Cluster {
             foreign_callers: ForeignCallers::default(),
             closed_peers: Mutex::default(),
             removed: Notify::new(),
+            unreadable: watch::Sender::new(None),
             memory,
             placement: watch::Sender::new(Arc::new(placement)),
         }
@@ -102,8 +106,21 @@ impl Cluster {
         (0..self.shards).all(|shard| !self.availability.has_failed(shard, now, nodes, heartbeat))
     }
 
+    /// The versions at which this node can work with a peer.
+    pub(crate) fn versions(&self) -> Versions {
+        Versions::since(self.placement.borrow().cluster_version)
+    }
+
+    /// Makes the node exit, because of something that only a newer build can read.
+    pub(crate) fn stop_for(&self, unreadable: String) {
+        self.unreadable.send_modify(|first| _ = first.get_or_insert(unreadable));
+    }
+
     /// Replaces the placement with a committed one, unless the current placement is at least as new.
     pub(crate) fn learn(&self, placement: Placement) {
+        if let Err(why) = placement.cluster_version.check() {
+            return self.stop_for(format!("cannot follow the cluster: {why}"));
+        }
         if placement.has_removed(&self.me.id) {
             self.removed.notify_one();
         }

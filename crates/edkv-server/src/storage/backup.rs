@@ -1,23 +1,24 @@
 //! The format of a backup file: the keys of one shard at one moment. The file holds no log and no membership, so it can
 //! seed a new cluster of any shape.
 //!
-//! `MAGIC` is followed by [`framing`] frames. The last frame counts the chunks, so a truncated file is detected.
+//! `MAGIC` is followed by [`framing`] frames. The first holds the oldest cluster version that can hold the keys, and is
+//! the same in every release. The last frame counts the chunks, so a truncated file is detected.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use edkv_cluster::ClusterId;
-use edkv_core::framing::{self, BadFrame, HEADER_BYTES, Header};
+use edkv_core::framing::{self, BadFrame, HEADER_BYTES, Header, Undecodable};
 use edkv_core::replica::Export;
 use edkv_log::{RealDisk, TempFile};
-use edkv_wire::{MAX_REQUEST_BYTES, Receipt};
+use edkv_wire::{MAX_REQUEST_BYTES, Receipt, Version};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The file extension of backups.
 pub const EXTENSION: &str = "backup";
-/// The last byte is the format's version.
-const MAGIC: &[u8; 8] = b"edkvbak2";
+const MAGIC: &[u8; 8] = b"edkv-bak";
 
 /// The header of a backup: which cluster, shard and moment it is from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,19 +50,28 @@ pub struct Writer {
     file: Box<dyn edkv_log::File>,
     length: u64,
     chunks: u64,
+    version: Version,
 }
 
 impl Writer {
     /// Begins the file `name` in `directory`.
     pub fn create(directory: &Path, name: &str, label: Label) -> io::Result<Self> {
         let (directory, temp_file) = (RealDisk::existing(directory)?, TempFile::new(name));
-        let mut writer = Self { file: temp_file.create(&directory)?, directory, temp_file, length: 0, chunks: 0 };
-        writer.put(MAGIC.to_vec(), &Frame::Label(label))?;
+        let mut writer = Self {
+            file: temp_file.create(&directory)?,
+            directory,
+            temp_file,
+            length: 0,
+            chunks: 0,
+            version: Version::FIRST,
+        };
+        writer.put(writer.start(), &Frame::Label(label))?;
         Ok(writer)
     }
 
     /// Adds one chunk of a snapshot.
     pub fn write(&mut self, chunk: Vec<u8>) -> io::Result<()> {
+        self.version = self.version.max(edkv_store::version_of(&chunk).map_err(io::Error::other)?);
         self.chunks += 1;
         self.put(Vec::new(), &Frame::Keys(chunk))
     }
@@ -69,7 +79,15 @@ impl Writer {
     /// Writes the last frame, flushes the file, and gives it its name.
     pub fn finish(mut self) -> io::Result<()> {
         self.put(Vec::new(), &Frame::End { chunks: self.chunks })?;
+        self.file.write_at(0, &self.start())?;
         self.temp_file.publish(&self.directory, &*self.file)
+    }
+
+    /// The file's first bytes. Their length is fixed, so that they can be rewritten once the version is known.
+    fn start(&self) -> Vec<u8> {
+        let mut bytes = MAGIC.to_vec();
+        framing::encode(&self.version.0.to_le_bytes(), &mut bytes);
+        bytes
     }
 
     /// Appends `bytes`, and then `frame`.
@@ -123,6 +141,7 @@ pub fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
 /// Reads a backup file, and verifies its checksums.
 pub struct Reader<R = BufReader<File>> {
     input: R,
+    version: Version,
     label: Label,
     chunks: u64,
 }
@@ -139,10 +158,17 @@ impl<R: Read> Reader<R> {
         let mut magic = [0; MAGIC.len()];
         fill(&mut input, &mut magic)?;
         if magic != *MAGIC {
-            return Err(damage("it is not a backup, or a newer edkv wrote it"));
+            return Err(damage("it is not a backup"));
         }
+        let version = Version(u32::from_le_bytes(read_frame(&mut input)?));
+        version.check().map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
         let Frame::Label(label) = read_frame(&mut input)? else { return Err(damage("it has no label")) };
-        Ok(Self { input, label, chunks: 0 })
+        Ok(Self { input, version, label, chunks: 0 })
+    }
+
+    /// The oldest cluster version that can hold the backup's keys.
+    pub fn version(&self) -> Version {
+        self.version
     }
 
     /// The backup's header.
@@ -163,8 +189,11 @@ impl<R: Read> Reader<R> {
     }
 }
 
-fn read_frame(input: &mut impl Read) -> io::Result<Frame> {
-    let damaged = |bad: BadFrame| damage(&format!("it is damaged: {bad}"));
+fn read_frame<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
+    let damaged = |bad: BadFrame| match bad {
+        BadFrame::Undecodable(Undecodable::Newer) => io::Error::new(io::ErrorKind::Unsupported, bad),
+        _ => damage(&format!("it is damaged: {bad}")),
+    };
     let mut header = [0; HEADER_BYTES];
     fill(input, &mut header)?;
     let header = Header::decode(header, MAX_REQUEST_BYTES).map_err(damaged)?;
@@ -200,7 +229,7 @@ mod tests {
         let path = directory.path().join("one.backup");
         let as_of = Receipt { history: 7, shard: 1, epoch: 2, index: 3 };
         let label = Label { cluster: "kestrel".into(), cluster_id: ClusterId(9), shards: 4, as_of, unix_ms: 5 };
-        let chunks = vec![b"first".to_vec(), b"second".to_vec()];
+        let chunks = vec![b"\0\x01a\0\x05first".to_vec(), b"\0\x01b\0\x06second".to_vec()];
         let mut writer = Writer::create(directory.path(), "one.backup", label.clone())?;
         chunks.iter().try_for_each(|chunk| writer.write(chunk.clone()))?;
         assert!(list(directory.path())?.is_empty());

@@ -34,7 +34,14 @@ pub struct Spec {
 type FromArgs<T> = fn(&[&[u8]]) -> T;
 
 /// The rows of each type, with the most used first, because [`lookup`] searches in order.
-const GROUPS: &[&[Spec]] = &[string::COMMANDS, keys::COMMANDS, hash::COMMANDS, expiry::COMMANDS, zset::COMMANDS];
+const GROUPS: &[&[Spec]] = &[
+    string::COMMANDS,
+    keys::COMMANDS,
+    hash::COMMANDS,
+    expiry::COMMANDS,
+    #[cfg(not(previous_version))]
+    zset::COMMANDS,
+];
 
 /// Every data command.
 pub static COMMANDS: &[Spec] = &flatten::<{ count(GROUPS) }>(GROUPS);

@@ -74,8 +74,8 @@ pub(crate) enum Abort {
     Effect,
     #[error("{0}; nothing was changed")]
     Reply(Overflow),
-    #[error("ERR this command needs storage format {0}; finish upgrading the cluster first")]
-    Format(u32),
+    #[error("ERR this command needs cluster version {0}; upgrade every node, and then run `edkv upgrade finalize`")]
+    Version(edkv_wire::Version),
 }
 
 /// Checks a key and the length of its string, or a field's name and the length of its value.

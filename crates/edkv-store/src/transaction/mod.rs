@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use edkv_wire::MAX_KEY_BYTES;
 use edkv_wire::resp::Writer;
+use edkv_wire::{Version, Versions};
 
 pub(crate) use self::limits::{Abort, check_sizes};
 pub use self::limits::{Context, Growth, MustWait, OUT_OF_MEMORY};
 pub(crate) use self::queue::SharedQueue;
 pub(crate) use self::undo::Undo;
 use crate::commands::{Error, Spec};
-use crate::effect::{Change, Effect, FORMAT_VERSION, Kind, MAX_EFFECT_BYTES, encode};
+use crate::effect::{Change, Effect, Kind, MAX_EFFECT_BYTES, encode};
 use crate::feed::FeedSetting;
 use crate::keyspace::Keyspace;
 use crate::record::Record;
@@ -76,7 +77,7 @@ pub struct Transaction<'a> {
     /// The length of the output whose work has been paid for.
     reply_paid: usize,
     work: Work,
-    format_version: u32,
+    version: Version,
     depends_on: u64,
     /// The bytes of values that were copied without being logged. They count towards the effect's size limit. Otherwise
     /// a small `MULTI` could fill the memory of every replica.
@@ -105,7 +106,7 @@ impl<'a> Transaction<'a> {
             reply_start,
             reply_paid: reply_start,
             work: Work::LIMIT,
-            format_version: FORMAT_VERSION,
+            version: Versions::OF_BUILD.newest,
             depends_on: 0,
             copied: 0,
             old_versions: 0,
@@ -138,9 +139,9 @@ impl<'a> Transaction<'a> {
         self.work = work;
     }
 
-    /// Refuses any change that is newer than this [format](FORMAT_VERSION). Call this before the first command.
-    pub fn limit_format(&mut self, version: u32) {
-        self.format_version = version;
+    /// Refuses any change that a cluster at `version` may not store. Call this before the first command.
+    pub fn limit_version(&mut self, version: Version) {
+        self.version = version;
     }
 
     /// Whether the work limit has been reached.
@@ -279,8 +280,8 @@ impl<'a> Transaction<'a> {
     /// Applies one change and adds it to the effect, if the limits allow.
     pub(crate) fn write(&mut self, change: Change) -> Result<(), Abort> {
         check_sizes(change.key, if change.kind == Kind::String { change.body.len() } else { 0 })?;
-        if change.kind.format_version() > self.format_version {
-            return Err(Abort::Format(change.kind.format_version()));
+        if change.kind.version() > self.version {
+            return Err(Abort::Version(change.kind.version()));
         }
         // Fail at once. Waiting for the window could hide the error for as long as the disk is full.
         if let Growth::MustShrink(error) = self.context.growth

@@ -202,13 +202,13 @@ fn the_encoding_of_members_is_fixed_and_needs_format_2() {
 
     let mut out = Writer::default();
     let outcome = leader.store.execute_all(leader.context, &mut out, |transaction, out| {
-        transaction.limit_format(1);
+        transaction.limit_version(edkv_wire::Version::FIRST);
         for args in ["SET s 1", "ZADD y 1 a"].map(split) {
             transaction.run(lookup(args[0]).unwrap(), &args, out);
         }
     });
     assert!(
-        outcome.unwrap().effect.is_none() && out.as_bytes().starts_with(b"-ERR this command needs storage format 2")
+        outcome.unwrap().effect.is_none() && out.as_bytes().starts_with(b"-ERR this command needs cluster version 2")
     );
 }
 

@@ -13,6 +13,7 @@ use edkv_client::{Client, Options};
 use edkv_cluster::{ClusterFile, ClusterId};
 use edkv_core::bootstrap::{Init, Outcome, Resharder, Stage, Step};
 use edkv_secure::Credentials;
+use edkv_wire::{Version, Versions};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +43,10 @@ pub(crate) struct Args {
     /// Restore the keys of this `edkv backup` directory into the new cluster. The number of shards may differ
     #[arg(long, value_name = "BACKUP")]
     from: Option<PathBuf>,
+    /// Start at this cluster version, so that the nodes can go back to an older build [default: the newest that every
+    /// node has]
+    #[arg(long, value_name = "N")]
+    cluster_version: Option<Version>,
     /// Undo an unfinished init, so that the nodes are empty again
     #[arg(long, conflicts_with = "from")]
     cancel: bool,
@@ -77,8 +82,10 @@ async fn init(
     credentials: Credentials,
 ) -> Result<Report, Failure> {
     let entropy = getrandom::u64().map_err(|error| anyhow::anyhow!("cannot draw a cluster id: {error}"))?;
-    let mut init =
-        if args.cancel { Init::cancel(file) } else { Init::new(file, backup.map(|it| it.checksum), entropy) };
+    let mut init = match args.cancel {
+        true => Init::cancel(file),
+        false => Init::new(file, backup.map(|it| it.checksum), entropy).within(allowed_versions(args, file, backup)?),
+    };
     let addresses = file.nodes.iter().map(|node| (node.id.clone(), node.client.clone()));
     let mut nodes = Nodes::new(addresses, credentials.clone(), args.wait);
     let outcome = take_steps(&mut init, &mut nodes, backup, args.wait).await.map_err(|error| {
@@ -124,8 +131,21 @@ async fn init(
             format!("node {node} has data, but has lost the files that say of which cluster"),
             "Start the rest of that cluster, or move the node's data directory away.",
         ),
+        Outcome::TooOld(node, needed) => refused(
+            format!("node {node} runs a build without cluster version {needed}, which this init needs"),
+            "Run a newer edkv there.",
+        ),
         Outcome::Cancelled => done("No init is pending on any of these nodes.".into(), json!({ "cancelled": true })),
     }
+}
+
+/// The versions at which the cluster may start, given its settings, the backup and `--cluster-version`.
+fn allowed_versions(args: &Args, file: &ClusterFile, backup: Option<&Backup>) -> Result<Versions> {
+    let needed = file.settings().version().max(backup.map_or(Version::FIRST, |it| it.version));
+    let Some(version) = args.cluster_version else { return Ok(Versions::since(needed)) };
+    version.check().context("cannot make that cluster")?;
+    anyhow::ensure!(needed <= version, "the settings or the backup need cluster version {needed}");
+    Ok(Versions { oldest: version, newest: version })
 }
 
 /// Runs the steps of the init. Gives up once the waits for nodes add up to `time_limit`.

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use edkv_server::backup::{self, Label, Reader};
+use edkv_wire::Version;
 
 /// A complete backup: one file for each shard of one cluster.
 pub(super) struct Backup {
@@ -15,14 +16,19 @@ pub(super) struct Backup {
     oldest: Label,
     /// The checksum of all the chunks, in order.
     pub(super) checksum: u32,
+    /// The oldest cluster version that can hold the keys.
+    pub(super) version: Version,
 }
 
 impl Backup {
     /// Reads and verifies the whole backup, so that damage or a missing shard is found before any node is changed.
     pub(super) fn check(directory: &Path) -> Result<Self> {
         let (name, mut files, mut labels) = (directory.display(), BTreeMap::new(), Vec::new());
+        let mut version = Version::FIRST;
         for path in backup::list(directory).with_context(|| format!("cannot read the backup {name}"))? {
-            let label = Reader::open(&path).with_context(|| format!("cannot use {}", path.display()))?.label().clone();
+            let file = Reader::open(&path).with_context(|| format!("cannot use {}", path.display()))?;
+            let label = file.label().clone();
+            version = version.max(file.version());
             let shard = label.as_of.shard;
             ensure!(files.insert(shard, path).is_none(), "{name} has two backups of shard {shard}");
             labels.push(label);
@@ -34,7 +40,7 @@ impl Backup {
         ensure!(count == oldest.shards as usize, "{name} holds {count} of {} shards", oldest.shards);
         ensure!(count == files.len(), "{name} holds a backup of the meta group, which has no keys of yours");
 
-        let (unchecked, mut hasher) = (Self { files, oldest, checksum: 0 }, crc32fast::Hasher::new());
+        let (unchecked, mut hasher) = (Self { files, oldest, checksum: 0, version }, crc32fast::Hasher::new());
         unchecked.chunks().try_for_each(|chunk| chunk.map(|chunk| hasher.update(&chunk)))?;
         Ok(Self { checksum: hasher.finalize(), ..unchecked })
     }

@@ -47,6 +47,10 @@ impl PlacementClient {
 
     /// Sends `op` to the meta group's leader repeatedly, until the operation is durable. Operations are idempotent.
     pub(crate) async fn submit(&mut self, op: &AdminOp) -> Result<(), Failure> {
+        let next = match op {
+            AdminOp::Finalize { .. } => "Give it again to finish it. Until then, roll no node back.",
+            _ => "Give it again to finish it, or the opposite operation to cancel it.",
+        };
         let (op, deadline) = (serde_json::to_string(op).expect("it is plain data"), self.deadline());
         while Instant::now() < deadline {
             match self.ask(async |node| node.call(&["ED.PLACE", &op]).await).await {
@@ -68,7 +72,7 @@ impl PlacementClient {
         Err(Failure::new(
             Exit::Unknown,
             "no majority of the meta group's nodes answers, so the operation may or may not take effect",
-            "Give it again to finish it, or the opposite operation to cancel it. `edkv status` shows which nodes are missing.",
+            &format!("{next} `edkv status` shows which nodes are missing."),
         ))
     }
 

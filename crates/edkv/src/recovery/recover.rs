@@ -14,7 +14,7 @@ use edkv_cluster::{Node, Placement};
 use edkv_core::bootstrap;
 use edkv_core::recovery::{self, Chunks, Command, Environment, Options, Planned, Problem, Reply, Request, Source};
 use edkv_server::backup::{self, Label, Reader};
-use edkv_wire::resp;
+use edkv_wire::{Version, resp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -79,13 +79,20 @@ struct Shell<'a> {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let files = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
+    let (files, needed) = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
     args.remote.run(async |client| {
         let placement = placement::latest(&client, args.remote.timeout).await.context("no node answers")?;
         let meta_group = placement.meta_group_number();
         if let Some((_, label)) = files.values().find(|(_, label)| label.shards != meta_group) {
             let why = format!("the backup is of {} shards, and this cluster has {meta_group}", label.shards);
             return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv init --from` can change the number."));
+        }
+        if needed > placement.cluster_version {
+            let why = format!(
+                "the backup needs cluster version {needed}, and this cluster is at {}",
+                placement.cluster_version
+            );
+            return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv upgrade` shows how to get there."));
         }
         let source = match (&args.from, args.empty) {
             (Some(_), _) => Source::Backup,
@@ -118,13 +125,16 @@ async fn identify(client: &Client, addresses: &[String], placement: &Placement) 
     found
 }
 
-/// Reads and verifies the whole backup, so that damage is found before any shard is changed.
-fn check_backup(backup: &Path) -> Result<Files> {
+/// Reads and verifies the whole backup, so that damage is found before any shard is changed. Also returns the
+/// oldest cluster version that can hold the keys.
+fn check_backup(backup: &Path) -> Result<(Files, Version)> {
     let (mut files, paths) = (Files::new(), if backup.is_dir() { backup::list(backup)? } else { vec![backup.into()] });
     ensure!(!paths.is_empty(), "there is no backup in {}", backup.display());
+    let mut version = Version::FIRST;
     for path in paths {
-        let check = || {
+        let mut check = || {
             let mut file = Reader::open(&path)?;
+            version = version.max(file.version());
             while file.next_chunk()?.is_some() {}
             io::Result::Ok(file.label().clone())
         };
@@ -132,7 +142,7 @@ fn check_backup(backup: &Path) -> Result<Files> {
         let shard = label.as_of.shard;
         ensure!(files.insert(shard, (path, label)).is_none(), "there are two backups of shard {shard}: name one file");
     }
-    Ok(files)
+    Ok((files, version))
 }
 
 impl Shell<'_> {

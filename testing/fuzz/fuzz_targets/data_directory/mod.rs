@@ -54,7 +54,7 @@ pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
     }
 
     let (mut log, first) = match start(&disk, &tmpfs, 2) {
-        Err(Error::NewerFormat(_)) if forge.is_some() => return,
+        Err(Error::NewerFormat(_) | Error::UnknownEntry(_)) if forge.is_some() => return,
         started => started.unwrap(),
     };
     let mut state = replay(&first);

@@ -238,6 +238,7 @@ impl Cluster {
                 record.borrow_mut().may_affect = Some(recovered.into_keys().chain(pending).collect());
             }
             Some(Ending::Cancel(Ok(groups))) => groups.into_iter().for_each(|group| self.note_cancellation(group)),
+            Some(Ending::Init(Some(Outcome::TooOld(node, _)))) => panic!("{node} runs the same build as the others"),
             Some(Ending::Init(Some(Outcome::Unidentified(node)))) => panic!("{node} has lost its identity"),
             _ => {}
         }

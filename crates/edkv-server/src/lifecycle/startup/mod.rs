@@ -16,6 +16,7 @@ use edkv_cluster::{NodeEntry, Placement};
 use edkv_core::bootstrap::{self, Answer, ENOUGH_ANSWERS, Newcomer, Shortfall, Stage, Volume};
 use edkv_log::{Disk, FreshnessMarker, Log, Owner, RealDisk, Recovered};
 use edkv_secure::PeerTls;
+use edkv_wire::Versions;
 use edkv_wire::status::NodeStatus;
 use parking_lot::Mutex;
 use rustix::fs::Access;
@@ -30,7 +31,7 @@ use crate::clock;
 use crate::net::accept::accept_each;
 use crate::net::limiter::HandshakeLimiter;
 use crate::observe::http;
-use crate::peer::{self, PlacementQuery};
+use crate::peer::{self, PlacementQuery, Replies};
 
 /// The first and the longest pause between rounds of queries to other nodes. The pause doubles each round.
 const ASK_PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
@@ -164,7 +165,9 @@ impl Unsealed {
     async fn query_until_sealed(self: &Arc<Self>) -> Result<(), bootstrap::Error> {
         let (mut pause, mut logged) = (ASK_PAUSE.0, String::new());
         loop {
-            let (answers, refusals) = self.query_round(self.step(|it, volume| it.stage(volume)).await?).await;
+            let Replies { answers, refusals, unsupported } =
+                self.query_round(self.step(|it, volume| it.stage(volume)).await?).await;
+            unsupported.map_or(Ok(()), Err)?;
             let latest = answers.iter().map(|answer| &answer.placement).max_by_key(|placement| placement.version);
             let entry = latest.and_then(|placement| Some(placement.node_named(&self.options.node)?.entry()));
             let (shortfall, stage) =
@@ -188,8 +191,8 @@ impl Unsealed {
     }
 
     /// Queries some seed addresses, then more of the members that the answers name, then the nodes that share a group
-    /// with this node. Returns the answers, and the seeds' refusals.
-    async fn query_round(&self, stage: Stage) -> (Vec<Answer>, Vec<String>) {
+    /// with this node. Returns all the answers, and the seeds' other replies.
+    async fn query_round(&self, stage: Stage) -> Replies {
         let Options { origin, node, security, .. } = &self.options;
         let (cluster, tls) = (cluster_name(&self.options), security.peer_tls.as_ref());
         let query = PlacementQuery { node, cluster, id: stage.cluster_id(), tls };
@@ -199,16 +202,15 @@ impl Unsealed {
             }
             Origin::Join(addresses) => Vec::from_iter(addresses),
         };
-        let (mut answers, refusals) = query.ask_some(seeds, ENOUGH_ANSWERS).await;
+        let Replies { mut answers, refusals, unsupported } = query.ask_some(seeds, ENOUGH_ANSWERS).await;
         let members = answers.iter().flat_map(|answer| &answer.placement.nodes);
         let unheard = members.filter(|other| other.id != *node && answers.iter().all(|it| it.node != other.id));
         let unheard: BTreeSet<&String> = unheard.map(|other| &other.peer).collect();
-        let (more, _) = query.ask_some(unheard, 2 * ENOUGH_ANSWERS.saturating_sub(answers.len())).await;
-        answers.extend(more);
+        let more = query.ask_some(unheard, 2 * ENOUGH_ANSWERS.saturating_sub(answers.len())).await;
+        answers.extend(more.answers);
         let peers = self.unheard_peers(&answers);
-        let (more, _) = query.ask_some(&peers, peers.len()).await;
-        answers.extend(more);
-        (answers, refusals)
+        answers.extend(query.ask_some(&peers, peers.len()).await.answers);
+        Replies { answers, refusals, unsupported }
     }
 
     /// The addresses of the nodes that share a group with this node and have not answered yet.
@@ -261,6 +263,8 @@ impl Unsealed {
         NodeStatus {
             cluster: cluster_name(&self.options).unwrap_or_default().to_owned(),
             node: self.options.node.clone(),
+            release: env!("CARGO_PKG_VERSION").to_owned(),
+            versions: Versions::OF_BUILD,
             problems: vec![self.explain(stage)],
             ..NodeStatus::default()
         }

@@ -1,0 +1,108 @@
+//! The *cluster version*: one number that says which formats a cluster may store and send.
+//!
+//! Each build reads a [range](Versions) of versions. A cluster stays at its version until an operator *finalizes* an
+//! upgrade, so until then every node can go back to the previous build. `CONTRIBUTING.md` says how to add a version.
+//!
+//! With `--cfg previous_version`, the newest version's formats are compiled out. Tests use that build as the old one.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// A cluster version. Each version has all the formats of the versions before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u32);
+
+impl Version {
+    /// Strings, hashes, and everything that a cluster needs to run.
+    pub const FIRST: Self = Self(1);
+    /// Adds sorted sets and the change feed.
+    pub const SECOND: Self = Self(2);
+
+    /// What a cluster gains by going from this version to `later`, for an operator to read.
+    pub fn features_until(self, later: Self) -> Vec<&'static str> {
+        let added = FEATURES.iter().filter(|(version, _)| self < *version && *version <= later);
+        added.map(|(_, feature)| *feature).collect()
+    }
+}
+
+const FEATURES: &[(Version, &str)] =
+    &[(Version::SECOND, "sorted sets and geo commands"), (Version::SECOND, "the change feed (feed.keep)")];
+
+/// A range of cluster versions, written `1-2`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    /// The first version in the range.
+    pub oldest: Version,
+    /// The last version in the range.
+    pub newest: Version,
+}
+
+impl Versions {
+    /// The versions that this build can run.
+    pub const OF_BUILD: Self =
+        Self { oldest: Version::FIRST, newest: if cfg!(previous_version) { Version::FIRST } else { Version::SECOND } };
+
+    /// The versions at which a node of this build can work with a peer, once the node knows that its cluster has
+    /// reached `version`.
+    pub fn since(version: Version) -> Self {
+        Self { oldest: version, ..Self::OF_BUILD }
+    }
+
+    /// Whether some version is in both ranges.
+    pub fn overlaps(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
+
+/// Something has a version that this build cannot run. The data is not damaged, and must be left as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unsupported {
+    /// The version is after this build's range.
+    #[error("it is of cluster version {0}, and this build reads up to version {newest}; run a newer edkv", newest = Versions::OF_BUILD.newest)]
+    Newer(Version),
+    /// The version is before this build's range.
+    #[error("it is of cluster version {0}, which this build no longer reads; upgrade one release at a time")]
+    Older(Version),
+}
+
+impl Version {
+    /// Fails unless this build can run this version.
+    pub fn check(self) -> Result<(), Unsupported> {
+        match Versions::OF_BUILD {
+            Versions { newest, .. } if self > newest => Err(Unsupported::Newer(self)),
+            Versions { oldest, .. } if self < oldest => Err(Unsupported::Older(self)),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for Version {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.oldest, self.newest)
+    }
+}
+
+impl FromStr for Versions {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (oldest, newest) = text.split_once('-').unwrap_or((text, text));
+        Ok(Self { oldest: oldest.parse()?, newest: newest.parse()? })
+    }
+}

@@ -1,0 +1,168 @@
+//! `edkv upgrade`: shows each node's version, and finalizes an upgrade.
+//!
+//! Finalizing needs an answer from every node. What a stopped node last ran says nothing about what it will run next.
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use edkv_client::Client;
+use edkv_cluster::AdminOp;
+use edkv_wire::{Version, Versions};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::cluster_status::{ClusterStatus, Node};
+use crate::node::placement::PlacementClient;
+use crate::remote::{Exit, Failure, Remote, Report, line};
+use crate::text::table;
+
+/// How often to ask whether every node has the new version in force.
+const POLL_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Enable what the new build adds, once every node runs that build. No node can be rolled back afterwards
+    Finalize {
+        #[command(flatten)]
+        remote: Remote,
+    },
+}
+
+/// How far an upgrade has got, according to the nodes that answer.
+pub(crate) struct Upgrade<'a> {
+    nodes: &'a [Node],
+    /// The cluster's version.
+    pub(crate) version: Version,
+    /// The newest version that any node's build has.
+    newest: Version,
+}
+
+pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
+    match command {
+        Some(Command::Finalize { remote }) => remote.run(async |client| finalize(client, remote.timeout).await),
+        None => remote.run(async |client| {
+            let cluster_status = ClusterStatus::take(&client, remote.timeout).await;
+            let upgrade = Upgrade::of(&cluster_status);
+            Ok(upgrade.report(format!("{}\n\n{}", upgrade.summary(), upgrade.table())))
+        }),
+    }
+}
+
+async fn finalize(client: Client, time_limit: Duration) -> Result<Report, Failure> {
+    let before = ClusterStatus::take(&client, time_limit).await;
+    let upgrade = Upgrade::of(&before);
+    let (version, obstacles) = (upgrade.newest, upgrade.obstacles());
+    if !obstacles.is_empty() {
+        let why = format!("cannot finalize, because {}", obstacles.join(", and "));
+        let next =
+            "Nothing changed. Run the new build on every node, and `edkv node remove` any that is gone for good.";
+        return Err(Failure::new(Exit::Failed, &why, next));
+    }
+    // Submit even if the version seems to be in force, so that a repeated command completes a pending one.
+    let nodes = before.nodes.iter().map(|node| node.info.id.clone()).collect();
+    PlacementClient::new(client.clone(), time_limit).submit(&AdminOp::Finalize { version, nodes }).await?;
+
+    // Nothing may fail from here on. Wait, so that the caller can use the new features on any node at once.
+    let deadline = Instant::now() + time_limit;
+    loop {
+        let after = ClusterStatus::take(&client, time_limit).await;
+        let is_behind = |node: &&Node| node.status.as_ref().and_then(|it| it.cluster_version) < Some(version);
+        let behind: Vec<_> = after.nodes.iter().filter(is_behind).map(|node| node.info.id.as_str()).collect();
+        if behind.is_empty() || Instant::now() >= deadline {
+            let text = match upgrade.version < version {
+                true => format!("Finalized: the cluster is at version {version}, with {}.", upgrade.features()),
+                false => format!("The cluster is at version {version} already."),
+            };
+            let advice = (!behind.is_empty()).then(|| format!("Not yet in force on {}.", behind.join(", ")));
+            let report = Upgrade { version, ..Upgrade::of(&after) }.report(text);
+            return Ok(Report { advice: advice.unwrap_or_default(), ..report });
+        }
+        sleep(POLL_EVERY).await;
+    }
+}
+
+impl<'a> Upgrade<'a> {
+    pub(crate) fn of(ClusterStatus { nodes, .. }: &'a ClusterStatus) -> Self {
+        let statuses = || nodes.iter().filter_map(|node| node.status.as_ref());
+        let version = statuses().filter_map(|status| status.cluster_version).max().unwrap_or_default();
+        Self { nodes, version, newest: statuses().map(|status| status.versions.newest).fold(version, Ord::max) }
+    }
+
+    /// Whether some node's build has a later version than the cluster.
+    pub(crate) fn is_under_way(&self) -> bool {
+        self.version < self.newest
+    }
+
+    /// The cluster's version, and what an operator can do next.
+    pub(crate) fn summary(&self) -> String {
+        let (Self { version, newest, .. }, obstacles) = (self, self.obstacles());
+        if !self.is_under_way() {
+            return format!("The cluster is at version {version}. No node that answers has a newer version.");
+        }
+        let next = match obstacles.is_empty() {
+            true => "Every node is ready for `edkv upgrade finalize`".to_owned(),
+            false => format!("It cannot be finalized yet, because {}", obstacles.join(", and ")),
+        };
+        format!(
+            "The cluster is at version {version}, so its nodes can still be rolled back. Version {newest} would enable \
+             {}.\n{next}.",
+            self.features()
+        )
+    }
+
+    /// Why the cluster cannot be finalized at the newest version.
+    fn obstacles(&self) -> Vec<String> {
+        let those = |newest_is: &dyn Fn(Option<Version>) -> bool, what: String| {
+            let nodes = self.nodes.iter().filter(|node| newest_is(node.status.as_ref().map(|it| it.versions.newest)));
+            let ids: Vec<_> = nodes.map(|node| node.info.id.as_str()).collect();
+            (!ids.is_empty()).then(|| format!("{what} {}", ids.join(", ")))
+        };
+        let old =
+            those(&|it| it.is_some_and(|it| it < self.newest), format!("version {} is missing from", self.newest));
+        old.into_iter().chain(those(&|it| it.is_none(), "there is no answer from".to_owned())).collect()
+    }
+
+    fn features(&self) -> String {
+        match self.newest > Versions::OF_BUILD.newest {
+            true => "features that only the newer edkv can list".to_owned(),
+            false => self.version.features_until(self.newest).join(", and "),
+        }
+    }
+
+    fn table(&self) -> String {
+        let row = |node: &Node| {
+            let mut row = vec![node.info.id.clone(), node.state().to_owned()];
+            if let Some(status) = &node.status {
+                row.extend([status.release.clone(), status.versions.to_string()]);
+                row.extend(status.cluster_version.map(|version| version.to_string()));
+            }
+            row
+        };
+        table(&["NODE", "STATE", "RELEASE", "CAN RUN", "IN FORCE"], self.nodes.iter().map(row))
+    }
+
+    fn report(&self, text: String) -> Report {
+        let describe = |Node { info, status, .. }: &Node| {
+            let (release, versions) = status.as_ref().map(|status| (&status.release, status.versions)).unzip();
+            let in_force = status.as_ref().and_then(|status| status.cluster_version);
+            json!({ "id": info.id, "release": release, "versions": versions, "cluster_version": in_force })
+        };
+        let json = json!({
+            "cluster_version": self.version,
+            "newest_version": self.newest,
+            "would_enable": self.version.features_until(self.newest),
+            "can_finalize": self.is_under_way() && self.obstacles().is_empty(),
+            "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>(),
+        });
+        Report { exit: Exit::Done, text: line(text), advice: String::new(), json }
+    }
+}
