@@ -3,6 +3,7 @@
 mod compat;
 mod lint;
 mod mutants;
+mod previous;
 mod shell;
 mod tiers;
 mod tools;
@@ -33,6 +34,8 @@ enum Task {
         #[command(flatten)]
         selection: Selection,
     },
+    /// Build an edkv that lacks the newest cluster version, as tests of upgrades need, and print its path
+    Previous,
     /// The tests that need other programs: Redis, its client libraries, the Python client, Prometheus, openssl
     Compat(Selection),
     /// Show that the tests catch each seeded bug in testing/mutants
@@ -93,9 +96,11 @@ fn run(task: Task) -> Result<()> {
         Task::Lint => lint::run(),
         Task::Slow(selection) => tiers::run(&[Tier::Slow], &selection),
         Task::Torture { full: false, selection } => tiers::run(&[Tier::Torture], &selection),
-        Task::Torture { full: true, selection } => {
-            cargo("run --locked --release -- torture").args(selection.filters).run()
-        }
+        Task::Torture { full: true, selection } => cargo("run --locked --release -- torture")
+            .args(selection.filters)
+            .env(previous::VARIABLE, previous::prepare()?)
+            .run(),
+        Task::Previous => previous::prepare().map(|path| println!("{}", path.display())),
         Task::Compat(selection) => tiers::run(&[Tier::Compat], &selection),
         Task::Mutants(args) => mutants::run(&args),
         Task::Sim { from } => simulate(from),

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use serde_json::Value;
 
-use crate::compat;
 use crate::shell::{Run, cargo, program};
+use crate::{compat, previous};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub(crate) enum Tier {
@@ -35,6 +35,7 @@ pub(crate) struct Selection {
 pub(crate) fn run(tiers: &[Tier], Selection { filters, flags }: &Selection) -> Result<()> {
     let needs_tools = tiers.contains(&Tier::Compat) || tiers.contains(&Tier::Measure);
     let environment = if needs_tools { compat::prepare()? } else { Vec::new() };
+    let previous = tiers.contains(&Tier::Torture).then(previous::prepare).transpose()?;
     let is_selected = |name: &str| filters.is_empty() || filters.iter().any(|filter| name.contains(filter));
     let (mut count, mut failed) = (0, Vec::new());
     for binary in TestBinary::build_all()? {
@@ -48,6 +49,7 @@ pub(crate) fn run(tiers: &[Tier], Selection { filters, flags }: &Selection) -> R
         let mut command = binary.command();
         command.args(["--ignored", "--exact"]).args(tests.iter().map(|(name, _)| name));
         command.args(tiers.contains(&Tier::Measure).then_some("--nocapture")).args(flags);
+        command.envs(previous.iter().map(|path| (previous::VARIABLE, path)));
         if !command.envs(environment.clone()).status()?.success() {
             failed.push(binary.source);
         }

@@ -45,6 +45,9 @@ pub(crate) struct Args {
     /// The program that the nodes run [default: this one]
     #[arg(long, value_name = "PATH")]
     server: Option<PathBuf>,
+    /// A build of the previous cluster version. Without one, the scenarios that upgrade are left out
+    #[arg(long, value_name = "PATH", env = "EDKV_PREVIOUS")]
+    previous: Option<PathBuf>,
     /// Where to write each run's HTML report, and a failed run's record, disks and logs
     #[arg(long, value_name = "DIR", default_value = "torture-results")]
     out: PathBuf,
@@ -128,7 +131,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn play_all(args: &Args) -> Result<bool> {
-    let scenarios = if args.scenarios.is_empty() { scenario::ALL.iter().collect() } else { args.scenarios.clone() };
+    let possible = scenario::ALL.iter().filter(|scenario| args.previous.is_some() || !scenario.needs_previous);
+    let scenarios = if args.scenarios.is_empty() { possible.collect() } else { args.scenarios.clone() };
     let (runs, mut failed) = (scenarios.len() * args.replicas.len(), Vec::new());
     let plays = scenarios.iter().flat_map(|&scenario| args.replicas.iter().map(move |&replicas| (scenario, replicas)));
     for ((scenario, replicas), number) in plays.zip(1..) {
@@ -150,6 +154,7 @@ fn play(args: &Args, scenario: &Scenario, replicas: usize, stem: &Path) -> Resul
     let server = args.server.clone().map_or_else(env::current_exe, Ok)?;
     let mut setup = if args.short { Setup::short(server, replicas) } else { Setup::full(server, replicas) };
     setup.workload = args.rates.applied_to(setup.workload);
+    setup.previous = args.previous.clone();
     setup.cluster.dir = Some(stem.to_owned());
     if stem.join("cluster.toml").exists() {
         fs::remove_dir_all(stem)?;

@@ -18,7 +18,8 @@ const LEFT_BEHIND: &str = env!("CARGO_TARGET_TMPDIR");
 
 fn play(name: &str, replicas: usize) {
     let scenario = Scenario::named(&name.replace('_', "-")).unwrap();
-    let report = scenario.run(Setup::short(EDKV, replicas)).unwrap();
+    let previous = std::env::var_os("EDKV_PREVIOUS").map(Into::into);
+    let report = scenario.run(Setup { previous, ..Setup::short(EDKV, replicas) }).unwrap();
     println!("{report}");
     if !report.passed() {
         let stem = Path::new(LEFT_BEHIND).join(format!("{}-{replicas}", scenario.name));
@@ -77,6 +78,8 @@ scenarios![
     replace,
     repair,
     home,
+    upgrade,
+    upgrade_crashes,
     backup,
     restore,
     recover

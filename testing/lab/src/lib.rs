@@ -39,7 +39,7 @@ pub use addresses::Addresses;
 pub use cluster::Cluster;
 pub use connection::Connection;
 pub use network::{Congestion, LinkLimit, Network};
-pub use node::{DiskFile, Flushes, Metrics, Node, Slowness, State, Usage};
+pub use node::{Build, DiskFile, Flushes, Metrics, Node, Slowness, State, Usage};
 pub use options::{Options, Rtt, Threads};
 pub use relay::{Relay, Route, serve_relay};
 pub use secrets::{Authority, Issued, Secrets};

@@ -18,6 +18,8 @@ const MAX_FAIR_SHARE: usize = 8;
 pub struct Options {
     /// The `edkv` program that the nodes run.
     pub binary: PathBuf,
+    /// An older `edkv`. If given, each node runs it until [`Node::install`](crate::Node::install) says otherwise.
+    pub previous: Option<PathBuf>,
     /// The cluster's name.
     pub name: String,
     /// How many shards there are.
@@ -75,6 +77,7 @@ impl Options {
     pub fn new(binary: impl Into<PathBuf>) -> Self {
         Self {
             binary: binary.into(),
+            previous: None,
             name: "lab".to_owned(),
             shards: 64,
             replicas: 3,

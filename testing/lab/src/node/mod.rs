@@ -42,6 +42,16 @@ pub struct Node {
     zone: String,
     addresses: Addresses,
     process: Mutex<Option<Process>>,
+    build: Mutex<Build>,
+}
+
+/// Which program a node runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Build {
+    /// [`Options::previous`](crate::Options::previous).
+    Previous,
+    /// [`Options::binary`](crate::Options::binary).
+    Current,
 }
 
 /// The state of a node's process.
@@ -110,7 +120,8 @@ impl Process {
 
 impl Node {
     pub(crate) fn new(fixture: Arc<Fixture>, entry: &NodeEntry, addresses: Addresses) -> Self {
-        Self { fixture, id: entry.id.clone(), zone: entry.zone.clone(), addresses, process: Mutex::new(None) }
+        let build = Mutex::new(if fixture.options.previous.is_some() { Build::Previous } else { Build::Current });
+        Self { build, fixture, id: entry.id.clone(), zone: entry.zone.clone(), addresses, process: Mutex::new(None) }
     }
 
     /// The node's id, such as `a0`.
@@ -156,6 +167,11 @@ impl Node {
     /// The process id, while the node is running.
     pub fn pid(&self) -> Option<u32> {
         Some(self.process.lock().as_mut()?.pid()?.as_raw_pid().cast_unsigned())
+    }
+
+    /// Chooses the program for the node's next starts.
+    pub fn install(&self, build: Build) {
+        *self.build.lock() = build;
     }
 
     /// Starts the node on its current disk, unless the node is running. Does not wait for the node to serve.
@@ -279,7 +295,11 @@ impl Node {
         if options.low_priority {
             command.args(["nice", "-n", "19"]);
         }
-        command.arg(&options.binary).args(["serve", "--node", &self.id]);
+        let program = match *self.build.lock() {
+            Build::Previous => options.previous.as_ref().context("there is no previous build")?,
+            Build::Current => &options.binary,
+        };
+        command.arg(program).args(["serve", "--node", &self.id]);
         for (flag, path) in paths {
             command.arg(flag).arg(path);
         }

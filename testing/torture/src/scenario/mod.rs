@@ -3,6 +3,7 @@
 //! A scenario is a script that injects faults through a `Harness`, and states what it expects beyond the promises. The
 //! scripts are grouped by target: `processes`, `network`, `disks`, `clocks`, `leaders`, and `changes` to the cluster's
 //! nodes. Those in `recovery` back up, restore and recover the cluster. In `greed`, other clients cause the trouble.
+//! In `upgrade`, the nodes run two builds.
 
 mod aim;
 mod changes;
@@ -15,11 +16,12 @@ mod leaders;
 mod network;
 mod processes;
 mod recovery;
+mod upgrade;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use edkv_lab::{Cluster, Threads};
 
 use self::harness::Harness;
@@ -32,13 +34,15 @@ pub struct Scenario {
     pub name: &'static str,
     /// A one-line description.
     pub summary: &'static str,
+    /// Whether the scenario needs [`Setup::previous`].
+    pub needs_previous: bool,
     /// Adjusts the default cluster and load, where the scenario needs that.
     arrange: fn(&mut Setup),
     script: fn(&mut Harness) -> Result<()>,
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 28] = [
+pub static ALL: [Scenario; 30] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("death-notice", "Nodes are killed, and their watchdogs tell the others", processes::death_notice),
@@ -75,6 +79,19 @@ pub static ALL: [Scenario; 28] = [
     Scenario::new("repair", "A node dies, and then another freezes, with no operator", changes::repair)
         .arranged(changes::for_repair),
     Scenario::new("home", "Leaders die as their shards change home", changes::home),
+    Scenario::new(
+        "upgrade",
+        "Nodes are upgraded, rolled back and upgraded again, and the upgrade is finalized",
+        upgrade::roll,
+    )
+    .arranged(processes::for_sigterm)
+    .starting_on_previous_build(),
+    Scenario::new(
+        "upgrade-crashes",
+        "Nodes of two builds crash and lose disks, and old builds return too late",
+        upgrade::crashes,
+    )
+    .starting_on_previous_build(),
     Scenario::new("backup", "Backups are taken while the tool or a node is killed", recovery::backup),
     Scenario::new("restore", "A recovery from a backup meets a crash and a power cut", recovery::restore),
     Scenario::new("recover", "A lost quorum is recovered, and an old replica returns", recovery::recover),
@@ -85,6 +102,8 @@ pub static ALL: [Scenario; 28] = [
 pub struct Setup {
     /// The cluster.
     pub cluster: edkv_lab::Options,
+    /// A build of the previous cluster version, for the scenarios that upgrade.
+    pub previous: Option<PathBuf>,
     /// The load.
     pub workload: Workload,
     /// How long the cluster runs undisturbed between faults. Also the unit for the duration of faults.
@@ -102,24 +121,40 @@ impl Setup {
         // lines.
         let env = vec![("RUST_BACKTRACE".to_owned(), "0".to_owned())];
         let cluster = edkv_lab::Options { replicas, rtt, env, ..edkv_lab::Options::new(server) };
-        Self { cluster, workload: Workload::FULL, period: Duration::from_millis(1500), busy_machine: false }
+        Self {
+            cluster,
+            previous: None,
+            workload: Workload::FULL,
+            period: Duration::from_millis(1500),
+            busy_machine: false,
+        }
     }
 
     /// The same faults in less time, under a load that two shared cores can carry.
     pub fn short(server: impl Into<PathBuf>, replicas: usize) -> Self {
         let cluster =
             edkv_lab::Options { shards: 16, threads: Threads::Each(2), ..Self::full(server, replicas).cluster };
-        Self { cluster, workload: Workload::LIGHT, period: Duration::from_millis(400), busy_machine: true }
+        Self {
+            cluster,
+            previous: None,
+            workload: Workload::LIGHT,
+            period: Duration::from_millis(400),
+            busy_machine: true,
+        }
     }
 }
 
 impl Scenario {
     const fn new(name: &'static str, summary: &'static str, script: fn(&mut Harness) -> Result<()>) -> Self {
-        Self { name, summary, arrange: |_| {}, script }
+        Self { name, summary, needs_previous: false, arrange: |_| {}, script }
     }
 
     const fn arranged(self, arrange: fn(&mut Setup)) -> Self {
         Self { arrange, ..self }
+    }
+
+    const fn starting_on_previous_build(self) -> Self {
+        Self { needs_previous: true, ..self }
     }
 
     /// The scenario with this name.
@@ -133,6 +168,10 @@ impl Scenario {
     /// begin.
     pub fn run(&self, mut setup: Setup) -> Result<Report> {
         (self.arrange)(&mut setup);
+        if self.needs_previous {
+            let previous = setup.previous.clone().context("this needs the build that `cargo xtask previous` makes")?;
+            setup.cluster.previous = Some(previous);
+        }
         let cluster = Cluster::start(setup.cluster.clone())?;
         cluster.wait_ready()?;
         let title = format!("{} ({}, {} replicas)", self.summary, self.name, setup.cluster.replicas);

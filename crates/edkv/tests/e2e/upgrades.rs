@@ -1,0 +1,236 @@
+//! Cluster versions, `edkv upgrade`, and what a node does with data of a newer build. `edkv torture upgrade` tests
+//! rolling upgrades under load.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::AdminOp;
+use edkv_core::framing;
+use edkv_lab::{Build, Cluster, Node, Options, wait_for};
+use edkv_wire::Version;
+use edkv_wire::resp::Reply;
+use serde_json::Value;
+
+use crate::backups::edkv;
+use crate::support::{Records, Router, complaint, single, small, start};
+
+const KEEP_A_FEED: [&str; 4] = ["config", "set", "feed.keep", "1MiB"];
+const ZADD: [&str; 4] = ["ZADD", "drivers", "1", "ann"];
+
+fn start_at_version_1(options: Options) -> Result<Cluster> {
+    let cluster = Cluster::start_uninitialized(options)?;
+    cluster.init(&["--cluster-version=1"])?;
+    cluster.wait_ready().map(|()| cluster)
+}
+
+fn previous() -> Result<PathBuf> {
+    Ok(env::var_os("EDKV_PREVIOUS").context("`cargo xtask torture` sets EDKV_PREVIOUS")?.into())
+}
+
+fn files(node: &Node) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    fs::read_dir(node.data_dir())?.map(|file| Ok(file?.path()).and_then(|it| Ok((it.clone(), fs::read(it)?)))).collect()
+}
+
+/// Waits for the node to exit. The node must ask for a newer build, and must not advise moving its data away.
+fn check_it_stops(node: &Node, reason: &str) -> Result<()> {
+    let (status, log) = (node.wait_for_exit()?, node.log());
+    let last = log.lines().rfind(|line| line.starts_with("error: ")).unwrap_or_default();
+    ensure!(status.code() == Some(1) && last.contains(reason), "{status}: {}", node.log_tail());
+    ensure!(last.contains("run a newer edkv") && !last.contains("away") && !log.contains("lost data"), "{log}");
+    Ok(())
+}
+
+fn save_a_sorted_set(cluster: &Cluster) -> Result<()> {
+    let mut router = Router::new(cluster);
+    let marks = router.mark_all()?;
+    assert_eq!(router.call(&ZADD)?, Reply::Int(1));
+    router.sync_from(&marks)
+}
+
+#[test]
+fn new_features_wait_for_finalizing_and_finalizing_waits_for_every_node() -> Result<()> {
+    let cluster = start_at_version_1(small())?;
+    let refusal = format!("{:?}", Router::new(&cluster).call(&ZADD)?);
+    assert!(refusal.contains("needs cluster version 2") && refusal.contains("edkv upgrade finalize"), "{refusal}");
+    assert!(edkv(&cluster, &KEEP_A_FEED, "", 2)?.contains("needs cluster version 2"));
+    for command in ["upgrade", "status"] {
+        let shown = edkv(&cluster, &[command], "", 0)?;
+        assert!(shown.contains("at version 1") && shown.contains("would enable sorted sets"), "{shown}");
+    }
+
+    let c0 = cluster.node("c0");
+    assert_eq!((c0.metric("edkv_cluster_version")?, c0.metric("edkv_newest_version")?), (1.0, 2.0));
+    c0.stop()?;
+    assert!(edkv(&cluster, &["upgrade", "finalize"], "", 1)?.contains("no answer from c0"));
+    let nodes = BTreeSet::from(["a0", "b0"].map(String::from));
+    let refusal = cluster.admin(&AdminOp::Finalize { version: Version::SECOND, nodes }).unwrap_err();
+    assert!(refusal.to_string().contains("c0 is not known"), "{refusal}");
+    c0.start().and_then(|()| cluster.wait_ready())?;
+
+    assert!(edkv(&cluster, &["upgrade", "finalize", "--timeout=60s"], "", 0)?.contains("Finalized"));
+    save_a_sorted_set(&cluster)?;
+    // Once the command has returned, every disk has the new version.
+    cluster.kill_all();
+    c0.start()?;
+    assert_eq!(wait_for("c0 to answer", || c0.metric("edkv_cluster_version"))?, 2.0);
+    cluster.nodes().iter().try_for_each(Node::start).and_then(|()| cluster.wait_ready())?;
+    assert!(edkv(&cluster, &["upgrade", "finalize"], "", 0)?.contains("already"));
+    edkv(&cluster, &KEEP_A_FEED, "", 0)?;
+    Ok(())
+}
+
+#[test]
+fn a_backup_with_sorted_sets_is_kept_out_of_a_cluster_at_version_1() -> Result<()> {
+    let source = start(single())?;
+    save_a_sorted_set(&source)?;
+    edkv(&source, &["backup", "saved"], "", 0)?;
+    let from = format!("--from={}", source.dir().join("saved").display());
+
+    let cluster = Cluster::start_uninitialized(single())?;
+    let refusal = cluster.init(&[&from, "--cluster-version=1"]).unwrap_err();
+    assert!(refusal.to_string().contains("need cluster version 2"), "{refusal}");
+    cluster.init(&["--cluster-version=1"])?;
+    assert!(edkv(&cluster, &["recover", "--yes", "--shards=0-5", &from], "", 1)?.contains("needs cluster version 2"));
+    Ok(())
+}
+
+#[test]
+fn a_placement_of_a_newer_build_stops_the_start_and_is_left_alone() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, records) = (cluster.node("a0"), Records::small(0..10));
+    Router::new(&cluster).save(&records)?;
+    node.stop()?;
+    let path = node.data_dir().join("cluster_meta");
+    let original = fs::read_to_string(&path)?;
+    let (_, body) = original.split_once('\n').context("the first line is a checksum")?;
+    let with_setting = body.replace(r#""settings":{"#, r#""settings":{"colour":"red","#);
+    for (newer, reason) in [(format!("99{}", &body[1..]), "cluster version 99"), (with_setting, "colour")] {
+        fs::write(&path, format!("{:08x}\n{newer}", crc32fast::hash(newer.as_bytes())))?;
+        let before = files(node)?;
+        node.start()?;
+        check_it_stops(node, reason)?;
+        assert!(files(node)? == before);
+    }
+    fs::write(&path, original)?;
+    node.start()?;
+    Router::new(&cluster).check(&records)
+}
+
+#[test]
+fn an_unknown_message_stops_a_node_if_it_comes_from_a_member() -> Result<()> {
+    let cluster = start(small())?;
+    let (a0, placement) = (cluster.node("a0"), cluster.current_placement()?);
+    let call = |versions: &str, cluster_id: &str| {
+        let mut stream = TcpStream::connect(a0.addresses().peer)?;
+        write!(stream, "edkv-peer {versions} lab b0 a0\n{cluster_id} 0 1\n")?;
+        let answer = BufReader::new(&stream).lines().next().context("there is no answer")??;
+        anyhow::Ok((stream, answer))
+    };
+    let id = placement.cluster_id.to_string();
+    for (versions, cluster_id, why) in [("1-1", &*id, "versions 2-2"), ("3-4", &id, "versions 2-2"), ("2-3", "7", "id")]
+    {
+        let (_, answer) = call(versions, cluster_id)?;
+        assert!(answer.starts_with("refused") && answer.contains(why), "{answer}");
+    }
+    a0.check_ready()?;
+
+    let ((mut stream, answer), mut unknown_variant) = (call("2-3", &id)?, Vec::new());
+    assert!(answer.starts_with("welcome"), "{answer}");
+    framing::encode(&99u32, &mut unknown_variant);
+    stream.write_all(&unknown_variant)?;
+    check_it_stops(a0, "cannot follow b0")
+}
+
+#[test]
+#[ignore = "cargo xtask torture"]
+fn a_new_cluster_starts_at_the_newest_version_that_all_its_nodes_have() -> Result<()> {
+    for (upgraded, expected) in [(2, 1), (3, 2)] {
+        let cluster = Cluster::prepare(Options { previous: Some(previous()?), ..small() })?;
+        cluster.nodes()[..upgraded].iter().for_each(|node| node.install(Build::Current));
+        cluster.nodes().iter().try_for_each(Node::start)?;
+        cluster.init(&[])?;
+        let shown: Value = serde_json::from_str(&edkv(&cluster, &["upgrade", "--json"], "", 0)?)?;
+        assert_eq!((&shown["cluster_version"], &shown["can_finalize"]), (&expected.into(), &false.into()));
+        if expected == 1 {
+            assert!(edkv(&cluster, &["upgrade", "finalize"], "", 1)?.contains("version 2 is missing from c0"));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask torture"]
+fn the_previous_build_stops_at_whatever_it_cannot_read() -> Result<()> {
+    let cluster = Cluster::start(Options { previous: Some(previous()?), spares_per_zone: 1, ..small() })?;
+    let (c0, records) = (cluster.node("c0"), Records::small(0..100));
+    Router::new(&cluster).save(&records)?;
+    for node in cluster.nodes() {
+        node.install(Build::Current);
+        node.restart().and_then(|()| cluster.wait_ready())?;
+    }
+    let (cluster_meta, before_finalizing) = (c0.data_dir().join("cluster_meta"), files(c0)?);
+    edkv(&cluster, &["upgrade", "finalize", "--timeout=60s"], "", 0)?;
+    save_a_sorted_set(&cluster)?;
+    edkv(&cluster, &KEEP_A_FEED, "", 0)?;
+    wait_for("c0 to store the sorted set", || {
+        ensure!(files(c0)?.values().any(|bytes| bytes.windows(7).any(|it| it == b"drivers")));
+        Ok(())
+    })?;
+
+    c0.stop()?;
+    c0.install(Build::Previous);
+    let before = files(c0)?;
+    c0.start().and_then(|()| check_it_stops(c0, "cluster version 2"))?;
+    assert!(files(c0)? == before);
+    // As if the entry had reached c0 before the placement did.
+    fs::write(&cluster_meta, &before_finalizing[&cluster_meta])?;
+    c0.start().and_then(|()| check_it_stops(c0, "a change of kind 6"))?;
+    c0.install(Build::Current);
+    c0.start().and_then(|()| cluster.wait_ready())?;
+    assert!(!c0.log().contains("lost data"));
+
+    let late = cluster.add_node("a")?;
+    check_it_stops(late, "cannot join")?;
+    assert!(!late.data_dir().exists());
+    late.install(Build::Current);
+    late.start().and_then(|()| cluster.wait_ready())?;
+    Router::new(&cluster).check(&records)
+}
+
+/// The operator rolls a node back between the command's check and its operation.
+#[test]
+#[ignore = "cargo xtask torture"]
+fn a_running_node_of_the_previous_build_stops_when_the_cluster_is_finalized() -> Result<()> {
+    let cluster = Cluster::prepare(Options { previous: Some(previous()?), ..small() })?;
+    cluster.nodes()[..2].iter().for_each(|node| node.install(Build::Current));
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    cluster.init(&[]).and_then(|()| cluster.wait_ready())?;
+    let nodes = cluster.nodes().iter().map(|node| node.id().to_owned()).collect();
+    cluster.admin(&AdminOp::Finalize { version: Version::SECOND, nodes })?;
+    check_it_stops(cluster.node("c0"), "cluster version 2")
+}
+
+#[test]
+#[ignore = "cargo xtask torture"]
+fn the_previous_build_restores_only_a_backup_that_it_can_read() -> Result<()> {
+    let (source, records) = (start(single())?, Records::small(0..100));
+    Router::new(&source).save(&records)?;
+    edkv(&source, &["backup", "plain"], "", 0)?;
+    save_a_sorted_set(&source)?;
+    edkv(&source, &["backup", "sorted"], "", 0)?;
+    let [plain, sorted] = ["plain", "sorted"].map(|name| format!("--from={}", source.dir().join(name).display()));
+
+    let cluster = Cluster::start_uninitialized(Options { previous: Some(previous()?), ..single() })?;
+    let mut old_tool = std::process::Command::new(previous()?);
+    let said = complaint(old_tool.args(["init", &sorted, "--cluster"]).arg(cluster.file_path()))?;
+    assert!(said.contains("cluster version 2") && !said.contains("damaged"), "{said}");
+    let refusal = cluster.init(&[&sorted]).unwrap_err();
+    assert!(refusal.to_string().contains("a0 runs a build without cluster version 2"), "{refusal}");
+    assert!(!cluster.node("a0").data_dir().exists());
+    cluster.init(&[&plain])?;
+    Router::new(&cluster).check(&records)
+}
