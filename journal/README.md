@@ -109,6 +109,7 @@ Each page begins where the one before fell short.
 - [Repairing without an operator](repairing-without-an-operator.md): heartbeats in the gossip, and a drain that holds back in an outage. Its 1 ms at full load is **not shown**.
 - [Refounding a shard](refounding-a-shard.md): a restore and a forced recovery both begin a new history, on one replica. Its ranking by a clock, and the restore in place, are superseded by the next page.
 - [Fencing a recovery](fencing-a-recovery.md): a majority promises first, no clock ranks histories, and a failed command says what is pending.
+- [One cluster version](one-cluster-version.md): it gates every format, finalizing asks every node, and a `cfg` makes the old build for tests.
 
 ## Clients and strangers
 
