@@ -999,3 +999,9 @@ Two runs that barely passed were refused for a moment because the data had grown
 
 A step paused at half of its work, but writing the reply is charged as well. So with values of 4 MiB and the default `COUNT`, every step got `ERR too much work`, whose advice is to
 use `HSCAN`. Now a step also ends at 1 MiB of reply. Found by `edkv import`'s verifying pass. Held by `a_scan_of_the_largest_values_is_not_refused`.
+
+## Tests: a full-disk test hung the wrong flush
+
+`a_write_that_even_the_reserve_cannot_take_waits_unconfirmed` hangs the disk, sends a put, and waits for the put to reach the log's file. Since `9d28ccbd`, a node flushes its commit index after
+a large commit. On a busy machine that flush was the one that hung, so the put was never written, and the test timed out before it had checked anything: in over half of the runs, twelve at a time.
+The last frame in such a run's log was the commit index. The node was right. The test now makes one small durable put first, which leaves the log idle. Its faults and checks are unchanged.

@@ -8,7 +8,7 @@ use edkv_lab::{Cluster, DiskFile, Flushes, Node, Options, wait_for};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
-use crate::support::{Records, Router, led_by_a0, ok, single, start, wait_until};
+use crate::support::{Records, Router, led_by_a0, ok, receipt, single, start, wait_until};
 
 const MIB: u64 = 1 << 20;
 const SMALL_DISK: u64 = 64 * MIB;
@@ -157,6 +157,9 @@ fn a_write_that_even_the_reserve_cannot_take_waits_unconfirmed() -> Result<()> {
     let cluster = start(Options { shards: 1, window, ..single() })?;
     let (node, mut router, records) = (cluster.node("a0"), Router::new(&cluster), large(0..40));
     router.save(&records)?;
+    // After a large commit, the node flushes its commit index. A small durable put waits for that flush, and leaves the
+    // log idle, so that the flush that hangs below is the first put's.
+    receipt(&router.call(&["ED.SET", "small", "1", "DURABLE"])?)?;
     let (marks, value) = (router.mark_all()?, "x".repeat(1 << 20));
     let logged = || Ok::<_, anyhow::Error>(node.files(DiskFile::Log)?.last().context("no log")?.metadata()?.len());
 
