@@ -14,6 +14,7 @@ mod dev;
 mod disk;
 mod disk_space;
 mod dispatch;
+mod dispatch_failovers;
 mod feed;
 mod first_cluster;
 mod floods;
