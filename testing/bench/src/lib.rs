@@ -8,7 +8,7 @@
 //! - `servers` starts the target on this machine, if asked, and measures its resource usage. `null_server` is the
 //!   simplest target.
 //! - `layout` finds the target's shards, and `cores` keeps the target off the generators' cores.
-//! - `load` decides what is sent when, and checks the answers.
+//! - `load` decides what is sent when, and checks the answers. It also has a second workload, [`Dispatch`].
 //! - `flood` adds a second client, which sends more than the target can handle.
 //! - `driver` sends the requests, through edkv's client or through plain Redis connections.
 //! - `report` collects the statistics.
@@ -30,7 +30,7 @@ mod sweep;
 
 pub use driver::DriverKind;
 pub use flood::FloodReport;
-pub use load::{Clients, Hot, Op, Part, Workload};
+pub use load::{Clients, Dispatch, Hot, Op, Part, Workload};
 pub use null_server::NullServer;
 pub use options::{Options, Target};
 pub use plot::{Point, plot};

@@ -89,6 +89,8 @@ fn measure(
         flooding.map(|flooding| flooding.join().expect("the flood panicked")).transpose()
     })?;
     load.collect(&mut report.stats);
+    progress.set_message("checking");
+    load.check_searches(&mut report.stats);
     if let Some((flood, ended)) = flood.zip(flood_ended) {
         let mut stats = Stats::default();
         flood.collect(&mut stats);

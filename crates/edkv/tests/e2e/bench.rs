@@ -59,6 +59,24 @@ fn a_flood_is_counted_apart_from_the_client_that_is_timed() {
     assert_eq!(figures["edkv.wrong"], 0.0);
 }
 
+/// Drivers move less often than they expire, so about half of them expire during the run.
+#[test]
+fn searches_are_checked_while_drivers_move_and_expire() {
+    for (flags, searches) in [("--searches 500", 400.0), ("--flat-out 2 --driver plain", 0.0)] {
+        let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --dispatch --expiry 1500ms {flags}")));
+        assert!(figures["edkv.search_per_s"] > searches && figures["edkv.drivers_per_search"] > 0.0, "{figures:?}");
+        assert_eq!((figures["edkv.wrong"], figures["edkv.misses"]), (0.0, 0.0));
+    }
+}
+
+/// The checker's geometry is its own, so Redis's answers must pass too.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn redis_passes_the_check_of_searches() {
+    let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --dispatch --searches 100 --target redis")));
+    assert!(figures["redis.drivers_per_search"] > 5.0 && figures["redis.misses"] == 0.0, "{figures:?}");
+}
+
 #[test]
 fn parts_of_a_run_add_up_to_the_whole() {
     let cluster = start(small()).unwrap();

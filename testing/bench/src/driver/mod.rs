@@ -13,6 +13,7 @@ use std::borrow::Cow;
 use std::time::Instant;
 
 use edkv_wire::ErrorReply;
+use edkv_wire::resp::Reply;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -122,6 +123,17 @@ impl Driver {
         match self {
             Self::Client(client) => client.get(key).await,
             Self::Plain(plain) => outcome_of(|done| plain.get(key, done)).await,
+        }
+    }
+
+    /// Sends any other command on `key`, which is in `shard`.
+    pub(crate) async fn command(&self, name: &str, key: &str, shard: u16, rest: &[&[u8]]) -> Result<Reply, Miss> {
+        match self {
+            Self::Client(client) => Ok(client.writers.command(name, key, rest).await?.value),
+            Self::Plain(plain) => {
+                let args = [&[name.as_bytes(), key.as_bytes()], rest].concat();
+                outcome_of(|done| plain.command(shard, &args, done)).await
+            }
         }
     }
 

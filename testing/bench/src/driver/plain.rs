@@ -50,6 +50,10 @@ impl Plain {
         self.writers.call(key.shard, Command::new(&[b"GET", &key.name()]), |_| None, reading(bare_value, done));
     }
 
+    pub(super) fn command(&self, shard: u16, args: &[&[u8]], done: impl Done<Reply>) {
+        self.writers.call(shard, Command::new(args), |_| None, reading(|(reply, _)| Ok(reply), done));
+    }
+
     pub(super) fn get_and_sync(&self, key: &Key, between: impl Fn() + 'static, done: impl Done<Option<Vec<u8>>>) {
         let name = key.name().to_vec();
         if let Majority::Wait(replicas) = self.majority {

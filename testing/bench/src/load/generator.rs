@@ -5,12 +5,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{anyhow, bail};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Load;
+use super::city::CITY_KEY;
 use super::keys::Key;
 use super::value::ValueHeader;
 use super::versions::{OpenGet, OpenPut, Wrong};
@@ -36,6 +37,12 @@ impl Generator {
         Ok(Rc::new(Self { load, index, driver }))
     }
 
+    /// Removes the drivers of any earlier run.
+    pub(crate) async fn empty_the_city(self: Rc<Self>) -> anyhow::Result<()> {
+        let outcome = self.driver.command("DEL", CITY_KEY, self.load.shards_in_use[0], &[]).await;
+        outcome.map(drop).map_err(|miss| anyhow!("could not delete the key {CITY_KEY}: {}", miss.reason))
+    }
+
     /// Writes this thread's share of the keys once, so that the servers hold the full data set and every get has a
     /// known answer.
     pub(crate) async fn preload(self: Rc<Self>) -> anyhow::Result<()> {
@@ -48,7 +55,8 @@ impl Generator {
                 for key in keys.clone() {
                     this.insist_on_put(key, false).await?;
                 }
-                if this.load.expect_losses { this.make_permanent(keys).await } else { Ok(()) }
+                let needs_sync = this.load.expect_losses && this.load.city.is_none();
+                if needs_sync { this.make_permanent(keys).await } else { Ok(()) }
             });
         }
         writers.join_all().await.into_iter().collect()
@@ -96,10 +104,14 @@ impl Generator {
             Op::Put | Op::LargePut => self.put(key, self.load.workload.durable).await,
             Op::Get | Op::LargeGet => self.get(key, self.driver.get(key)).await,
             Op::Sync | Op::BurstSync => self.get(key, self.driver.get_and_sync(key, between)).await,
+            Op::Search => self.load.city.as_ref().expect("only the dispatch workload searches").search(self, key).await,
         }
     }
 
     async fn put(&self, key: &Key, durable: bool) -> Result<(), Miss> {
+        if let Some(city) = &self.load.city {
+            return city.drive(self, key).await;
+        }
         let (put, value) = self.begin_put(key);
         Self::end_put(key, put, self.driver.put(key, value, durable).await)
     }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::Clients;
+use super::city::CITY_KEY;
 use super::versions::Versions;
 use super::workload::{Hot, Workload};
 use crate::layout::Layout;
@@ -88,7 +89,8 @@ impl Keys {
         has_repair: bool,
     ) -> anyhow::Result<Self> {
         let key = |number, large| {
-            let shard = layout.shard_of(&name(number, large));
+            let name = name(number, large);
+            let shard = layout.shard_of(if workload.dispatch.is_on { CITY_KEY.as_bytes() } else { &name });
             let zones = clients.zone.as_ref().zip(layout.shards[shard].home_zone.as_ref());
             let class = match zones {
                 Some((ours, home)) if ours != home => Class::CrossZone,

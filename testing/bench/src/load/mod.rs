@@ -5,6 +5,7 @@
 //! threads.
 
 mod arrivals;
+mod city;
 mod gaps;
 mod generator;
 mod immediate;
@@ -23,8 +24,11 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use anyhow::ensure;
 use parking_lot::Mutex;
 
+use self::city::City;
+pub use self::city::Dispatch;
 use self::gaps::Gap;
 use self::generator::Generator;
 use self::keys::Keys;
@@ -100,6 +104,8 @@ pub(crate) struct Load {
     pub(crate) shards_in_use: Vec<u16>,
     pub(crate) workload: Workload,
     keys: Keys,
+    /// Present in the dispatch workload.
+    city: Option<City>,
     /// The requests a second that this process sends, outside surges and bursts.
     rate: f64,
     /// A random id that distinguishes this run's values from an earlier run's.
@@ -117,6 +123,7 @@ impl Load {
     pub(crate) fn new(options: &Options, target: Target, layout: Layout, cores: &[usize]) -> anyhow::Result<Arc<Self>> {
         let Options { workload, clients, .. } = options;
         let keys = Keys::new(workload, clients, &layout, options.event_for(target) == Some(Event::Repair))?;
+        ensure!(target.keeps_data() || !workload.dispatch.is_on, "the null server cannot search");
         let driver = options.driver_for(target);
         let rate = workload.steady_rate() * keys.share;
         let generators = clients.generators.map_or(driver.generators_for(rate, workload), usize::from);
@@ -127,6 +134,7 @@ impl Load {
             workload: workload.clone(),
             shards_in_use: keys.all.iter().map(|key| key.shard).collect::<BTreeSet<_>>().into_iter().collect(),
             keys,
+            city: workload.dispatch.is_on.then(|| City::new(workload, target)),
             rate,
             run: getrandom::u32().map_err(anyhow::Error::msg)?,
             expect_losses: clients.expect_losses || options.event_for(target).is_some_and(|event| event.loses_puts()),
@@ -150,6 +158,9 @@ impl Load {
 
     /// Writes every key once.
     pub(crate) fn preload(self: &Arc<Self>) -> anyhow::Result<()> {
+        if self.city.is_some() {
+            self.on_each_generator(Generator::empty_the_city)?;
+        }
         self.on_each_generator(Generator::preload)
     }
 
@@ -184,6 +195,11 @@ impl Load {
             let fresh = std::mem::take(&mut *stats.lock());
             total.add(&fresh);
         }
+    }
+
+    /// Checks the answers that were only recorded during the run.
+    pub(crate) fn check_searches(&self, total: &mut Stats) {
+        self.city.iter().for_each(|city| city.check(self.expect_losses, total));
     }
 
     /// For each shard in use, the longest time without an answer.

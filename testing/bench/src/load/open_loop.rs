@@ -59,6 +59,8 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
     let load = generator.load.clone();
     let pacer = Pacer::new(load.rate / (load.generators() as f64) < load.driver.busy_poll_rate())?;
     let mut schedule = Schedule::new(&load, generator.index);
+    let searchers = (generator.index..load.workload.dispatch.flat_out.unwrap_or(0)).step_by(load.generators());
+    let searchers: Vec<_> = searchers.map(|it| spawn_local(search_flat_out(generator.clone(), it, start))).collect();
     let mut open_loop = OpenLoop { generator, start, queues: Queues::new(load.layout.shards.len()) };
     let mut next_turn = schedule.next_due();
     while let Some(turn) = next_turn {
@@ -79,7 +81,20 @@ pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Res
             None => (open_loop.in_flight() > 0).then_some(now + CLOSING_TURN),
         };
     }
+    for searcher in searchers {
+        searcher.await?;
+    }
     Ok(())
+}
+
+/// The one closed loop: sends a search whenever the last one has ended.
+async fn search_flat_out(generator: Rc<Generator>, searcher: usize, start: Instant) {
+    let (Load { workload, keys, .. }, mut random) = (&*generator.load, fastrand::Rng::with_seed(searcher as u64));
+    tokio::time::sleep_until(start.into()).await;
+    while start.elapsed() < workload.length() {
+        let request = Request { op: Op::Search, key: random.usize(..keys.all.len()), due: start.elapsed() };
+        perform(generator.clone(), request, start).await;
+    }
 }
 
 impl OpenLoop {
@@ -107,6 +122,8 @@ impl OpenLoop {
             refuse("the generator fell behind");
         } else if self.in_flight() >= MAX_IN_FLIGHT {
             refuse("too many in flight");
+        } else if generator.load.city.is_some() {
+            spawn_local(perform(generator.clone(), request, self.start));
         } else if let Some(immediate) = Immediate::send(generator, request.op, key) {
             self.queues.push(key.shard.into(), Sent { request, started_at: now, immediate });
         } else if let Driver::Plain(plain) = &generator.driver

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use super::Load;
 use super::arrivals::Arrivals;
-use super::keys::Keys;
 use super::workload::Op;
 
 /// Enough to overlap the cache misses, and few enough that generating a batch delays no request.
@@ -19,14 +18,14 @@ const DRAWN_AT_ONCE: usize = 64;
 #[derive(Clone, Copy)]
 pub(super) struct Request {
     pub(super) op: Op,
-    /// The key's index in [`Keys::all`].
+    /// The key's index in [`Keys::all`](super::keys::Keys::all).
     pub(super) key: usize,
     /// When the request should be sent, since the start of the run. Latency is measured from this time.
     pub(super) due: Duration,
 }
 
 pub(super) struct Schedule<'a> {
-    keys: &'a Keys,
+    load: &'a Load,
     arrivals: Arrivals,
     random: fastrand::Rng,
     drawn: VecDeque<Request>,
@@ -36,7 +35,7 @@ impl<'a> Schedule<'a> {
     pub(super) fn new(load: &'a Load, generator: usize) -> Self {
         let mut random = fastrand::Rng::with_seed(load.seed(generator));
         let arrivals = Arrivals::new(&load.workload, load.keys.share / load.generators() as f64, random.u64(..));
-        Self { keys: &load.keys, arrivals, random, drawn: VecDeque::new() }
+        Self { load, arrivals, random, drawn: VecDeque::new() }
     }
 
     /// When the next request is due, if there is one.
@@ -53,12 +52,17 @@ impl<'a> Schedule<'a> {
     }
 
     fn draw(&mut self) {
+        let Load { keys, workload, .. } = self.load;
         for (due, op) in self.arrivals.by_ref().take(DRAWN_AT_ONCE) {
-            let key = self.keys.pick(matches!(op, Op::LargePut | Op::LargeGet), &mut self.random);
+            let key = if workload.dispatch.is_on {
+                workload.dispatch.pick_driver(keys.all.len(), due, &mut self.random)
+            } else {
+                keys.pick(matches!(op, Op::LargePut | Op::LargeGet), &mut self.random)
+            };
             self.drawn.push_back(Request { op, key, due });
         }
         for request in &self.drawn {
-            black_box(self.keys.all[request.key].number);
+            black_box(keys.all[request.key].number);
         }
     }
 }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Dispatch;
+
 /// Kestrel's billing charges one trip for every this many location updates.
 const PUTS_PER_SYNC: f64 = 50.0;
 
@@ -13,9 +15,10 @@ const PUTS_PER_SYNC: f64 = 50.0;
 pub struct Workload {
     /// How many drivers there are, each with one key
     #[arg(long, default_value_t = 400_000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(default_value_if("dispatch", "true", "100000"))]
     pub keys: u32,
     /// Puts a second
-    #[arg(long, default_value_t = 150_000)]
+    #[arg(long, default_value_t = 150_000, default_value_if("dispatch", "true", "40000"))]
     pub puts: u32,
     /// Gets a second [default: as many as puts]
     #[arg(long)]
@@ -50,6 +53,10 @@ pub struct Workload {
     /// The seed that determines the times, kinds and keys of the requests
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// The other workload.
+    #[command(flatten)]
+    #[serde(default)]
+    pub dispatch: Dispatch,
 }
 
 /// Where all the traffic goes.
@@ -78,6 +85,8 @@ pub enum Op {
     LargePut,
     /// A get of a 64 KB value.
     LargeGet,
+    /// A search for the nearest drivers.
+    Search,
 }
 
 impl Op {
@@ -89,15 +98,19 @@ impl Op {
             Op::BurstSync => "burst_sync",
             Op::LargePut => "large_put",
             Op::LargeGet => "large_get",
+            Op::Search => "search",
         }
     }
 }
 
 impl Workload {
     /// Requests a second of each kind, outside surges and bursts.
-    pub(crate) fn steady_rates(&self) -> [(Op, f64); 5] {
+    pub(crate) fn steady_rates(&self) -> Vec<(Op, f64)> {
         let puts = f64::from(self.puts);
-        [
+        if let Dispatch { is_on: true, searches, flat_out, .. } = self.dispatch {
+            return vec![(Op::Put, puts), (Op::Search, flat_out.map_or(searches.into(), |_| 0.0))];
+        }
+        vec![
             (Op::Put, puts),
             (Op::Get, self.gets.map_or(puts, f64::from)),
             (Op::Sync, self.syncs.map_or(puts / PUTS_PER_SYNC, f64::from)),

@@ -152,6 +152,7 @@ impl Report {
             ("misses", Some(misses as f64)),
             ("wrong", Some(self.stats.wrong as f64)),
             ("rolled_back", Some(self.stats.rolled_back as f64)),
+            ("drivers_per_search", self.stats.drivers_per_search()),
             ("longest_gap_ms", self.gaps_millis().last().copied()),
             ("sync_alone_p99_ms", (sync_alone.count() > 0).then(|| sync_alone.quantile(0.99).millis())),
             ("lateness_p99_ms", Some(self.stats.lateness.quantile(0.99).millis())),

@@ -35,14 +35,20 @@ pub struct Stats {
     pub sync_alone: Latencies,
     /// How many requests were missed for each reason.
     pub miss_reasons: BTreeMap<String, u64>,
-    /// How many gets returned a wrong value.
+    /// How many gets or searches had a wrong answer.
     pub wrong: u64,
     /// A description of one wrong answer.
     pub first_wrong: Option<String>,
-    /// How many gets returned an older value, in a run where failovers were expected to erase puts.
+    /// How many gets or searches returned an older value, in a run where failovers were expected to erase puts.
     pub rolled_back: u64,
     /// How many puts were answered during the measurement, regardless of when they were due.
     pub puts_answered: u64,
+    /// How many searches were answered and checked, those of the warm-up included.
+    #[serde(default)]
+    pub searches_checked: u64,
+    /// How many drivers those searches returned.
+    #[serde(default)]
+    pub drivers_found: u64,
 }
 
 impl Stats {
@@ -85,12 +91,19 @@ impl Stats {
         self.first_wrong = self.first_wrong.take().or_else(|| other.first_wrong.clone());
         self.rolled_back += other.rolled_back;
         self.puts_answered += other.puts_answered;
+        self.searches_checked += other.searches_checked;
+        self.drivers_found += other.drivers_found;
     }
 
     /// One row for each class and kind of request that was sent, same-zone requests first.
     pub fn rows(&self) -> Vec<Row> {
         let rows = |(&class, series)| BTreeMap::iter(series).map(move |(&op, seconds)| Row::new(op, class, seconds));
         self.series.iter().flat_map(rows).collect()
+    }
+
+    /// The mean size of a search's answer, if any search was answered. An empty city is quick to search.
+    pub(crate) fn drivers_per_search(&self) -> Option<f64> {
+        (self.searches_checked > 0).then(|| self.drivers_found as f64 / self.searches_checked as f64)
     }
 
     /// The latencies of same-zone puts, by second.

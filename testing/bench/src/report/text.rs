@@ -8,12 +8,22 @@ use super::{MIB, PERCENTILES, Report};
 const USAGE_ROWS: usize = 6;
 
 /// The figures that are compared between targets.
-const COMPARED: [&str; 7] =
-    ["put_p99_ms", "put_p99.9_ms", "get_p99_ms", "get_p99.9_ms", "sync_p99_ms", "cores", "rss_mib"];
+const COMPARED: [&str; 9] = [
+    "put_p99_ms",
+    "put_p99.9_ms",
+    "get_p99_ms",
+    "get_p99.9_ms",
+    "sync_p99_ms",
+    "search_p99_ms",
+    "search_per_s",
+    "cores",
+    "rss_mib",
+];
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        writeln!(f, "{}: {} keys for {} s", self.title(), self.workload.keys, self.workload.duration)?;
+        let unit = if self.workload.dispatch.is_on { "drivers in one key" } else { "keys" };
+        writeln!(f, "{}: {} {unit} for {} s", self.title(), self.workload.keys, self.workload.duration)?;
         self.write_latencies(f)?;
         self.write_answers(f)?;
         self.write_usage(f)
@@ -53,7 +63,10 @@ impl Report {
             writeln!(f, "  WRONG ANSWERS: {}. For one, {example}", self.stats.wrong)?;
         }
         if self.stats.rolled_back > 0 {
-            writeln!(f, "  rolled back: {} gets returned a value from before an erased put", self.stats.rolled_back)?;
+            writeln!(f, "  rolled back: {} reads returned a value from before an erased put", self.stats.rolled_back)?;
+        }
+        if let Some(mean) = self.stats.drivers_per_search() {
+            writeln!(f, "  checked: {} searches, which found {mean:.2} drivers each", self.stats.searches_checked)?;
         }
         let gaps = self.gaps_millis();
         if let (Some(median), Some(worst)) = (gaps.get(gaps.len() / 2), gaps.last()) {
