@@ -2,19 +2,19 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt};
 use tokio::sync::oneshot;
 
 use crate::Error;
-use crate::call::{Decoded, Outcome};
+use crate::call::{Access, Decoded, Outcome};
 
 /// An answer that comes with a receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer<T> {
-    /// The value that a get read, or whether a delete found its key.
+    /// The call's result, such as the value that a get read.
     pub value: T,
     /// The receipt to pass to a sync or a fate.
     pub receipt: Receipt,
@@ -46,46 +46,76 @@ pub enum Fate {
 #[must_use = "the call goes on regardless, but only awaiting it tells whether it worked"]
 pub struct Pending<T> {
     pub(crate) outcome: oneshot::Receiver<Outcome>,
-    pub(crate) convert: fn(Response<Decoded>) -> T,
+    pub(crate) convert: Convert<T>,
+    pub(crate) shard: u32,
+    pub(crate) access: Access,
+    /// Told of the outcome when the caller has awaited it.
+    pub(crate) observer: Option<Observer>,
+}
+
+/// Turns a reply into a call's result, or gives `None` if the reply is malformed.
+pub(crate) type Convert<T> = fn(Response<Decoded>) -> Option<T>;
+pub(crate) type Observer = Box<dyn FnOnce(&Outcome) + Send + Sync>;
+
+impl<T> Pending<T> {
+    /// A call that has failed without being sent.
+    pub(crate) fn failed(error: Error) -> Self {
+        let (caller, outcome) = oneshot::channel();
+        let _ = caller.send(Err(error));
+        Self { outcome, convert: |_| None, shard: 0, access: Access::Shard, observer: None }
+    }
+
+    pub(crate) fn observed_by(self, observer: impl FnOnce(&Outcome) + Send + Sync + 'static) -> Self {
+        Self { observer: Some(Box::new(observer)), ..self }
+    }
 }
 
 impl<T> Future for Pending<T> {
     type Output = Result<T, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let outcome = Pin::new(&mut self.outcome).poll(context);
-        outcome.map(|outcome| outcome.expect("the router finishes every call").map(self.convert))
+        let outcome = ready!(Pin::new(&mut self.outcome).poll(context)).expect("the router finishes every call");
+        if let Some(observer) = self.observer.take() {
+            observer(&outcome);
+        }
+        Poll::Ready((self.convert)(outcome?).ok_or_else(|| Error::malformed(self.shard, self.access)))
     }
 }
 
-/// The conversions for [`Pending`]. Each assumes that the reply has been checked against the call's `Shape`.
+/// The conversions for [`Pending`].
 impl Response<Decoded> {
-    pub(crate) fn receipt_only(self) -> Answer<()> {
-        self.with_receipt(drop)
+    pub(crate) fn receipt_only(self) -> Option<Answer<()>> {
+        self.with_receipt(|_| Some(()))
     }
 
-    pub(crate) fn stored_value(self) -> Answer<Option<Vec<u8>>> {
-        self.with_receipt(|reply| if let Reply::Bulk(value) = reply { Some(value) } else { None })
+    pub(crate) fn stored_value(self) -> Option<Answer<Option<Vec<u8>>>> {
+        self.with_receipt(|reply| match reply {
+            Reply::Bulk(value) => Some(Some(value)),
+            other => (other == Reply::Nil).then_some(None),
+        })
     }
 
-    pub(crate) fn existed(self) -> Answer<bool> {
-        self.with_receipt(|reply| reply == Reply::Int(1))
+    pub(crate) fn count(self) -> Option<Answer<u64>> {
+        self.with_receipt(|reply| reply.as_int())
     }
 
-    pub(crate) fn fate(self) -> Response<Fate> {
+    pub(crate) fn existed(self) -> Option<Answer<bool>> {
+        self.with_receipt(|reply| Some(reply.as_int::<u64>()? == 1))
+    }
+
+    pub(crate) fn fate(self) -> Option<Response<Fate>> {
         let value = match self.value.reply {
             Reply::Error(ErrorReply::Lost(loss)) => Fate::Lost(loss),
             _ => Fate::Durable,
         };
-        Response { value, node: self.node }
+        Some(Response { value, node: self.node })
     }
 
-    pub(crate) fn reply(self) -> Response<Reply> {
-        Response { value: self.value.reply, node: self.node }
+    pub(crate) fn reply(self) -> Option<Response<Reply>> {
+        Some(Response { value: self.value.reply, node: self.node })
     }
 
-    fn with_receipt<T>(self, convert: impl FnOnce(Reply) -> T) -> Answer<T> {
-        let receipt = self.value.receipt.expect("this shape of reply has a receipt");
-        Answer { value: convert(self.value.reply), receipt, node: self.node }
+    pub(crate) fn with_receipt<T>(self, parse: impl FnOnce(Reply) -> Option<T>) -> Option<Answer<T>> {
+        Some(Answer { value: parse(self.value.reply)?, receipt: self.value.receipt?, node: self.node })
     }
 }

@@ -1,7 +1,7 @@
 //! One call: encoding the request, decoding the reply, and delivering the outcome.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use edkv_wire::resp::{ProtocolError, Reply, Stop, Token, Tokens, encode_request};
 use edkv_wire::{ErrorReply, Receipt};
@@ -25,20 +25,30 @@ pub(crate) enum CallKind {
     Waiting,
 }
 
+/// What a call does to its key. This decides whether a call without an answer may be sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    /// May change the key, which makes resending unsafe.
+    Write,
+    Read,
+    /// The key only selects a shard, as in a mark, a sync or a fate.
+    Shard,
+}
+
 /// The expected form of a call's reply, unless the reply is an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Shape {
-    /// `[OK, receipt]`
+    /// `[reply, receipt]`, from an `ED.` command.
+    Pair,
+    /// `[OK, receipt]`. A put is the commonest call, so its `OK` is not copied.
     Stored,
-    /// `[value or nil, receipt]`
-    Value,
-    /// `[count, receipt]`
-    Deleted,
+    /// The four replies to `MULTI`, a command, `ED.MARK` and `EXEC`. This gives any command a receipt.
+    Marked,
     /// A receipt alone.
     Receipt,
     /// `DURABLE`, or the error `LOST`, which is a normal result for `ED.FATE`.
     Verdict,
-    /// Any reply: the client does not know the command.
+    /// Any reply, without a receipt.
     Any,
 }
 
@@ -50,13 +60,11 @@ pub(crate) struct Decoded {
 }
 
 impl Shape {
-    /// Whether such a call may change data, which makes resending unsafe.
-    pub(crate) fn writes(self) -> bool {
-        matches!(self, Self::Stored | Self::Deleted | Self::Any)
-    }
-
-    /// Decodes one reply. Allocates only for a value or an error.
+    /// Decodes one call's reply.
     pub(crate) fn decode(self, tokens: &mut Tokens) -> Result<Result<Decoded, ErrorReply>, Stop> {
+        if self == Self::Marked {
+            return decode_marked(tokens);
+        }
         let start = tokens.clone();
         let (reply, receipt) = match (self, tokens.token()?) {
             (_, Token::Error(text)) => match ErrorReply::parse(text) {
@@ -65,27 +73,38 @@ impl Shape {
             },
             (Self::Any, _) => {
                 *tokens = start;
-                // Check first that the whole reply has arrived, or a long array would be rebuilt on every packet.
-                tokens.clone().skip_reply()?;
-                (tokens.reply()?, None)
+                (whole_reply(tokens)?, None)
             }
             (Self::Verdict, Token::Simple(b"DURABLE")) => (Reply::Nil, None),
             (Self::Receipt, token) => (Reply::Nil, Some(receipt(token)?)),
-            (_, Token::Array(2)) => {
-                let (first, receipt) = (tokens.token()?, receipt(tokens.token()?)?);
-                let reply = match (self, first) {
-                    (Self::Stored, Token::Simple(b"OK")) | (Self::Value, Token::Nil) => Reply::Nil,
-                    (Self::Value, Token::Bulk(value)) => Reply::Bulk(value.to_vec()),
-                    (Self::Deleted, Token::Int(count)) => Reply::Int(count),
-                    (_, Token::Error(text)) => return Ok(Err(ErrorReply::parse(text))),
-                    _ => return Err(ProtocolError::MalformedReply.into()),
-                };
-                (reply, Some(receipt))
+            (Self::Stored, Token::Array(2)) if tokens.token()? == Token::Simple(b"OK") => {
+                (Reply::Nil, Some(receipt(tokens.token()?)?))
             }
+            (Self::Pair, Token::Array(2)) => match (whole_reply(tokens)?, receipt(tokens.token()?)?) {
+                (Reply::Error(error), _) => return Ok(Err(error)),
+                (reply, receipt) => (reply, Some(receipt)),
+            },
             _ => return Err(ProtocolError::MalformedReply.into()),
         };
         Ok(Ok(Decoded { reply, receipt }))
     }
+}
+
+fn decode_marked(tokens: &mut Tokens) -> Result<Result<Decoded, ErrorReply>, Stop> {
+    match (tokens.token()?, tokens.token()?, tokens.token()?) {
+        // The command did not run. `EXEC` says only `EXECABORT`, and this error says why.
+        (_, Token::Error(text), _) | (Token::Simple(b"OK"), Token::Simple(b"QUEUED"), Token::Error(text)) => {
+            tokens.skip_reply().map(|()| Err(ErrorReply::parse(text)))
+        }
+        (Token::Simple(b"OK"), Token::Simple(b"QUEUED"), Token::Simple(b"QUEUED")) => Shape::Pair.decode(tokens),
+        _ => Err(ProtocolError::MalformedReply.into()),
+    }
+}
+
+/// Checks first that the whole reply has arrived, or a long array would be rebuilt on every packet.
+fn whole_reply(tokens: &mut Tokens) -> Result<Reply, Stop> {
+    tokens.clone().skip_reply()?;
+    tokens.reply()
 }
 
 fn receipt(token: Token) -> Result<Receipt, ProtocolError> {
@@ -100,18 +119,44 @@ pub(crate) struct Request {
     key: Range<usize>,
     pub(crate) slot: u16,
     pub(crate) shape: Shape,
+    pub(crate) access: Access,
     pub(crate) kind: CallKind,
+    /// How long a healthy node may take to answer, as with `XREAD BLOCK`. The node's silence counts from then.
+    pub(crate) blocks_for: Duration,
 }
 
 impl Request {
-    /// `args` holds the command's name, then the key, then any other arguments.
-    pub(crate) fn new(args: &[&[u8]], shape: Shape, kind: CallKind) -> Self {
+    /// An immediate request. `args` holds the command's name, then the key, then any other arguments.
+    pub(crate) fn new(args: &[&[u8]], shape: Shape, access: Access) -> Self {
+        Self::with_key_at(1, args, shape, access)
+    }
+
+    pub(crate) fn with_key_at(position: usize, args: &[&[u8]], shape: Shape, access: Access) -> Self {
         let mut bytes = Vec::with_capacity(args.iter().fold(FRAMING_BYTES, |sum, arg| sum + arg.len() + FRAMING_BYTES));
-        encode_request(&mut bytes, args);
+        let key = args[position];
+        if shape == Shape::Marked {
+            encode_request(&mut bytes, &["MULTI"]);
+        }
         let header = |len: usize| "$\r\n".len() + 1 + len.checked_ilog10().unwrap_or(0) as usize;
-        let (name, key) = (args[0], args[1]);
-        let start = header(args.len()) + header(name.len()) + name.len() + "\r\n".len() + header(key.len());
-        Self { bytes, key: start..start + key.len(), slot: edkv_wire::slot(key), shape, kind }
+        let before: usize = args[..position].iter().map(|arg| header(arg.len()) + arg.len() + "\r\n".len()).sum();
+        let start = bytes.len() + header(args.len()) + before + header(key.len());
+        encode_request(&mut bytes, args);
+        if shape == Shape::Marked {
+            encode_request(&mut bytes, &[b"ED.MARK", key]);
+            encode_request(&mut bytes, &["EXEC"]);
+        }
+        let (kind, blocks_for) = (CallKind::Immediate, Duration::ZERO);
+        Self { bytes, key: start..start + key.len(), slot: edkv_wire::slot(key), shape, access, kind, blocks_for }
+    }
+
+    /// Makes this a waiting request, if `waits`.
+    pub(crate) fn waiting(self, waits: bool) -> Self {
+        Self { kind: if waits { CallKind::Waiting } else { CallKind::Immediate }, ..self }
+    }
+
+    /// Whether a node treats the request as a write, and so refuses it until `ED.RESUME`. Every `EXEC` is so treated.
+    pub(crate) fn needs_resume(&self) -> bool {
+        self.access == Access::Write || self.shape == Shape::Marked
     }
 
     pub(crate) fn key(&self) -> &[u8] {
@@ -131,14 +176,13 @@ pub(crate) struct Call {
 
 impl Call {
     pub(crate) fn writes(&self) -> bool {
-        self.request.shape.writes()
+        self.request.access == Access::Write
     }
 
-    /// Whether this call reads or writes the key of `other`. A mark, sync or fate does neither: its key only selects a
-    /// shard.
+    /// Whether this call reads or writes the key of `other`.
     pub(crate) fn uses_key_of(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.request, &other.request);
-        ours.slot == theirs.slot && (self.writes() || ours.shape == Shape::Value) && ours.key() == theirs.key()
+        ours.slot == theirs.slot && ours.access != Access::Shard && ours.key() == theirs.key()
     }
 
     /// The approximate memory that the call holds.

@@ -9,8 +9,10 @@ use edkv_wire::{NodeInfo, Receipt, ShardInfo, key_for_shard, shard_of, slot};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::call::{Call, CallKind, Decoded, Request, Shape};
-use crate::router::Router;
+use crate::answer::Convert;
+use crate::call::{Access, Call, Request, Shape};
+use crate::commands::{self, Command, ReadCommands, WriteCommands};
+use crate::router::{MAX_WAITING_LINKS, Map, Router};
 use crate::scope::Ticket;
 use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver, seeds};
 
@@ -28,6 +30,7 @@ struct Shared {
     shard_keys: Box<[OnceLock<String>]>,
     /// The `TIMEOUT` argument of a sync or fate. Kept below `reply_timeout`, so that a healthy node never seems silent.
     verdict_timeout_ms: String,
+    seeds: Vec<String>,
     options: Options,
 }
 
@@ -37,12 +40,12 @@ impl Drop for Shared {
     }
 }
 
-/// The options of a put.
+/// The options of a put, or of a write to a sorted set.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Put {
-    /// Delete the key after this long, rounded up to a millisecond.
+    /// Delete the key, or each member that is written, after this long, rounded up to a millisecond.
     pub ttl: Option<Duration>,
-    /// Answer only once the put is durable.
+    /// Answer only once the write is durable.
     pub durable: bool,
 }
 
@@ -61,14 +64,25 @@ impl Client {
     ) -> Result<Self, Error> {
         let (options, seeds): (_, Vec<_>) = (options.capped(), seeds.into_iter().map(Into::into).collect());
         let map = seeds::first_map(&seeds, &options).await?;
+        Ok(Self::with_map(map, seeds, options, MAX_WAITING_LINKS))
+    }
+
+    /// A client of the same cluster that shares no connection with this one, and has a waiting link for every shard.
+    pub(crate) fn for_feed(&self) -> Self {
+        let map = self.0.router.lock().map().clone();
+        Self::with_map(map, self.0.seeds.clone(), self.0.options.clone(), usize::MAX)
+    }
+
+    fn with_map(map: Map, seeds: Vec<String>, options: Options, max_waiting_links: usize) -> Self {
         let shared = Shared {
             shard_keys: vec![OnceLock::new(); map.shard_count()].into(),
             verdict_timeout_ms: options.timeout.min(options.reply_timeout / 2).as_millis().max(1).to_string(),
-            router: Arc::new(Mutex::new(Router::new(map, options.clone()))),
+            router: Arc::new(Mutex::new(Router::new(map, options.clone(), max_waiting_links))),
+            seeds: seeds.clone(),
             options,
         };
         driver::spawn(shared.router.clone(), seeds, shared.options.credentials.clone());
-        Ok(Self(Arc::new(shared)))
+        Self(Arc::new(shared))
     }
 
     /// Opens a separate connection to the node that advertises `address`, with this client's credentials and dial
@@ -90,33 +104,33 @@ impl Client {
 
     /// Stores a value, with options.
     pub fn put_with(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, options: Put) -> Pending<Answer<()>> {
-        self.start(put(key.as_ref(), value.as_ref(), options), None, Response::receipt_only)
+        self.start(commands::put(key.as_ref(), value.as_ref(), options), None, Response::receipt_only)
     }
 
     /// Reads a value, which may not be durable yet.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Answer<Option<Vec<u8>>>> {
-        self.start(get(key.as_ref(), false), None, Response::stored_value)
+        self.start(commands::get(key.as_ref(), false), None, Response::stored_value)
     }
 
     /// Reads a value, and answers once that value is durable.
     pub fn get_durable(&self, key: impl AsRef<[u8]>) -> Pending<Answer<Option<Vec<u8>>>> {
-        self.start(get(key.as_ref(), true), None, Response::stored_value)
+        self.start(commands::get(key.as_ref(), true), None, Response::stored_value)
     }
 
     /// Deletes a key, and returns whether the key existed.
     pub fn del(&self, key: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
-        self.start(del(key.as_ref(), false), None, Response::existed)
+        self.start(commands::del(key.as_ref(), false), None, Response::existed)
     }
 
     /// Deletes a key, and answers once the delete is durable.
     pub fn del_durable(&self, key: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
-        self.start(del(key.as_ref(), true), None, Response::existed)
+        self.start(commands::del(key.as_ref(), true), None, Response::existed)
     }
 
     /// Returns a receipt for the current state of `key`'s shard. Await the mark before the work that a later sync must
     /// cover.
     pub fn mark(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
-        self.start(mark(key.as_ref()), None, Response::receipt_only)
+        self.start(commands::mark(key.as_ref()), None, Response::receipt_only)
     }
 
     /// Waits until every write that the receipt's shard has acknowledged, to any client, is durable. Returns the
@@ -130,7 +144,7 @@ impl Client {
     /// Syncs `key`'s shard from the start of its history, and so fails if the shard has ever had a cut.
     pub fn sync_whole_history(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
         let args = [b"ED.SYNC", key.as_ref(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
-        self.start(Request::new(&args, Shape::Receipt, CallKind::Waiting), None, Response::receipt_only)
+        self.start(Request::new(&args, Shape::Receipt, Access::Shard).waiting(true), None, Response::receipt_only)
     }
 
     /// Returns whether one receipt is durable or lost. Waits while the receipt is still speculative.
@@ -139,10 +153,10 @@ impl Client {
     }
 
     /// Sends any other command whose first argument is a key, such as `INCRBY`. The command is treated as a write. It
-    /// shares a connection with other calls, so it must not block or change the connection's state.
+    /// shares a connection with other calls, so it must not block or change the connection's state. For a
+    /// receipt, use [`Scope::command`], or [`query`](ReadCommands::query) if the command only reads.
     pub fn command(&self, name: &str, key: impl AsRef<[u8]>, rest: &[&[u8]]) -> Pending<Response<Reply>> {
-        let args = [&[name.as_bytes(), key.as_ref()], rest].concat();
-        self.start(Request::new(&args, Shape::Any, CallKind::Immediate), None, Response::reply)
+        self.start(commands::any(name, key.as_ref(), rest, Shape::Any, Access::Write), None, Response::reply)
     }
 
     /// How many shards the cluster has.
@@ -172,20 +186,23 @@ impl Client {
 
     fn ask_about<T>(&self, receipt: Receipt, name: &[u8], shape: Shape, convert: Convert<T>) -> Pending<T> {
         let Some(key) = self.key_for_shard(receipt.shard) else {
-            let (caller, outcome) = oneshot::channel();
-            let _ = caller.send(Err(Error::no_such_shard(receipt.shard)));
-            return Pending { outcome, convert };
+            return Pending::failed(Error::no_such_shard(receipt.shard));
         };
         let text = receipt.text();
         let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
-        self.start(Request::new(&args, shape, CallKind::Waiting), None, convert)
+        self.start(Request::new(&args, shape, Access::Shard).waiting(true), None, convert)
     }
 
     pub(crate) fn start<T>(&self, request: Request, ticket: Option<Ticket>, convert: Convert<T>) -> Pending<T> {
         let (caller, outcome) = oneshot::channel();
         let (shard, now) = (shard_of(request.slot, self.shard_count()), Instant::now());
+        let access = request.access;
         self.0.router.lock().submit(Call { request, shard, deadline: self.deadline(now), caller, ticket }, now);
-        Pending { outcome, convert }
+        Pending { outcome, convert, shard, access, observer: None }
+    }
+
+    pub(crate) fn options(&self) -> &Options {
+        &self.0.options
     }
 
     pub(crate) fn deadline(&self, began: Instant) -> Instant {
@@ -193,34 +210,10 @@ impl Client {
     }
 }
 
-pub(crate) type Convert<T> = fn(Response<Decoded>) -> T;
-
-pub(crate) fn put(key: &[u8], value: &[u8], options: Put) -> Request {
-    let Some(ttl) = options.ttl else {
-        return maybe_durable(&[b"ED.SET", key, value, b"DURABLE"], options.durable, Shape::Stored);
-    };
-    let mut digits = itoa::Buffer::new();
-    let millis = digits.format(ttl.as_nanos().div_ceil(1_000_000)).as_bytes();
-    maybe_durable(&[b"ED.SET", key, value, b"PX", millis, b"DURABLE"], options.durable, Shape::Stored)
-}
-
-pub(crate) fn get(key: &[u8], durable: bool) -> Request {
-    maybe_durable(&[b"ED.GET", key, b"DURABLE"], durable, Shape::Value)
-}
-
-pub(crate) fn del(key: &[u8], durable: bool) -> Request {
-    maybe_durable(&[b"ED.DEL", key, b"DURABLE"], durable, Shape::Deleted)
-}
-
-pub(crate) fn mark(key: &[u8]) -> Request {
-    Request::new(&[b"ED.MARK", key], Shape::Receipt, CallKind::Immediate)
-}
-
-/// `args` ends in `DURABLE`, which is dropped unless `durable` is set.
-fn maybe_durable(args: &[&[u8]], durable: bool, shape: Shape) -> Request {
-    if durable {
-        Request::new(args, shape, CallKind::Waiting)
-    } else {
-        Request::new(&args[..args.len() - 1], shape, CallKind::Immediate)
+impl ReadCommands for Client {
+    fn run<T>(&self, command: Command<T>) -> Pending<T> {
+        command.request.map_or_else(Pending::failed, |request| self.start(request, None, command.convert))
     }
 }
+
+impl WriteCommands for Client {}

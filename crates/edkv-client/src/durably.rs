@@ -10,7 +10,8 @@ use std::time::Instant;
 use edkv_wire::{ErrorReply, Loss, Receipt};
 use parking_lot::Mutex;
 
-use crate::{Answer, Cause, Client, Error, Fate};
+use crate::commands::{Command, ReadCommands};
+use crate::{Answer, Cause, Client, Error, Fate, Pending};
 
 /// The reads of one attempt of [`Client::durably`]. There are no write methods, because the attempt may be repeated.
 #[derive(Clone)]
@@ -26,7 +27,7 @@ pub struct Reads {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
     Adopted,
-    Get,
+    Read,
     Mark,
 }
 
@@ -60,23 +61,35 @@ impl Client {
     }
 }
 
+impl ReadCommands for Reads {
+    fn run<T>(&self, command: Command<T>) -> Pending<T> {
+        self.noting(Source::Read, self.client.run(command))
+    }
+}
+
 impl Reads {
     /// Reads a value.
-    pub fn get<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<Option<Vec<u8>>>, Error>> + use<K> {
-        let (reads, get) = (self.clone(), self.client.get(key));
-        async move { get.await.inspect(|answer| reads.note(Source::Get, answer.receipt)) }
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Answer<Option<Vec<u8>>>> {
+        self.noting(Source::Read, self.client.get(key))
     }
 
     /// Covers all reads from `key`'s shard made after the mark is answered, by [`Client::command`] or by any other
     /// client. Such reads have no receipts, so a mark costs a sync, and any cut of the shard repeats the attempt.
-    pub fn mark<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<(), Error>> + use<K> {
-        let (reads, mark) = (self.clone(), self.client.mark(key));
-        async move { mark.await.map(|answer| reads.note(Source::Mark, answer.receipt)) }
+    pub fn mark(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
+        self.noting(Source::Mark, self.client.mark(key))
     }
 
     /// Also requires the write behind `receipt` to be durable, whatever value its key holds now.
     pub fn adopt(&self, receipt: Receipt) {
         self.note(Source::Adopted, receipt);
+    }
+
+    /// Notes the call's receipt when the caller gets the answer.
+    fn noting<T>(&self, source: Source, pending: Pending<T>) -> Pending<T> {
+        let reads = self.clone();
+        pending.observed_by(move |outcome| {
+            outcome.iter().filter_map(|it| it.value.receipt).for_each(|receipt| reads.note(source, receipt));
+        })
     }
 
     fn note(&self, source: Source, receipt: Receipt) {

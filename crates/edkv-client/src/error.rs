@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt};
 
+use crate::call::Access;
+
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -40,6 +42,13 @@ impl Error {
         Self::Rejected(ErrorReply::Err(words.into()))
     }
 
+    pub(crate) fn malformed(shard: u32, access: Access) -> Self {
+        match access {
+            Access::Write => Self::Unknown { shard, cause: Cause::Malformed },
+            Access::Read | Access::Shard => Self::Unavailable { shard, cause: Cause::Malformed },
+        }
+    }
+
     pub(crate) fn no_such_shard(shard: u32) -> Self {
         Self::rejected(format!("this cluster has no shard {shard}"))
     }
@@ -70,6 +79,9 @@ pub enum Cause {
     /// The connection ended before the reply came.
     #[error("the connection ended: {0}")]
     Disconnected(String),
+    /// The reply was not of the form that the command gives.
+    #[error("the reply is malformed")]
+    Malformed,
     /// The shard's unanswered calls already hold [`backlog_bytes`](crate::Options::backlog_bytes) of memory.
     #[error("too many calls are waiting for it")]
     Backlog,

@@ -13,6 +13,9 @@
 //! Work that also writes needs a [`Scope`]. A scope records what the work read and wrote, so that one
 //! [`sync`](Scope::sync) makes all of that durable.
 //!
+//! The traits [`ReadCommands`] and [`WriteCommands`] add conditional puts, sorted sets and positions to clients and
+//! scopes alike. A [`Feed`] follows the durable changes of every shard.
+//!
 //! # The path of a call
 //!
 //! `client` encodes a `call` and passes the call to the `router`, which appends it to the shard's queue. The `driver`
@@ -23,10 +26,12 @@
 mod answer;
 mod call;
 mod client;
+mod commands;
 mod connection;
 mod driver;
 mod durably;
 mod error;
+mod feed;
 mod options;
 mod router;
 mod scope;
@@ -34,11 +39,13 @@ mod seeds;
 
 pub use answer::{Answer, Fate, Pending, Response};
 pub use client::{Client, Put};
+pub use commands::{Command, Nearby, Position, ReadCommands, WriteCommands};
 pub use connection::Connection;
 pub use durably::Reads;
 pub use edkv_secure::{Authorities, Connector, Credentials, Password};
 pub use edkv_wire::resp::Reply;
-pub use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt, ShardInfo};
+pub use edkv_wire::{ErrorReply, FeedId, Loss, NodeInfo, Receipt, ShardInfo};
 pub use error::{Cause, Error, Lost, Operation};
+pub use feed::{BadPosition, Change, Edit, Event, Feed, FeedPosition, Record, ShardCopy, Value};
 pub use options::Options;
 pub use scope::Scope;

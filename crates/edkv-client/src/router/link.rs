@@ -21,8 +21,8 @@ use super::queue::QueueId;
 use crate::Options;
 use crate::call::{Call, CallKind, Shape};
 
-/// The most waiting links to one node. If more of the node's shards wait at once, the shards share links.
-const MAX_WAITING_LINKS: usize = 64;
+/// A client's most waiting links to one node. If more of the node's shards wait at once, the shards share links.
+pub(crate) const MAX_WAITING_LINKS: usize = 64;
 
 /// A link is slow while its oldest request has waited this long and at least this many replies are outstanding. With
 /// fewer, there would be little to batch.
@@ -83,7 +83,7 @@ pub(super) struct Link {
     min_round_trip: Duration,
     /// The router's own `ED.NODES` and `ED.SHARDS` requests, not yet sent.
     questions: Vec<Awaited>,
-    /// When the node last sent anything, or when a reply became outstanding if that is later.
+    /// When the node last sent anything, or when a reply became due if that is later.
     quiet_since: Instant,
     wakeup: Arc<Notify>,
 }
@@ -155,13 +155,15 @@ impl Link {
     /// Appends a call to `outbox`. A write is preceded by `ED.RESUME` if it is the link's first write, or if
     /// `must_resume` is set.
     pub(super) fn send(&mut self, call: Call, must_resume: &mut bool, outbox: &mut Vec<u8>, now: Instant) {
-        if call.writes() && (*must_resume || !self.has_resumed) {
+        if call.request.needs_resume() && (*must_resume || !self.has_resumed) {
             (*must_resume, self.has_resumed) = (false, true);
             encode_request(outbox, &["ED.RESUME", &call.shard.to_string()]);
             self.await_reply(Awaited::Resumption, now);
         }
         outbox.extend_from_slice(&call.request.bytes);
+        let blocks_for = call.request.blocks_for;
         self.await_reply(Awaited::Call(call), now);
+        self.quiet_since += blocks_for;
     }
 
     fn await_reply(&mut self, awaited: Awaited, now: Instant) {
@@ -179,6 +181,7 @@ impl Link {
 /// All the links of one client.
 pub(super) struct Links {
     options: Options,
+    max_waiting: usize,
     links: BTreeMap<LinkId, Link>,
     next_serial: u64,
     dials: Vec<Dial>,
@@ -186,8 +189,8 @@ pub(super) struct Links {
 }
 
 impl Links {
-    pub(super) fn new(options: Options, driver: Arc<Notify>) -> Self {
-        Self { options, links: BTreeMap::new(), next_serial: 0, dials: Vec::new(), driver }
+    pub(super) fn new(options: Options, max_waiting: usize, driver: Arc<Notify>) -> Self {
+        Self { options, max_waiting, links: BTreeMap::new(), next_serial: 0, dials: Vec::new(), driver }
     }
 
     pub(super) fn ids(&self) -> Vec<LinkId> {
@@ -247,7 +250,7 @@ impl Links {
         let existing = match kind {
             CallKind::Immediate => of_kind.next(),
             CallKind::Waiting => of_kind.clone().find(|(_, link)| link.is_free()).or_else(|| {
-                let full = of_kind.clone().count() >= MAX_WAITING_LINKS;
+                let full = of_kind.clone().count() >= self.max_waiting;
                 // The link that received a reply most recently is the least likely to be stuck.
                 of_kind.max_by_key(|(_, link)| link.quiet_since).filter(|_| full)
             }),
@@ -294,7 +297,7 @@ mod tests {
     /// Returns the times, in microseconds, at which a link writes, given one request every 10 µs. The first reply takes
     /// `min_round_trip`, and every other reply takes `round_trip`.
     fn writes(min_round_trip: Duration, round_trip: Duration) -> Vec<u64> {
-        let (mut links, start) = (Links::new(Options::default(), Arc::default()), Instant::now());
+        let (mut links, start) = (Links::new(Options::default(), 1, Arc::default()), Instant::now());
         let id = links.open(NodeId(0), "a0", CallKind::Immediate, start);
         let link = links.get_mut(id).unwrap();
         link.await_reply(Awaited::Nodes, start);

@@ -11,7 +11,7 @@ use crate::Cause;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct NodeId(pub(super) usize);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Map {
     nodes: Vec<Node>,
     by_name: HashMap<String, NodeId>,
@@ -22,6 +22,7 @@ pub(crate) struct Map {
     pub(super) lacks_a_node: bool,
 }
 
+#[derive(Clone)]
 struct Node {
     info: Arc<NodeInfo>,
     /// Set if the node is silent or could not be dialled. A suspect node gets no calls until it replies again.
@@ -30,6 +31,7 @@ struct Node {
     dial_error: Option<String>,
 }
 
+#[derive(Clone)]
 struct Shard {
     /// `info.leader` is not updated; use the `leader` field below.
     info: ShardInfo,

@@ -19,8 +19,8 @@ use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, NodeInfo, ShardInfo};
 use tokio::sync::Notify;
 
 use self::backoff::Backoff;
-pub(crate) use self::link::Dial;
 use self::link::{Awaited, LinkId, Links};
+pub(crate) use self::link::{Dial, MAX_WAITING_LINKS};
 pub(crate) use self::map::Map;
 use self::map::NodeId;
 use self::queue::{QueueId, ShardQueue};
@@ -64,12 +64,12 @@ enum Life {
 }
 
 impl Router {
-    pub(crate) fn new(map: Map, options: Options) -> Self {
+    pub(crate) fn new(map: Map, options: Options, max_waiting_links: usize) -> Self {
         let wakeup = Arc::new(Notify::new());
         Self {
             queues: QueueId::all(map.shard_count()).map(|_| ShardQueue::new()).collect(),
             refresh_backoffs: vec![Backoff::default(); map.shard_count()],
-            links: Links::new(options.clone(), wakeup.clone()),
+            links: Links::new(options.clone(), max_waiting_links, wakeup.clone()),
             options,
             map,
             wakeup,

@@ -174,7 +174,7 @@ mod tests {
 
     use super::*;
     use crate::Options;
-    use crate::call::{Call, Request, Shape};
+    use crate::call::{Access, Call, Request, Shape};
     use crate::router::Map;
 
     const SHARDS: u32 = 1024;
@@ -188,9 +188,9 @@ mod tests {
             ShardInfo { shard, slots: 0..=0, epoch: 1, leader, home_zone: "a".into(), replicas }
         };
         let map = Map::new((0..shards).map(node).collect(), (0..shards).map(shard).collect()).unwrap();
-        let mut router = Router::new(map, Options::default());
+        let mut router = Router::new(map, Options::default(), 1);
         for shard in 0..shards {
-            let request = Request::new(&[b"ED.GET", b"key"], Shape::Value, CallKind::Immediate);
+            let request = Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read);
             let (deadline, caller) = (now + IDLE_TIMEOUT, oneshot::channel().0);
             router.submit(Call { request, shard, deadline, caller, ticket: None }, now);
         }

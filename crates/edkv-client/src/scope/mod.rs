@@ -9,9 +9,10 @@ use edkv_wire::Receipt;
 use tokio::sync::watch;
 
 use self::state::ScopeState;
-use crate::call::{Outcome, Request, Shape};
-use crate::client::{self, Convert};
-use crate::{Answer, Client, Error, Fate, Put, Response};
+use crate::answer::Convert;
+use crate::call::{Access, Outcome, Request, Shape};
+use crate::commands::{self, Command, ReadCommands, WriteCommands};
+use crate::{Answer, Client, Error, Fate, Pending, Put, Reply, Response};
 
 /// One unit of work, such as one charge. A scope records the receipts of its operations, so that [`sync`](Self::sync)
 /// knows which shards to sync, and from which receipts.
@@ -52,7 +53,7 @@ impl Ticket {
 /// Whether the request's failure must fail a sync. A failed read leaves nothing to cover. But a sync must not appear to
 /// cover a failed write, or work done after a failed mark.
 fn needs_success(request: &Request) -> bool {
-    request.shape != Shape::Value
+    request.access != Access::Read
 }
 
 impl Scope {
@@ -61,45 +62,42 @@ impl Scope {
     }
 
     /// Stores a value.
-    pub fn put<K: AsRef<[u8]>, V: AsRef<[u8]>>(
-        &self,
-        key: K,
-        value: V,
-    ) -> impl Future<Output = Result<Answer<()>, Error>> + use<K, V> {
-        self.start(client::put(key.as_ref(), value.as_ref(), Put::default()), Response::receipt_only)
+    pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Answer<()>> {
+        self.start(commands::put(key.as_ref(), value.as_ref(), Put::default()), Response::receipt_only)
     }
 
     /// Stores a value that is deleted after `ttl`.
-    pub fn put_for<K: AsRef<[u8]>, V: AsRef<[u8]>>(
-        &self,
-        key: K,
-        value: V,
-        ttl: Duration,
-    ) -> impl Future<Output = Result<Answer<()>, Error>> + use<K, V> {
+    pub fn put_for(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, ttl: Duration) -> Pending<Answer<()>> {
         let options = Put { ttl: Some(ttl), durable: false };
-        self.start(client::put(key.as_ref(), value.as_ref(), options), Response::receipt_only)
+        self.start(commands::put(key.as_ref(), value.as_ref(), options), Response::receipt_only)
     }
 
     /// Reads a value. Until a sync succeeds, a failover may still erase the value.
-    pub fn get<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<Option<Vec<u8>>>, Error>> + use<K> {
-        self.start(client::get(key.as_ref(), false), Response::stored_value)
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Answer<Option<Vec<u8>>>> {
+        self.start(commands::get(key.as_ref(), false), Response::stored_value)
     }
 
     /// Deletes a key, and returns whether the key existed.
-    pub fn del<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<bool>, Error>> + use<K> {
-        self.start(client::del(key.as_ref(), false), Response::existed)
+    pub fn del(&self, key: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
+        self.start(commands::del(key.as_ref(), false), Response::existed)
+    }
+
+    /// Like [`Client::command`], but with a receipt, so that the scope's sync covers whatever the command read or wrote.
+    /// The command is treated as a write. For one that only reads, prefer [`query`](ReadCommands::query).
+    pub fn command(&self, name: &str, key: impl AsRef<[u8]>, rest: &[&[u8]]) -> Pending<Answer<Reply>> {
+        self.start(commands::any(name, key.as_ref(), rest, Shape::Marked, Access::Write), |it| it.with_receipt(Some))
     }
 
     /// Marks `key`'s shard. Once the mark is answered, every sync of this scope covers all clients' work on that shard.
-    /// Use a mark before a [`Client::command`], which returns no receipt.
-    pub fn mark<K: AsRef<[u8]>>(&self, key: K) -> impl Future<Output = Result<Answer<()>, Error>> + use<K> {
-        self.start(client::mark(key.as_ref()), Response::receipt_only)
+    /// Use a mark before work that is done with another Redis client.
+    pub fn mark(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
+        self.start(commands::mark(key.as_ref()), Response::receipt_only)
     }
 
     /// Marks every shard.
     pub fn mark_all(&self) -> impl Future<Output = Result<(), Error>> + use<> {
         let keys = (0..self.client.shard_count()).filter_map(|shard| self.client.key_for_shard(shard));
-        let marks: Vec<_> = keys.map(|key| self.mark(key.to_owned())).collect();
+        let marks: Vec<_> = keys.map(|key| self.mark(key)).collect();
         async move {
             let mut result = Ok(());
             for mark in marks {
@@ -164,19 +162,27 @@ impl Scope {
         }
     }
 
-    fn start<T>(&self, request: Request, convert: Convert<T>) -> impl Future<Output = Result<T, Error>> + use<T> {
+    fn start<T>(&self, request: Request, convert: Convert<T>) -> Pending<T> {
         let (state, mut number) = (self.state.clone(), 0);
         state.send_modify(|state| number = state.begin());
-        let must_be_seen = needs_success(&request).then(|| self.client.shard_of(request.key()));
+        let must_be_seen = needs_success(&request);
         let pending = self.client.start(request, Some(Ticket { state: state.clone(), number }), convert);
-        async move {
-            let result = pending.await;
-            if let (Err(error), Some(shard)) = (&result, must_be_seen)
-                && !matches!(error, Error::Unknown { .. })
-            {
+        if !must_be_seen {
+            return pending;
+        }
+        let shard = pending.shard;
+        pending.observed_by(move |outcome| {
+            if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Unknown { .. })) {
                 state.send_modify(|state| state.failure_seen(shard));
             }
-            result
-        }
+        })
     }
 }
+
+impl ReadCommands for Scope {
+    fn run<T>(&self, command: Command<T>) -> Pending<T> {
+        command.request.map_or_else(Pending::failed, |request| self.start(request, command.convert))
+    }
+}
+
+impl WriteCommands for Scope {}

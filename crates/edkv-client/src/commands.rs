@@ -1,0 +1,255 @@
+//! The data commands: their requests, and the meaning of their replies.
+//!
+//! Every command here is answered with a receipt. A command that has no `ED.` form is sent in a `MULTI` with an
+//! `ED.MARK`, in one round trip, so its receipt is of the same moment as its reply.
+
+use edkv_wire::resp::Reply;
+
+use crate::answer::Convert;
+use crate::call::{Access, Request, Shape};
+use crate::{Answer, Error, Pending, Put, Response};
+
+/// The commands that [`ReadCommands::query`] accepts. None changes data, so each is safe to send again.
+const READ_ONLY: &str = "EXISTS EXPIRETIME GEODIST GEOHASH GEOPOS GEORADIUS_RO GEORADIUSBYMEMBER_RO GEOSEARCH GET \
+    GETBIT GETRANGE HEXISTS HGET HGETALL HKEYS HLEN HMGET HRANDFIELD HSCAN HSTRLEN HVALS MEMORY MGET PEXPIRETIME PTTL \
+    STRLEN SUBSTR TOUCH TTL TYPE ZCARD ZCOUNT ZDIFF ZINTER ZINTERCARD ZLEXCOUNT ZMSCORE ZRANDMEMBER ZRANGE ZRANGEBYLEX \
+    ZRANGEBYSCORE ZRANK ZREVRANGE ZREVRANGEBYLEX ZREVRANGEBYSCORE ZREVRANK ZSCAN ZSCORE ZUNION";
+/// The commands whose first argument is a count or a subcommand, and whose second is the key.
+const KEY_SECOND: &str = "MEMORY ZDIFF ZINTER ZINTERCARD ZMPOP ZUNION";
+
+/// A place on Earth, in degrees.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Position {
+    /// From -180 to 180.
+    pub longitude: f64,
+    /// From about -85 to 85.
+    pub latitude: f64,
+}
+
+/// A member that a search has found.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Nearby {
+    /// The member's name.
+    pub member: Vec<u8>,
+    /// The distance from the centre of the search.
+    pub metres: f64,
+    /// Where the member is.
+    pub position: Position,
+}
+
+/// Members of a sorted set with their scores, in the set's order.
+type Scored = Vec<(Vec<u8>, f64)>;
+
+/// A command that is ready to send. Only the methods of [`ReadCommands`] and [`WriteCommands`] can make one.
+pub struct Command<T> {
+    pub(crate) request: Result<Request, Error>,
+    pub(crate) convert: Convert<T>,
+}
+
+/// The reads of a [`Client`](crate::Client), a [`Scope`](crate::Scope), and the [`Reads`](crate::Reads) of `durably`.
+/// A read that gets no answer is sent again.
+pub trait ReadCommands {
+    /// Begins a command. The other methods are built on this one.
+    fn run<T>(&self, command: Command<T>) -> Pending<T>;
+
+    /// Sends any command that only reads, such as `HGETALL`. A command that may write is rejected, and not sent.
+    fn query(&self, name: &str, key: impl AsRef<[u8]>, rest: &[&[u8]]) -> Pending<Answer<Reply>> {
+        let request = match is_among(READ_ONLY, name) {
+            true => Ok(any(name, key.as_ref(), rest, Shape::Marked, Access::Read)),
+            false => Err(Error::rejected(format!("{name} is not known to be read-only; send it with `command`"))),
+        };
+        self.run(Command { request, convert: |it| it.with_receipt(Some) })
+    }
+
+    /// A member's score.
+    fn zscore(&self, key: impl AsRef<[u8]>, member: impl AsRef<[u8]>) -> Pending<Answer<Option<f64>>> {
+        self.run(read(&[b"ZSCORE", key.as_ref(), member.as_ref()], |it| it.with_receipt(|it| or_nil(&it, number))))
+    }
+
+    /// The number of members.
+    fn zcard(&self, key: impl AsRef<[u8]>) -> Pending<Answer<u64>> {
+        self.run(read(&[b"ZCARD", key.as_ref()], Response::count))
+    }
+
+    /// The members from rank `first` to rank `last`, with their scores. Rank 0 has the lowest score, and -1 the highest.
+    fn zrange(&self, key: impl AsRef<[u8]>, first: i64, last: i64) -> Pending<Answer<Scored>> {
+        let [first, last] = [first, last].map(text);
+        self.run(read(&[b"ZRANGE", key.as_ref(), &first, &last, b"WITHSCORES"], |it| it.with_receipt(scored)))
+    }
+
+    /// The first `limit` members whose scores are from `min` to `max`, with those scores.
+    fn zrange_by_score(&self, key: impl AsRef<[u8]>, min: f64, max: f64, limit: u32) -> Pending<Answer<Scored>> {
+        let (min, max, limit) = (text(min), text(max), text(limit));
+        let args = [b"ZRANGE", key.as_ref(), &min, &max, b"BYSCORE", b"LIMIT", b"0", &limit, b"WITHSCORES"];
+        self.run(read(&args, |it| it.with_receipt(scored)))
+    }
+
+    /// A member's position, which is stored to within a metre.
+    fn geopos(&self, key: impl AsRef<[u8]>, member: impl AsRef<[u8]>) -> Pending<Answer<Option<Position>>> {
+        let args = [b"GEOPOS", key.as_ref(), member.as_ref()];
+        self.run(read(&args, |it| it.with_receipt(|reply| or_nil(reply.as_array()?.first()?, position))))
+    }
+
+    /// The `count` members that are nearest to `centre` and within `metres` of it, nearest first.
+    fn nearest(
+        &self,
+        key: impl AsRef<[u8]>,
+        centre: Position,
+        metres: f64,
+        count: u32,
+    ) -> Pending<Answer<Vec<Nearby>>> {
+        let ([longitude, latitude, metres], count) =
+            ([centre.longitude, centre.latitude, metres].map(text), text(count));
+        let area = [b"GEOSEARCH", key.as_ref(), b"FROMLONLAT", &longitude, &latitude, b"BYRADIUS", &metres, b"m"];
+        let args = [&area[..], &[b"ASC", b"COUNT", &count, b"WITHDIST", b"WITHCOORD"]].concat();
+        self.run(read(&args, |it| it.with_receipt(|reply| reply.as_array()?.iter().map(nearby).collect())))
+    }
+}
+
+/// The writes of a [`Client`](crate::Client) and a [`Scope`](crate::Scope), beyond put and delete. A write that gets no
+/// answer fails as [`Error::Unknown`], and is never sent again: a condition could then fail because of the write itself.
+///
+/// A condition that fails has read the key, and the answer's receipt covers that read.
+pub trait WriteCommands: ReadCommands {
+    /// Stores a value if the key does not exist (`NX`). Returns whether the value was stored.
+    fn put_if_absent(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, options: Put) -> Pending<Answer<bool>> {
+        self.run(put_if(&[b"ED.SET", key.as_ref(), value.as_ref(), b"NX"], options))
+    }
+
+    /// Stores `new` if the key holds `old` (`IFEQ`). Returns whether `new` was stored.
+    fn put_if_equal(
+        &self,
+        key: impl AsRef<[u8]>,
+        old: impl AsRef<[u8]>,
+        new: impl AsRef<[u8]>,
+        options: Put,
+    ) -> Pending<Answer<bool>> {
+        self.run(put_if(&[b"ED.SET", key.as_ref(), new.as_ref(), b"IFEQ", old.as_ref()], options))
+    }
+
+    /// Deletes the key if it holds `value` (`DELIFEQ`). Returns whether the key was deleted.
+    fn del_if_equal(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
+        self.run(write(&[b"DELIFEQ", key.as_ref(), value.as_ref()], Response::existed))
+    }
+
+    /// Sets the scores of members, and returns how many members are new. With a `ttl`, each member expires by itself.
+    /// Without one, the members lose any expiry.
+    fn zadd(
+        &self,
+        key: impl AsRef<[u8]>,
+        members: impl IntoIterator<Item = (impl AsRef<[u8]>, f64)>,
+        options: Put,
+    ) -> Pending<Answer<u64>> {
+        let words = members.into_iter().flat_map(|(member, score)| [text(score), member.as_ref().to_vec()]);
+        self.run(add(b"ED.ZADD", key.as_ref(), words.collect(), options))
+    }
+
+    /// Like [`zadd`](Self::zadd), with positions.
+    fn geoadd(
+        &self,
+        key: impl AsRef<[u8]>,
+        members: impl IntoIterator<Item = (impl AsRef<[u8]>, Position)>,
+        options: Put,
+    ) -> Pending<Answer<u64>> {
+        let words =
+            members.into_iter().flat_map(|(it, at)| [text(at.longitude), text(at.latitude), it.as_ref().into()]);
+        self.run(add(b"ED.GEOADD", key.as_ref(), words.collect(), options))
+    }
+
+    /// Adds to a member's score, and returns the new score. The member loses any expiry.
+    fn zincrby(&self, key: impl AsRef<[u8]>, member: impl AsRef<[u8]>, amount: f64) -> Pending<Answer<f64>> {
+        let args = [b"ZINCRBY", key.as_ref(), &text(amount), member.as_ref()];
+        self.run(write(&args, |it| it.with_receipt(|reply| number(&reply))))
+    }
+
+    /// Removes a member, with its score or position. Returns whether the member existed.
+    fn zrem(&self, key: impl AsRef<[u8]>, member: impl AsRef<[u8]>) -> Pending<Answer<bool>> {
+        self.run(write(&[b"ZREM", key.as_ref(), member.as_ref()], Response::existed))
+    }
+}
+
+// ---- Requests
+
+pub(crate) fn put(key: &[u8], value: &[u8], options: Put) -> Request {
+    with_options(&[b"ED.SET", key, value], options, &[], Shape::Stored, Access::Write)
+}
+
+pub(crate) fn get(key: &[u8], durable: bool) -> Request {
+    with_options(&[b"ED.GET", key], Put { ttl: None, durable }, &[], Shape::Pair, Access::Read)
+}
+
+pub(crate) fn del(key: &[u8], durable: bool) -> Request {
+    with_options(&[b"ED.DEL", key], Put { ttl: None, durable }, &[], Shape::Pair, Access::Write)
+}
+
+pub(crate) fn mark(key: &[u8]) -> Request {
+    Request::new(&[b"ED.MARK", key], Shape::Receipt, Access::Shard)
+}
+
+/// A command that the caller has spelled out.
+pub(crate) fn any(name: &str, first: &[u8], rest: &[&[u8]], shape: Shape, access: Access) -> Request {
+    let key_position = if !rest.is_empty() && is_among(KEY_SECOND, name) { 2 } else { 1 };
+    Request::with_key_at(key_position, &[&[name.as_bytes(), first], rest].concat(), shape, access)
+}
+
+fn is_among(names: &str, name: &str) -> bool {
+    names.split(' ').any(|listed| listed.eq_ignore_ascii_case(name))
+}
+
+fn read<T>(args: &[&[u8]], convert: Convert<T>) -> Command<T> {
+    Command { request: Ok(Request::new(args, Shape::Marked, Access::Read)), convert }
+}
+
+fn write<T>(args: &[&[u8]], convert: Convert<T>) -> Command<T> {
+    Command { request: Ok(Request::new(args, Shape::Marked, Access::Write)), convert }
+}
+
+fn put_if(args: &[&[u8]], options: Put) -> Command<Answer<bool>> {
+    let request = Ok(with_options(args, options, &[], Shape::Pair, Access::Write));
+    Command { request, convert: |it| it.with_receipt(|reply| Some(or_nil(&reply, Reply::as_str)?.is_some())) }
+}
+
+fn add(name: &[u8], key: &[u8], members: Vec<Vec<u8>>, options: Put) -> Command<Answer<u64>> {
+    let request = Ok(with_options(&[name, key], options, &members, Shape::Pair, Access::Write));
+    Command { request, convert: Response::count }
+}
+
+/// An `ED.` command, with `PX` and `DURABLE` between the arguments `before` and `after`.
+fn with_options(before: &[&[u8]], options: Put, after: &[Vec<u8>], shape: Shape, access: Access) -> Request {
+    let (mut digits, mut args) = (itoa::Buffer::new(), smallvec::SmallVec::<[_; 8]>::from_slice(before));
+    if let Some(ttl) = options.ttl {
+        args.extend([b"PX", digits.format(ttl.as_nanos().div_ceil(1_000_000)).as_bytes()]);
+    }
+    args.extend(options.durable.then_some(&b"DURABLE"[..]));
+    args.extend(after.iter().map(Vec::as_slice));
+    Request::new(&args, shape, access).waiting(options.durable)
+}
+
+/// A number as an argument. A float keeps all its precision, and a very large or small one gets an exponent.
+fn text(number: impl std::fmt::Debug) -> Vec<u8> {
+    format!("{number:?}").into_bytes()
+}
+
+// ---- Replies. Each function gives `None` for a malformed reply.
+
+fn or_nil<'a, T>(reply: &'a Reply, parse: fn(&'a Reply) -> Option<T>) -> Option<Option<T>> {
+    if *reply == Reply::Nil { Some(None) } else { parse(reply).map(Some) }
+}
+
+pub(crate) fn number<T: std::str::FromStr>(reply: &Reply) -> Option<T> {
+    reply.as_str()?.parse().ok()
+}
+
+fn scored(reply: Reply) -> Option<Scored> {
+    reply.as_array()?.chunks(2).map(|pair| Some((pair[0].as_bytes()?.to_vec(), number(pair.get(1)?)?))).collect()
+}
+
+fn position(reply: &Reply) -> Option<Position> {
+    let [longitude, latitude] = reply.as_array()? else { return None };
+    Some(Position { longitude: number(longitude)?, latitude: number(latitude)? })
+}
+
+fn nearby(reply: &Reply) -> Option<Nearby> {
+    let [member, metres, place] = reply.as_array()? else { return None };
+    Some(Nearby { member: member.as_bytes()?.to_vec(), metres: number(metres)?, position: position(place)? })
+}
