@@ -6,7 +6,7 @@ fault. The Rust test applies the fault to the leader, and answers with a line.
 
 import sys
 import unittest
-from concurrent.futures import ThreadPoolWatchdog
+from concurrent.futures import ThreadPoolExecutor
 
 import edkv
 
@@ -23,7 +23,7 @@ def count_through_a_handover():
     scope = client.scope()
     scope.mark_all()
     count = 0
-    with ThreadPoolWatchdog() as threads:
+    with ThreadPoolExecutor() as threads:
         handover = threads.submit(do_to_leader, "step down")
         while not handover.done():
             count += 1
@@ -38,7 +38,7 @@ def lose_a_put_in_a_crash():
     do_to_leader("cut off")
     tip = writer.put("{981}tip", "200")
     check.assertEqual(reader.get("{981}tip").value, b"200")
-    seen, syncs, threads = [], [], ThreadPoolWatchdog()
+    seen, syncs, threads = [], [], ThreadPoolExecutor()
 
     def read_tip(reads):
         seen.append(reads.get("{981}tip").value)
