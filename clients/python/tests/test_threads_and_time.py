@@ -13,7 +13,7 @@ class OneShard:
 
     nodes = "abc"
 
-    def call(self, address, questions, give_up):
+    async def call(self, address, questions, *_):
         if questions[0][0] == b"ED.SET":
             return [[b"OK", b"f-0-1-1"]]
         ids = [node.encode() for node in self.nodes]
@@ -28,7 +28,7 @@ class Tests(unittest.TestCase):
         pool.nodes = "ade"
         with mock.patch("time.monotonic", return_value=time.monotonic() + 3600):
             client.put("key", "1")
-        self.assertEqual(client._map.shards[0].replicas, ("a", "d", "e"))
+        self.assertEqual(client._inner._map.shards[0].replicas, ("a", "d", "e"))
 
     def test_work_is_done_though_no_thread_can_be_started(self):
         done = []

@@ -3,25 +3,44 @@
 client = edkv.Client("127.0.0.1:7000")
 trip = client.durably(lambda reads: reads.get("trip:981"))
 charge(trip.value)  # no failover can erase the trip now
+
+`AsyncClient` has the same calls, for asyncio.
 """
 
-from ._client import Client
+from ._blocking import Client, Feed, Reads, Scope
+from ._changes import Change, Changes, FeedId, FeedPosition, Record, ShardCopy, Snapshot
+from ._client import AsyncClient
 from ._errors import Error, Lost, Rejected, Unavailable, Unknown, Unreachable
-from ._reads import Reads
-from ._scope import Scope
-from ._types import Answer, Loss, Operation, Receipt
+from ._feed import AsyncFeed
+from ._reads import AsyncReads
+from ._scope import AsyncScope
+from ._types import Answer, Loss, Nearby, Operation, Position, Receipt
 
 __all__ = [
     "Answer",
+    "AsyncClient",
+    "AsyncFeed",
+    "AsyncReads",
+    "AsyncScope",
+    "Change",
+    "Changes",
     "Client",
     "Error",
+    "Feed",
+    "FeedId",
+    "FeedPosition",
     "Loss",
     "Lost",
+    "Nearby",
     "Operation",
+    "Position",
     "Reads",
     "Receipt",
+    "Record",
     "Rejected",
     "Scope",
+    "ShardCopy",
+    "Snapshot",
     "Unavailable",
     "Unknown",
     "Unreachable",

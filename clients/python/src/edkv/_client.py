@@ -1,33 +1,42 @@
-"""`Client`, the shared, long-lived handle, and its commands."""
+"""`AsyncClient`, the shared, long-lived handle. The blocking `Client` is a wrapper of it."""
 
 import functools
 import itertools
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Generator, Iterable
 from typing import Any, Self, TypeVar
 
 from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
 
+from ._asyncio import Asyncio
+from ._call import Argument, Call
+from ._changes import Change, Cursor, FeedPosition, parse_changes, parse_cursor
+from ._commands import WriteCommands, key_position, unchanged
 from ._errors import Lost, Rejected, Unavailable
+from ._feed import AsyncFeed
 from ._map import Map
-from ._pool import Args, Pool
-from ._reads import Reads
-from ._router import Call, Router
-from ._scope import Scope
+from ._pool import Pool
+from ._reads import AsyncReads
+from ._router import Router
+from ._runtime import Runtime
+from ._scope import AsyncScope
 from ._types import Answer, Data, Receipt, encode
 
 T = TypeVar("T")
 
 LONGEST_WAIT = 1e6
 """Longer timeouts, such as `math.inf`, are capped at this value. Sockets reject timeouts of over 24 days."""
-MAX_REQUEST_BYTES = 8 << 20
-FRAMING_BYTES = 16
-"""The most bytes that RESP framing adds to an argument."""
+FEED_BLOCK = 0.25
+"""How long a node holds an `XREAD` when there are no changes. A paused leader goes unnoticed for this long."""
+FEED_COUNT = 1000
 
 
-class Client:
-    """A thread-safe client of one cluster. `seeds` are the `host:port` addresses of any of the cluster's nodes.
+class AsyncClient(WriteCommands):
+    """A client of one cluster, for one event loop. `seeds` are the `host:port` addresses of any of the cluster's nodes.
+
+    Connect with `async with AsyncClient(...) as client`, or with `client = await AsyncClient(...)`. A write that is
+    cancelled has an unknown outcome.
 
     Times are in seconds.
 
@@ -38,6 +47,8 @@ class Client:
     - `tls_ca`: a PEM file of certificate authorities, which turns TLS on. A node's certificate must name the dialled
       host.
     """
+
+    _runtime_type: type[Runtime] = Asyncio
 
     def __init__(
         self,
@@ -53,29 +64,39 @@ class Client:
             if not seed.rpartition(":")[2].isdigit():
                 raise ValueError(f"{seed!r} is not host:port")
         reply_timeout, suspect_after = min(reply_timeout, LONGEST_WAIT), min(suspect_after, LONGEST_WAIT)
-        self._pool = Pool(reply_timeout, suspect_after, password, tls_ca)
-        self._map = Map(seeds or ("127.0.0.1:7000",), self._pool, suspect_after, dial)
-        self._router = Router(self._map, self._pool, timeout, dial)
+        self._runtime = runtime = self._runtime_type()
+        self._pool = Pool(runtime, reply_timeout, suspect_after, password, tls_ca)
+        self._map = Map(runtime, seeds or ("127.0.0.1:7000",), self._pool, suspect_after, dial)
+        self._router = Router(runtime, self._map, self._pool, timeout, dial)
         self._timeout = timeout
         # The server-side timeout of a sync or fate. Kept below `reply_timeout`, so that a healthy node never seems
         # silent.
         self._verdict_timeout = ("TIMEOUT", math.ceil(1000 * min(timeout, reply_timeout / 2)))
+        self._feed_block = min(FEED_BLOCK, reply_timeout / 2)
 
-    def __enter__(self) -> Self:
+    def __await__(self) -> Generator[Any, None, Self]:
+        return self._connect().__await__()
+
+    async def __aenter__(self) -> Self:
+        return await self._connect()
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _connect(self) -> Self:
+        if not self._map.shards:
+            await self._map.load()
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
-    def close(self) -> None:
+    async def close(self) -> None:
         """Closes the idle connections."""
-        self._pool.close()
+        await self._pool.close()
 
-    def scope(self) -> Scope:
+    def scope(self) -> AsyncScope:
         """Returns a new scope, for one unit of work."""
-        return Scope(self)
+        return AsyncScope(self)
 
-    def durably(self, read: Callable[[Reads], T]) -> T:
+    async def durably(self, read: Callable[[AsyncReads], Awaitable[T]]) -> T:
         """Runs `read`, and returns the result once every value that was read is durable.
 
         If a failover erases any of those values first, `read` runs again, so `read` should have no side effects. No
@@ -84,58 +105,58 @@ class Client:
         """
         deadline = time.monotonic() + self._timeout
         while True:
-            reads = Reads(self)
-            value = read(reads)
-            if not (lost := reads._first_loss()):
+            reads = AsyncReads(self)
+            value = await read(reads)
+            if not (lost := await reads._first_loss()):
                 return value
             if time.monotonic() >= deadline:
                 raise Unavailable(f"there is no time left to read again: {lost}")
 
-    def put(self, key: Data, value: Data, *, ttl: float | None = None, durable: bool = False) -> Receipt:
-        """Stores a value, for `ttl` seconds if given. Returns before the put is durable, unless `durable` is set."""
-        expiry = () if ttl is None else ("PX", math.ceil(1000 * ttl))
-        return self._answer("ED.SET", key, (value, *expiry), durable, writes=True).receipt
-
-    def get(self, key: Data, *, durable: bool = False) -> Answer[bytes | None]:
-        """Reads a value. Unless `durable` is set, a failover may still erase the value."""
-        return self._answer("ED.GET", key, (), durable, writes=False)
-
-    def delete(self, key: Data, *, durable: bool = False) -> Answer[bool]:
-        """Deletes a key, and returns whether the key existed."""
-        answer = self._answer("ED.DEL", key, (), durable, writes=True)
-        return Answer(bool(answer.value), answer.receipt)
-
-    def mark(self, key: Data) -> Receipt:
+    async def mark(self, key: Data) -> Receipt:
         """Returns a receipt for the current state of `key`'s shard. Call this before the work that a later sync must
         cover.
         """
-        return self._run(self._mark_call(key))
+        return await self._run(self._mark_call(key))
 
-    def sync(self, start: Receipt) -> Receipt:
+    async def sync(self, start: Receipt) -> Receipt:
         """Waits until every write that the receipt's shard has acknowledged is durable.
 
         Returns the receipt to start the next sync from. Raises `Lost` if the epoch of `start`, or a later one, ended
         cut (lost acknowledged writes).
         """
-        return self._run(self._sync_call(start))
+        return await self._run(self._sync_call(start))
 
-    def survived(self, receipt: Receipt) -> bool:
+    async def survived(self, receipt: Receipt) -> bool:
         """Returns whether a receipt is durable (True) or lost (False). Waits while the receipt is still speculative."""
         try:
-            return self._run(self._fate_call(receipt))
+            return await self._run(self._fate_call(receipt))
         except Lost:
             return False
 
-    def command(self, name: str, key: Data, *rest: Data | int) -> Any:
-        """Sends any other command whose first argument is a key. The command is treated as a write."""
-        return self._run(self._call(name, key, rest, lambda reply: reply, writes=True))
+    async def command(self, name: str, key: Argument, *rest: Argument) -> Any:
+        """Sends any other command whose first argument is a key. The command is treated as a write.
+
+        For a receipt, use a scope's `command`, or `query` if the command only reads.
+        """
+        args = [name, key, *rest]
+        return await self._run(Call(args, unchanged, key_at=key_position(args), writes=True))
+
+    def feed(self, position: FeedPosition | None = None, *, shards: Iterable[int] | None = None) -> AsyncFeed:
+        """Follows every shard, or only `shards`, from `position`. Without one, each shard begins with a snapshot."""
+        return AsyncFeed(self, position or FeedPosition(), range(self.shard_count) if shards is None else shards)
+
+    async def feed_end(self) -> FeedPosition:
+        """Returns the position after every change that is durable now. A feed from there begins without snapshots."""
+        ends = [self._feed_end_call(shard) for shard in range(self.shard_count)]
+        await self._router.run(ends)
+        return FeedPosition({shard: end.result() for shard, end in enumerate(ends)})
 
     @property
     def shard_count(self) -> int:
-        return len(self._map.shards)
+        return self._map.shard_count()
 
     def shard_of(self, key: Data) -> int:
-        return key_slot(encode(key)) * self.shard_count // REDIS_CLUSTER_HASH_SLOTS
+        return self._map.shard_of(encode(key))
 
     def key_for_shard(self, shard: int) -> bytes:
         """Returns a key that hashes to `shard`."""
@@ -144,7 +165,7 @@ class Client:
         return _keys_for_shards(self.shard_count)[shard]
 
     def _mark_call(self, key: Data) -> Call[Receipt]:
-        return self._call("ED.MARK", key, (), Receipt.parse)
+        return Call(["ED.MARK", key], Receipt.parse)
 
     def _sync_call(self, start: Receipt) -> Call[Receipt]:
         return self._call_about("ED.SYNC", start, Receipt.parse)
@@ -153,26 +174,23 @@ class Client:
         return self._call_about("ED.FATE", receipt, _decode_durable)
 
     def _call_about(self, name: str, receipt: Receipt, decode: Callable[[Any], T]) -> Call[T]:
-        return self._call(name, self.key_for_shard(receipt.shard), (str(receipt), *self._verdict_timeout), decode)
+        return Call([name, self.key_for_shard(receipt.shard), str(receipt), *self._verdict_timeout], decode, waits=True)
 
-    def _answer(self, name: str, key: Data, rest: Args, durable: bool, writes: bool) -> Answer[Any]:
-        return self._run(self._call(name, key, (*rest, "DURABLE") if durable else rest, _decode_answer, writes))
+    def _feed_end_call(self, shard: int) -> Call[Cursor]:
+        return Call(["ED.FEED", self.key_for_shard(shard)], parse_cursor)
 
-    def _call(self, name: str, key: Data, rest: Args, decode: Callable[[Any], T], writes: bool = False) -> Call[T]:
-        args = [encode(str(arg) if isinstance(arg, int) else arg) for arg in (name, key, *rest)]
-        # The node would close the connection on an oversized request, and the write's outcome would be unknown.
-        if sum(len(arg) + FRAMING_BYTES for arg in args) > MAX_REQUEST_BYTES:
-            raise Rejected(f"a request may take at most {MAX_REQUEST_BYTES} bytes")
-        return Call(self.shard_of(args[1]), args, decode, writes)
+    async def _changes_after(self, cursor: Cursor, blocks: bool) -> list[Change]:
+        """Returns the next changes after `cursor`. There are none only if the cursor is at the durable end."""
+        block = ("BLOCK", math.ceil(1000 * self._feed_block)) if blocks else ()
+        args: list[Argument] = ["XREAD", "COUNT", FEED_COUNT, *block, "STREAMS", cursor.stream, str(cursor.id)]
+        return await self._run(Call(args, parse_changes, key_at=-2, blocks_for=self._feed_block * blocks))
 
-    def _run(self, call: Call[T]) -> T:
-        self._router.run([call])
+    async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
+        return await self._run(call)
+
+    async def _run(self, call: Call[T]) -> T:
+        await self._router.run([call])
         return call.result()
-
-
-def _decode_answer(reply: Any) -> Answer[Any]:
-    value, receipt = reply
-    return Answer(value, Receipt.parse(receipt))
 
 
 def _decode_durable(reply: Any) -> bool:

@@ -10,16 +10,18 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
+from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
+
 from ._errors import Unavailable
-from ._pool import Args, Pool, Unanswered
-from ._threads import in_parallel
+from ._pool import GiveUp, Pool, Unanswered
+from ._runtime import Args, Runtime
 
 DEPOSED_TIMEOUT_FACTOR = 4
 """If another leader is known, a silent node is abandoned after this many times `suspect_after`. A node that was
 merely slow would have answered by then.
 """
 REFRESH_INTERVAL = 0.015
-"""The minimum time between two refreshes of one shard, however many threads wait for the shard."""
+"""The minimum time between two refreshes of one shard, however many calls wait for the shard."""
 FULL_REFRESH_INTERVAL = 1.0
 """The full lists of nodes and shards are long, so a refresh fetches them at most this often."""
 PERIODIC_REFRESH_INTERVAL = 60.0
@@ -40,9 +42,10 @@ class Shard:
 
 
 class Map:
-    def __init__(self, seeds: Sequence[str], pool: Pool, suspect_after: float, dial: Callable[[str], str]) -> None:
-        """Queries all seeds in parallel, so that a silent seed causes no delay."""
-        self._pool, self._dial = pool, dial
+    def __init__(
+        self, runtime: Runtime, seeds: Sequence[str], pool: Pool, suspect_after: float, dial: Callable[[str], str]
+    ) -> None:
+        self._runtime, self._seeds, self._pool, self._dial = runtime, seeds, pool, dial
         self.time_limit = DEPOSED_TIMEOUT_FACTOR * suspect_after
         self.shards: list[Shard] = []
         self._addresses: dict[bytes, str] = {}
@@ -57,18 +60,32 @@ class Map:
         """By shard: a replica, and the leader that the replica reported while this client could not reach that
         leader.
         """
+
+    async def load(self) -> None:
+        """Queries all seeds in parallel, so that a silent seed causes no delay."""
         failures = []
 
-        def ask(seed: str) -> None:
+        async def is_loaded(_: float) -> bool:
+            return bool(self.shards)
+
+        async def ask(seed: str) -> None:
             try:
-                described = list(self._describe(seed, None, give_up=lambda _: bool(self.shards)).values())
+                described = list((await self._describe(seed, None, is_loaded)).values())
                 self.shards = self.shards or described
             except Unanswered as error:
                 failures.append(str(error))
 
-        in_parallel(ask, seeds)
+        await self._runtime.in_parallel(ask, self._seeds)
         if not self.shards:
             raise Unavailable(f"cannot reach the cluster: {'; '.join(failures)}")
+
+    def shard_of(self, key: bytes) -> int:
+        return key_slot(key) * self.shard_count() // REDIS_CLUSTER_HASH_SLOTS
+
+    def shard_count(self) -> int:
+        if not self.shards:
+            raise RuntimeError("the client is not connected: use `async with AsyncClient(...)`, or await the client")
+        return len(self.shards)
 
     def redirect(self, shard: int, leader: str) -> None:
         with self._lock:
@@ -78,20 +95,20 @@ class Map:
         self._stuck_since.pop(shard, None)
         self._confirmed_leaders.pop(shard, None)
 
-    def refresh_periodically(self, node: str) -> None:
+    async def refresh_periodically(self, node: str) -> None:
         """Fetches the whole map from `node`, which is known to be up, if the periodic refresh is due."""
         if self._claim_full_refresh(PERIODIC_REFRESH_INTERVAL):
-            self._learn_from(node, None, {})
+            await self._learn_from(node, None, {})
 
     def who_confirms(self, shard: int, leader: str) -> str | None:
         """Returns a replica whose latest report is that `leader` leads the shard, if there is one."""
         replica, named = self._confirmed_leaders.get(shard, (None, None))
         return replica if named == leader else None
 
-    def refresh(self, doubted: Mapping[int, str | None]) -> None:
+    async def refresh(self, doubted: Mapping[int, str | None]) -> None:
         """Asks for the current leaders of the shards in `doubted`, which maps each shard to the leader that failed.
 
-        Skips any shard that another thread is refreshing or has just refreshed.
+        Skips any shard that another call is refreshing or has just refreshed.
         """
         with self._lock:
             now = time.monotonic()
@@ -100,19 +117,19 @@ class Map:
         if not shards:
             return
         try:
-            self._fall_back_on_seeds(doubted)
+            await self._fall_back_on_seeds(doubted)
             asked, shard = None if self._claim_full_refresh(FULL_REFRESH_INTERVAL) else shards, random.choice(shards)
             # Ask the shard's replicas first, since they learn of a new leader first. Then ask any node, since the shard
             # may have moved off all the known replicas.
             for nodes in (self.shards[shard].replicas, self._addresses.values()):
                 others = [node for node in nodes if node != doubted[shard]]
-                if others and self._learn_from(random.choice(others), asked, doubted):
+                if others and await self._learn_from(random.choice(others), asked, doubted):
                     return
         finally:
             with self._lock:
                 self._next_refresh.update(dict.fromkeys(shards, time.monotonic() + REFRESH_INTERVAL))
 
-    def _fall_back_on_seeds(self, doubted: Mapping[int, str | None]) -> None:
+    async def _fall_back_on_seeds(self, doubted: Mapping[int, str | None]) -> None:
         """Queries the seeds again, in case every known node has been replaced. Seed names are resolved afresh.
 
         This waits longer than a failover takes, so that a failover does not send every client to the seeds.
@@ -125,11 +142,11 @@ class Map:
             self._seeds_asked_at = now
             seeds = list(itertools.islice(self._next_seeds, self._seeds_at_once))
 
-        def ask(seed: str) -> None:
+        async def ask(seed: str) -> None:
             with suppress(Unanswered):
-                self._learn(self._describe(seed, None, lambda silence: silence > self.time_limit), doubted)
+                self._learn(await self._describe(seed, None, self._is_too_long), doubted)
 
-        in_parallel(ask, seeds)
+        await self._runtime.in_parallel(ask, seeds)
 
     def _claim_full_refresh(self, interval: float) -> bool:
         with self._lock:
@@ -139,12 +156,15 @@ class Map:
                 self._fully_refreshed_at = now
             return is_due
 
-    def _learn_from(self, node: str, shards: Sequence[int] | None, doubted: Mapping[int, str | None]) -> bool:
+    async def _is_too_long(self, silence: float) -> bool:
+        return silence > self.time_limit
+
+    async def _learn_from(self, node: str, shards: Sequence[int] | None, doubted: Mapping[int, str | None]) -> bool:
         """Updates the map from `node`, and returns whether `node` answered. A wrong answer only costs a refused
         call.
         """
         try:
-            described = self._describe(self._dial(node), shards, give_up=lambda silence: silence > self.time_limit)
+            described = await self._describe(self._dial(node), shards, self._is_too_long)
         except Unanswered:
             described = {}
         for number in doubted.keys() & (described or doubted):
@@ -168,12 +188,10 @@ class Map:
                 elif heard.epoch == known.epoch and heard.replicas != known.replicas:
                     self.shards[number] = replace(known, replicas=heard.replicas)
 
-    def _describe(
-        self, address: str, shards: Sequence[int] | None, give_up: Callable[[float], bool]
-    ) -> dict[int, Shard]:
+    async def _describe(self, address: str, shards: Sequence[int] | None, give_up: GiveUp) -> dict[int, Shard]:
         """Fetches a node's view of `shards`. If `shards` is None, fetches all shards and the node list."""
         questions: list[Args] = [("ED.NODES",), ("ED.SHARDS",)] if shards is None else [("ED.SHARDS", *shards)]
-        replies: list[Any] = self._pool.call(address, questions, give_up)
+        replies: list[Any] = await self._pool.call(address, questions, give_up)
         for question, rows in zip(questions, replies):
             if not isinstance(rows, list) or not rows:
                 raise Unanswered(f"no answer to {question[0]!s} from {address}: {rows}")

@@ -4,17 +4,20 @@ The pool uses redis-py's bare connections, because redis-py's higher layers rese
 exclusive use of a connection, so a waiting sync blocks no other call.
 """
 
-import os
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 import redis
 
-MAX_IDLE_PER_NODE = 64
+from ._runtime import Args, Connection, Runtime
 
-Args = Sequence[bytes | str | int]
+MAX_IDLE_PER_NODE = 128
+
+GiveUp = Callable[[float], Awaitable[bool]]
+"""Called periodically while a node is silent, with the length of the silence. Ends the wait by returning True."""
 
 
 class NotApplied(Exception):
@@ -26,26 +29,27 @@ class Unanswered(Exception):
 
 
 class Pool:
-    def __init__(self, reply_timeout: float, suspect_after: float, password: str | None, tls_ca: str | None) -> None:
-        self._password, self._tls_ca = password, tls_ca
+    def __init__(
+        self, runtime: Runtime, reply_timeout: float, suspect_after: float, password: str | None, tls_ca: str | None
+    ) -> None:
+        self._runtime, self._password, self._tls_ca = runtime, password, tls_ca
         self._reply_timeout, self._suspect_after = reply_timeout, suspect_after
         self._lock = threading.Lock()
-        self._idle: dict[str, list[redis.Connection]] = {}
+        self._idle: dict[str, list[Connection]] = {}
 
-    def call(self, address: str, requests: Sequence[Args], give_up: Callable[[float], bool]) -> list[Any]:
+    async def call(self, address: str, requests: Sequence[Args], give_up: GiveUp, blocks_for: float = 0.0) -> list[Any]:
         """Sends the requests once, in one pipeline, and returns a reply for each.
 
-        Error replies, `NotApplied` and `Unanswered` are returned, not raised. While the node is silent, `give_up` is
-        called periodically with the length of the silence, and ends the wait by returning True.
+        Error replies, `NotApplied` and `Unanswered` are returned, not raised. The node's silence counts only after
+        `blocks_for`.
         """
         try:
-            connection = self._reuse(address) or self._dial(address, give_up)
+            connection = await self._reuse(address) or await self._dial(address, give_up)
         except redis.RedisError as error:
             return [NotApplied(f"{address}: {error}")] * len(requests)
         replies: list[Any] = []
         try:
-            for reply in self._exchange(connection, requests, give_up):
-                replies.append(reply)  # noqa: PERF402 (those that come before an error count)
+            await self._exchange(connection, requests, replies, give_up, blocks_for)
         except redis.RedisError as error:
             return replies + [Unanswered(f"{address}: {error}")] * (len(requests) - len(replies))
         with self._lock:
@@ -53,17 +57,17 @@ class Pool:
             if len(idle) < MAX_IDLE_PER_NODE:
                 idle.append(connection)
                 return replies
-        connection.disconnect()
+        await connection.close()
         return replies
 
-    def close(self) -> None:
+    async def close(self) -> None:
         with self._lock:
             idle, self._idle = self._idle, {}
         for connections in idle.values():
             for connection in connections:
-                connection.disconnect()
+                await connection.close()
 
-    def _reuse(self, address: str) -> redis.Connection | None:
+    async def _reuse(self, address: str) -> Connection | None:
         """Returns an idle connection that is still open. A write sent on a closed connection would fail as
         `Unknown`.
         """
@@ -72,17 +76,16 @@ class Pool:
                 if not self._idle.get(address):
                     return None
                 connection = self._idle[address].pop()
-            try:
-                if connection.pid == os.getpid() and not connection.can_read():
+            with suppress(redis.RedisError):
+                if await connection.is_reusable():
                     return connection
-            except redis.RedisError:
-                pass
-            connection.disconnect()
+            await connection.close()
 
-    def _dial(self, address: str, give_up: Callable[[float], bool]) -> redis.Connection:
+    async def _dial(self, address: str, give_up: GiveUp) -> Connection:
         host, _, port = address.rpartition(":")
         tls: dict[str, Any] = {"ssl_ca_certs": self._tls_ca, "ssl_check_hostname": True} if self._tls_ca else {}
-        connection = (redis.SSLConnection if tls else redis.Connection)(
+        connection = self._runtime.connection(
+            bool(tls),
             host=host.strip("[]"),
             port=int(port),
             protocol=2,
@@ -94,27 +97,36 @@ class Pool:
         login: list[Args] = [] if self._password is None else [("AUTH", self._password)]
         # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,
         # receives no write.
-        for reply in self._exchange(connection, [*login, ("ED.HOLD", 0)], give_up):
+        replies: list[Any] = []
+        await self._exchange(connection, [*login, ("ED.HOLD", 0)], replies, give_up)
+        for reply in replies:
             if isinstance(reply, redis.ResponseError):
-                connection.disconnect()
+                await connection.close()
                 raise reply
         return connection
 
-    def _exchange(
-        self, connection: redis.Connection, requests: Sequence[Args], give_up: Callable[[float], bool]
-    ) -> Iterator[Any]:
+    async def _exchange(
+        self,
+        connection: Connection,
+        requests: Sequence[Args],
+        replies: list[Any],
+        give_up: GiveUp,
+        blocks_for: float = 0,
+    ) -> None:
+        """Appends each reply to `replies`, so that those that come before a failure count."""
+        patience = min(self._suspect_after, self._reply_timeout)
         try:
-            connection.send_packed_command(connection.pack_commands(requests))
+            await connection.send(requests)
             for _ in requests:
-                heard_at = time.monotonic()
-                while not connection.can_read(min(self._suspect_after, self._reply_timeout)):
-                    silence = time.monotonic() - heard_at
-                    if silence > self._reply_timeout or (give_up(silence) and not connection.can_read()):
+                due_at = time.monotonic() + blocks_for
+                while not await connection.has_reply(max(due_at - time.monotonic(), 0) + patience):
+                    silence = time.monotonic() - due_at
+                    if (silence > self._reply_timeout or await give_up(silence)) and not await connection.has_reply(0):
                         raise redis.TimeoutError("the node fell silent")
                 try:
-                    yield connection.read_response()
+                    replies.append(await connection.read())
                 except redis.ResponseError as error:
-                    yield error
+                    replies.append(error)
         except BaseException:
-            connection.disconnect()
+            await connection.close()
             raise

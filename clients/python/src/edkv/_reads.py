@@ -5,53 +5,55 @@ durable. So `Client.durably` asks for the fate of its own receipts, and reads ag
 """
 
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
+from ._call import Call
+from ._commands import ReadCommands
 from ._errors import Lost
-from ._router import Call
 from ._types import Answer, Data, Receipt
 
 if TYPE_CHECKING:
-    from ._client import Client
+    from ._client import AsyncClient
+
+T = TypeVar("T")
 
 
-class Reads:
-    """The reads of one attempt of `Client.durably`. There are no write methods, because the attempt may be repeated."""
+class AsyncReads(ReadCommands):
+    """The reads of one attempt of `durably`. There are no write methods, because the attempt may be repeated."""
 
-    def __init__(self, client: "Client") -> None:
+    def __init__(self, client: "AsyncClient") -> None:
         self._client = client
         self._adopted: list[Receipt] = []
-        self._gets: list[Receipt] = []
+        self._reads: list[Receipt] = []
         self._marks: list[Receipt] = []
 
-    def get(self, key: Data) -> Answer[bytes | None]:
-        """Reads a value."""
-        answer = self._client.get(key)
-        self._gets.append(answer.receipt)
-        return answer
-
-    def mark(self, key: Data) -> None:
+    async def mark(self, key: Data) -> None:
         """Covers all later reads from `key`'s shard, made by `Client.command` or by any other client.
 
         Such reads have no receipts, so a mark costs a sync, and any cut of the shard repeats the attempt.
         """
-        self._marks.append(self._client.mark(key))
+        self._marks.append(await self._client.mark(key))
 
     def adopt(self, receipt: Receipt) -> None:
         """Also requires the write behind `receipt` to be durable, whatever value its key holds now."""
         self._adopted.append(receipt)
 
-    def _first_loss(self) -> Lost | None:
+    async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
+        answer = await self._client._run(call)
+        self._reads.append(answer.receipt)
+        return answer
+
+    async def _first_loss(self) -> Lost | None:
         """Checks all receipts in parallel, and returns the first loss.
 
         The loss of an adopted write is raised instead, since reading again cannot undo that loss.
         """
         client = self._client
         adopted = [client._fate_call(receipt) for receipt in _highest(self._adopted)]
-        fates = [client._fate_call(receipt) for receipt in _highest(self._gets)]
+        fates = [client._fate_call(receipt) for receipt in _highest(self._reads)]
         syncs = [client._sync_call(receipt) for receipt in _highest(self._marks)]
         own: list[Call[Any]] = [*fates, *syncs]
-        client._router.run([*adopted, *own])
+        await client._router.run([*adopted, *own])
         for fate in adopted:
             fate.result()
         try:

@@ -3,56 +3,46 @@
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, TypeVar
 
+from ._call import Argument, Call
+from ._commands import WriteCommands, unchanged
 from ._errors import Lost, Rejected, Unavailable, Unknown
-from ._scope_state import ScopeState, InFlight
-from ._types import Answer, Data, Receipt, encode
+from ._scope_state import InFlight, ScopeState
+from ._types import Answer, Data, Receipt
 
 if TYPE_CHECKING:
-    from ._client import Client
+    from ._client import AsyncClient
+
+T = TypeVar("T")
 
 
-class Scope:
-    """One unit of work, such as one charge. Threads may share a scope.
+class AsyncScope(WriteCommands):
+    """One unit of work, such as one charge. Tasks may share a scope.
 
     A scope records the receipts of its operations, so that `sync` knows which shards to sync, and from which
     receipts.
     """
 
-    def __init__(self, client: "Client") -> None:
+    def __init__(self, client: "AsyncClient") -> None:
         self._client = client
         self._state = ScopeState()
-        self._lock = threading.Condition()
+        self._lock = threading.Lock()
 
-    def put(self, key: Data, value: Data, *, ttl: float | None = None) -> Receipt:
-        """Stores a value, for `ttl` seconds if given."""
-        with self._operation(writes=True):
-            receipt = self._client.put(key, value, ttl=ttl)
-            self._note(key, receipt)
-        return receipt
+    async def command(self, name: str, key: Argument, *rest: Argument) -> Answer[Any]:
+        """Like the client's `command`, but with a receipt, so that `sync` covers whatever the command read or wrote.
 
-    def get(self, key: Data) -> Answer[bytes | None]:
-        """Reads a value. Until a sync succeeds, a failover may still erase the value."""
-        with self._operation(writes=False):
-            answer = self._client.get(key)
-            self._note(key, answer.receipt)
-        return answer
+        The command is treated as a write. For one that only reads, prefer `query`.
+        """
+        return await self._write([name, key, *rest], unchanged)
 
-    def delete(self, key: Data) -> Answer[bool]:
-        """Deletes a key, and returns whether the key existed."""
-        with self._operation(writes=True):
-            answer = self._client.delete(key)
-            self._note(key, answer.receipt)
-        return answer
-
-    def mark(self, key: Data) -> None:
+    async def mark(self, key: Data) -> None:
         """Marks `key`'s shard. Every later sync of this scope covers all clients' work on that shard."""
-        self._mark([key])
+        await self._mark([key])
 
-    def mark_all(self) -> None:
+    async def mark_all(self) -> None:
         """Marks every shard."""
-        self._mark([self._client.key_for_shard(shard) for shard in range(self._client.shard_count)])
+        await self._mark([self._client.key_for_shard(shard) for shard in range(self._client.shard_count)])
 
     def adopt(self, receipt: Receipt) -> None:
         """Adds a receipt from elsewhere to the scope, so that the next sync covers the receipt."""
@@ -62,53 +52,63 @@ class Scope:
             else:
                 self._state.poison(Rejected(f"this cluster has no shard {receipt.shard}"))
 
-    def sync(self) -> None:
-        """Makes durable every operation that the scope began before this call, in any thread.
+    async def sync(self) -> None:
+        """Makes durable every operation that the scope began before this call, in any thread or task.
 
         - After `Lost` or `Unknown`, every later sync of this scope fails too. Redo the work in a new scope.
         - After `Unavailable`, the scope is unchanged. Sync again.
         - `Rejected` means that a write or mark that the sync waited for has failed.
         """
+        earlier = await self._wait_for_operations()
         with self._lock:
-            earlier = set(self._state.in_flight)
-            self._lock.wait_for(lambda: earlier.isdisjoint(self._state.in_flight))
             self._state.check_health()
             for failed in (operation.failure for operation in earlier if operation.failure):
                 # Not `Unavailable`, which tells the caller to sync again: no sync can apply the failed write.
                 raise Rejected(f"a write or mark that this sync waited for failed: {failed}") from failed
             origins, planned_at = [start.receipt for start in self._state.starts.values()], self._state.now
         syncs = {origin: self._client._sync_call(origin) for origin in origins}
-        self._client._router.run(list(syncs.values()))
+        await self._client._router.run(list(syncs.values()))
         with self._lock:
             for origin, sync in syncs.items():
                 if isinstance(sync.outcome, Receipt):
                     self._state.synced(origin, planned_at, sync.outcome)
                 elif isinstance(sync.outcome, Lost):
                     self._state.cut(origin, sync.outcome.losses[0])
-        self._judge_operations_after_cuts()
+        await self._judge_operations_after_cuts()
         with self._lock:
-            # Check the state again: another thread's sync may have found a loss in the meantime.
+            # Check the state again: another sync may have found a loss in the meantime.
             self._state.check_health()
             for sync in syncs.values():
                 sync.result()
             self._state.forget_through(planned_at)
 
-    def _judge_operations_after_cuts(self) -> None:
+    async def _wait_for_operations(self) -> list[InFlight]:
+        """Waits for the operations that are in flight now, and returns them."""
+        ended = self._client._runtime.semaphore(0)
+        with self._lock:
+            earlier = list(self._state.in_flight)
+            for operation in earlier:
+                operation.on_end.append(ended.release)
+        for _ in earlier:
+            await ended.acquire()
+        return earlier
+
+    async def _judge_operations_after_cuts(self) -> None:
         """Asks for the fate of each undecided operation. A sync reports only the first cut, and nothing on later
         epochs.
         """
         with self._lock:
             fates = {receipt: self._client._fate_call(receipt) for receipt in self._state.undecided_after_cuts()}
-        self._client._router.run(list(fates.values()))
+        await self._client._router.run(list(fates.values()))
         with self._lock:
             for receipt, fate in fates.items():
                 if fate.outcome is True or isinstance(fate.outcome, Lost):
                     self._state.judged(receipt, fate.outcome is True)
 
-    def _mark(self, keys: Sequence[Data]) -> None:
+    async def _mark(self, keys: Sequence[Data]) -> None:
         with self._operation(writes=False, marks=True):
             marks = [self._client._mark_call(key) for key in keys]
-            self._client._router.run(marks)
+            await self._client._router.run(marks)
             with self._lock:
                 for mark in marks:
                     if isinstance(mark.outcome, Receipt):
@@ -116,9 +116,12 @@ class Scope:
             for mark in marks:
                 mark.result()
 
-    def _note(self, key: Data, receipt: Receipt) -> None:
-        with self._lock:
-            self._state.note(encode(key), receipt)
+    async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
+        with self._operation(writes=call.writes):
+            answer = await self._client._run(call)
+            with self._lock:
+                self._state.note(call.key, answer.receipt)
+        return answer
 
     @contextmanager
     def _operation(self, writes: bool, marks: bool = False) -> Iterator[None]:
@@ -129,7 +132,7 @@ class Scope:
             yield
         except BaseException as error:
             operation.failure = error if writes or marks else None
-            # Any other exception, even Ctrl-C, may have been raised after the write was sent.
+            # Any other exception, even Ctrl-C or a cancellation, may have been raised after the write was sent.
             if writes and not isinstance(error, Unavailable | Rejected):
                 with self._lock:
                     self._state.poison(Unknown(f"a write of this scope has an unknown outcome: {error!r}"))
@@ -137,4 +140,5 @@ class Scope:
         finally:
             with self._lock:
                 self._state.in_flight.remove(operation)
-                self._lock.notify_all()
+            for notify in operation.on_end:
+                notify()

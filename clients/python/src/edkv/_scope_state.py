@@ -7,7 +7,7 @@ access.
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from ._errors import Error, Lost, Rejected
 from ._types import Loss, Operation, Receipt
@@ -31,6 +31,8 @@ class InFlight:
 
     failure: BaseException | None = None
     """Set only for a write or a mark. A failed read leaves nothing for a sync to cover."""
+    on_end: list[Callable[[], None]] = field(default_factory=list)
+    """One entry for each sync that waits for the operation."""
 
 
 class ScopeState:

@@ -1,14 +1,82 @@
-"""Running requests to several nodes in parallel."""
+"""The runtime of the blocking `Client`. Its coroutines block instead of suspending, so `run` needs no event loop."""
 
+import os
 import threading
+import time
 from collections import deque
-from collections.abc import Callable, Sequence
-from contextlib import suppress
-from typing import TypeVar
+from collections.abc import Callable, Coroutine, Hashable, Sequence
+from contextlib import nullcontext, suppress
+from typing import Any, TypeVar, cast
+
+import redis
+
+from ._runtime import Args, Work
 
 T = TypeVar("T")
 
 MAX_THREADS = 64
+
+
+def run(coroutine: Coroutine[Any, Any, T]) -> T:
+    """Runs a coroutine that awaits only the `Threads` runtime."""
+    try:
+        coroutine.send(None)
+    except StopIteration as end:
+        return cast(T, end.value)
+    raise AssertionError("a coroutine of the blocking client has suspended")
+
+
+class Connection:
+    def __init__(self, connection: redis.Connection) -> None:
+        self._connection = connection
+
+    async def send(self, requests: Sequence[Args]) -> None:
+        self._connection.send_packed_command(self._connection.pack_commands(requests))
+
+    async def has_reply(self, timeout: float) -> bool:
+        return self._connection.can_read(timeout)
+
+    async def read(self) -> Any:
+        return self._connection.read_response()
+
+    async def is_reusable(self) -> bool:
+        return self._connection.pid == os.getpid() and not self._connection.can_read()
+
+    async def close(self) -> None:
+        self._connection.disconnect()
+
+
+class Semaphore:
+    def __init__(self, count: int) -> None:
+        self._semaphore = threading.Semaphore(count)
+
+    async def acquire(self, timeout: float | None = None) -> bool:
+        return self._semaphore.acquire(timeout=timeout and min(timeout, threading.TIMEOUT_MAX))
+
+    def release(self) -> None:
+        self._semaphore.release()
+
+
+class Threads:
+    def connection(self, tls: bool, **options: Any) -> Connection:
+        return Connection((redis.SSLConnection if tls else redis.Connection)(**options))
+
+    def turn(self, queue: Hashable, limit: int) -> nullcontext[None]:
+        """The application's threads bound the number of callers."""
+        return nullcontext()
+
+    def semaphore(self, count: int) -> Semaphore:
+        return Semaphore(count)
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)  # noqa: ASYNC251 (this runtime blocks)
+
+    async def in_parallel(self, work: Callable[[T], Work], items: Sequence[T]) -> None:
+        in_parallel(lambda item: run(work(item)), items)
+
+    def spawn(self, work: Work) -> Callable[[], object]:
+        threading.Thread(target=run, args=(work,), daemon=True).start()
+        return lambda: None
 
 
 def in_parallel(work: Callable[[T], None], items: Sequence[T]) -> None:

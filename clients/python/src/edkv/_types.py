@@ -2,7 +2,7 @@
 
 import re
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 T = TypeVar("T")
 
@@ -47,6 +47,26 @@ class Answer(Generic[T]):
 
     value: T
     receipt: Receipt
+
+    def __bool__(self) -> bool:
+        """`if client.put_if_absent(...)` would otherwise take every failed claim for a success."""
+        raise TypeError("an Answer is neither true nor false: test its `value`")
+
+
+class Position(NamedTuple):
+    """A place on Earth, in degrees."""
+
+    longitude: float
+    latitude: float
+
+
+@dataclass(frozen=True)
+class Nearby:
+    """A member that a search has found, with its distance from the centre of the search."""
+
+    member: bytes
+    metres: float
+    position: Position
 
 
 @dataclass(frozen=True)

@@ -8,9 +8,10 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_client::{Cause, Client, Error, Fate, Options, Put, Reads, Receipt, Reply, Scope};
+use edkv_client::{Cause, Client, Error, Fate, Options, Put, ReadCommands, Reads, Receipt, Scope};
 use tokio::sync::mpsc::UnboundedSender;
 
+use crate::data_calls::{SharedFeed, answer, bytes, data_call, follow, reply};
 use crate::fake::receipt;
 
 const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python");
@@ -22,18 +23,20 @@ type Said = UnboundedSender<String>;
 pub(crate) enum Language {
     Rust,
     Python,
+    Asyncio,
 }
 
 pub(crate) enum Driver {
-    Rust(Client, Scope, Said),
+    Rust(Client, Scope, SharedFeed, Said),
     Python(Child),
 }
 
 impl Driver {
     pub(crate) async fn connect(language: Language, options: &BTreeMap<String, String>, said: Said) -> Self {
-        if let Language::Python = language {
+        if let Language::Python | Language::Asyncio = language {
             let mut python = Command::new("python3");
             python.arg(format!("{PYTHON}/tests/scenario_driver.py"));
+            python.arg(if let Language::Python = language { "blocking" } else { "asyncio" });
             python.args(options.iter().map(|(name, value)| format!("{name}={value}")));
             let mut child = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
             let lines = BufReader::new(child.stdout.take().unwrap()).lines();
@@ -51,19 +54,22 @@ impl Driver {
             ..Options::default()
         };
         let client = Client::connect_with(seeds, options).await.unwrap();
-        Self::Rust(client.clone(), client.scope(), said)
+        Self::Rust(client.clone(), client.scope(), Arc::default(), said)
     }
 
     pub(crate) fn begin(&mut self, name: &str, call: &[&str]) {
         let (name, call) = (name.to_owned(), call.join(" "));
         match self {
             Self::Python(child) => writeln!(child.stdin.as_mut().unwrap(), "{name} {call}").unwrap(),
-            Self::Rust(client, scope, said) => {
-                let (client, scope, said) = (client.clone(), scope.clone(), said.clone());
+            Self::Rust(client, scope, feed, said) => {
+                let (client, scope, feed, said) = (client.clone(), scope.clone(), feed.clone(), said.clone());
                 // The runtime has one thread, so nobody reads `began` until the call first waits.
                 tokio::spawn(async move {
                     said.send(format!("{name} began"))?;
-                    let outcome = make(&client, &scope, &call.split(' ').collect::<Vec<_>>()).await;
+                    let outcome = match &call.split(' ').collect::<Vec<_>>()[..] {
+                        call if call[0].starts_with("feed") => follow(&client, &feed, call).await,
+                        call => make(&client, &scope, call).await,
+                    };
                     said.send(format!("{name} {}", outcome.unwrap_or_else(describe)))
                 });
             }
@@ -99,15 +105,20 @@ async fn make(client: &Client, scope: &Scope, call: &[&str]) -> Result<String, E
         ["fate", about] => fate(Some(client.fate(receipt(about)).await?.value == Fate::Durable)).to_owned(),
         ["command", name, key, argument] => command(client, name, key, argument).await?,
         ["durably", ref steps @ ..] => client.durably(|reads| read(client, reads, steps)).await?,
-        _ => make_in_scope(scope, call).await.map(|()| "ok".to_owned())?,
+        ["scope.command", name, key, ref rest @ ..] => answer(scope.command(name, key, &bytes(rest)), reply).await?,
+        [
+            "scope.put" | "scope.get" | "scope.del" | "scope.mark" | "scope.mark_all" | "scope.sync" | "scope.adopt",
+            ..,
+        ] => make_in_scope(scope, call).await.map(|()| "ok".to_owned())?,
+        _ => match call[0].strip_prefix("scope.") {
+            Some(name) => data_call(scope, name, &call[1..]).await?,
+            None => data_call(client, call[0], &call[1..]).await?,
+        },
     })
 }
 
 async fn command(client: &Client, name: &str, key: &str, argument: &str) -> Result<String, Error> {
-    Ok(match client.command(name, key, &[argument.as_bytes()]).await?.value {
-        Reply::Int(number) => number.to_string(),
-        other => format!("{other:?}"),
-    })
+    Ok(reply(client.command(name, key, &[argument.as_bytes()]).await?.value))
 }
 
 async fn read(client: &Client, reads: Reads, steps: &[&str]) -> Result<String, Error> {
@@ -116,6 +127,7 @@ async fn read(client: &Client, reads: Reads, steps: &[&str]) -> Result<String, E
         match *step {
             ["get", key] => found.push(short(reads.get(key).await?.receipt)),
             ["adopt", written] => reads.adopt(receipt(written)),
+            ["zcard", key] => found.push(answer(reads.zcard(key), |count| count.to_string()).await?),
             ["hget", key] => {
                 reads.mark(key).await?;
                 found.push(command(client, "HGET", key, "fare").await?);

@@ -43,7 +43,8 @@ struct World {
     to_test: mpsc::UnboundedSender<Asked>,
 }
 
-/// A command that awaits its reply. Dropping this value closes the command's connection.
+/// A command that awaits its reply. Dropping this value closes the command's connection. A transaction is one command,
+/// whose `args` are all its words from `MULTI` up to `EXEC`.
 pub(crate) struct Asked {
     pub(crate) node: String,
     pub(crate) args: Vec<String>,
@@ -209,7 +210,13 @@ impl Asked {
     }
 
     pub(crate) fn raw(self, reply: &[u8]) {
-        let _ = self.reply.send(reply.to_vec());
+        let parts: &[&[u8]] = match self.args[0].as_str() {
+            // As a node does, redirect while queueing.
+            "MULTI" if reply.starts_with(b"-MOVED") => &[b"+OK\r\n", reply, reply, b"-EXECABORT discarded\r\n"],
+            "MULTI" => &[b"+OK\r\n+QUEUED\r\n+QUEUED\r\n", reply],
+            _ => &[reply],
+        };
+        let _ = self.reply.send(parts.concat());
     }
 }
 
@@ -227,10 +234,17 @@ async fn read_requests(
         dialled.len()
     };
     let (mut parser, mut inbox, mut holds) = (RequestParser::default(), Vec::new(), true);
+    let mut transaction = Vec::new();
     while reader.read_buf(&mut inbox).await.is_ok_and(|len| len > 0) {
         while let Some(request) = parser.parse(&inbox).unwrap() {
-            let args: Vec<_> = request.args.iter().map(|arg| String::from_utf8_lossy(arg).into_owned()).collect();
+            let mut args: Vec<_> = request.args.iter().map(|arg| String::from_utf8_lossy(arg).into_owned()).collect();
             inbox.drain(..request.wire.len());
+            if args == ["EXEC"] {
+                args = std::mem::take(&mut transaction);
+            } else if args == ["MULTI"] || !transaction.is_empty() {
+                transaction.extend(args);
+                continue;
+            }
             holds &= args != ["ED.HOLD", "0"];
             let mut world = world.lock();
             if world.crashed.contains(&node) {

@@ -27,6 +27,12 @@ async fn the_python_client_passes_every_scenario() {
     play_all(Language::Python).await;
 }
 
+#[tokio::test]
+#[ignore = "cargo xtask compat"]
+async fn the_python_client_passes_every_scenario_with_asyncio() {
+    play_all(Language::Asyncio).await;
+}
+
 async fn play_all(language: Language) {
     let (wanted, mut failed) = (std::env::var("SCENARIO").unwrap_or_default(), Vec::new());
     for scenario in SCENARIOS.split("\n== ").skip(1) {
@@ -159,7 +165,10 @@ impl Player {
     }
 
     async fn receive(&mut self, node: &str, request: &[&str]) -> Asked {
-        let fits = |(&word, arg): (&&str, &String)| word == "*" || arg.parse().map_or(arg.clone(), short) == word;
+        let fits = |(&word, arg): (&&str, &String)| {
+            let is_same_number = word.parse::<f64>().is_ok_and(|number| arg.parse() == Ok(number));
+            word == "*" || is_same_number || arg.parse().map_or(arg.clone(), short) == word
+        };
         let is_wanted = |asked: &Asked| {
             asked.node == node && asked.args.len() >= request.len() && request.iter().zip(&asked.args).all(fits)
         };
@@ -177,8 +186,23 @@ impl Player {
         let address = |word: &&str| word.strip_prefix('@').map_or(word.to_string(), |node| self.fake.address(node));
         match reply {
             ["hang", "up"] => drop(asked),
+            ["[", ..] | ["nil"] => asked.raw(resp(&mut reply.iter()).expect("a whole reply").as_bytes()),
             [receipt] if receipt.starts_with(char::is_numeric) => asked.succeed(receipt),
             _ => asked.raw((reply.iter().map(address).collect::<Vec<_>>().join(" ") + "\r\n").as_bytes()),
         }
     }
+}
+
+/// Encodes the next reply in `words`. Gives `None` at the end of an array.
+fn resp(words: &mut std::slice::Iter<&str>) -> Option<String> {
+    Some(match *words.next()? {
+        "]" => return None,
+        "[" => {
+            let items: Vec<_> = std::iter::from_fn(|| resp(words)).collect();
+            format!("*{}\r\n{}", items.len(), items.concat())
+        }
+        "nil" => "$-1\r\n".to_owned(),
+        line if line.starts_with([':', '+']) || line == "-WRONGTYPE" => format!("{line}\r\n"),
+        bulk => format!("${}\r\n{bulk}\r\n", bulk.len()),
+    })
 }

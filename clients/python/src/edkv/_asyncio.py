@@ -1,0 +1,85 @@
+"""The runtime of `AsyncClient`."""
+
+import asyncio
+from collections.abc import Callable, Hashable, Sequence
+from typing import Any, TypeVar
+
+import redis.asyncio
+
+from ._runtime import Args, Work
+
+T = TypeVar("T")
+
+
+class Connection:
+    def __init__(self, connection: redis.asyncio.Connection) -> None:
+        self._connection = connection
+        self._reading: asyncio.Task[Any] | None = None
+        """The read of the next reply. It is a task, so that a wait can end without interrupting the parser."""
+
+    async def send(self, requests: Sequence[Args]) -> None:
+        await self._connection.send_packed_command(self._connection.pack_commands(requests))
+
+    async def has_reply(self, timeout: float) -> bool:
+        self._reading = self._reading or asyncio.create_task(self._connection.read_response())
+        done, _ = await asyncio.wait([self._reading], timeout=timeout)
+        return bool(done)
+
+    async def read(self) -> Any:
+        reading, self._reading = self._reading, None
+        assert reading
+        return reading.result()
+
+    async def is_reusable(self) -> bool:
+        return not await self._connection.can_read()
+
+    async def close(self) -> None:
+        if self._reading:
+            self._reading.cancel()
+            # Collect any error that the read has met, or asyncio would log it.
+            self._reading.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await self._connection.disconnect(nowait=True)
+
+
+class Semaphore:
+    def __init__(self, count: int) -> None:
+        self._semaphore = asyncio.Semaphore(count)
+
+    async def acquire(self, timeout: float | None = None) -> bool:
+        try:
+            async with asyncio.timeout(timeout):
+                return await self._semaphore.acquire()
+        except TimeoutError:
+            return False
+
+    def release(self) -> None:
+        self._semaphore.release()
+
+
+class Asyncio:
+    def __init__(self) -> None:
+        self._turns: dict[Hashable, asyncio.Semaphore] = {}
+
+    def connection(self, tls: bool, **options: Any) -> Connection:
+        return Connection((redis.asyncio.SSLConnection if tls else redis.asyncio.Connection)(**options))
+
+    def turn(self, queue: Hashable, limit: int) -> asyncio.Semaphore:
+        if queue not in self._turns:
+            self._turns[queue] = asyncio.Semaphore(limit)
+        return self._turns[queue]
+
+    def semaphore(self, count: int) -> Semaphore:
+        return Semaphore(count)
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    async def in_parallel(self, work: Callable[[T], Work], items: Sequence[T]) -> None:
+        if len(items) == 1:
+            return await work(items[0])
+        for error in await asyncio.gather(*map(work, items), return_exceptions=True):
+            if error:
+                raise error
+
+    def spawn(self, work: Work) -> Callable[[], object]:
+        return asyncio.create_task(work).cancel

@@ -1,0 +1,172 @@
+"""What a feed gives: changes, copies of shards, and the reader's position."""
+
+import dataclasses
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple, get_args
+
+from ._types import Data, encode
+
+Op = Literal["set", "del", "expire", "hset", "hdel", "zadd", "zrem", "copy", "flush"]
+
+_CURSOR = re.compile(r"([0-9]+):([0-9]+-[0-9]+):(\S+)")
+
+
+class FeedId(NamedTuple):
+    """A change's place in its shard's feed. The changes of one command or `MULTI` have the same log index."""
+
+    log_index: int
+    place: int
+
+    @classmethod
+    def parse(cls, text: Data) -> "FeedId":
+        return cls(*map(int, encode(text).split(b"-")))
+
+    def __str__(self) -> str:
+        return f"{self.log_index}-{self.place}"
+
+
+class Cursor(NamedTuple):
+    """A place in one shard's feed: just after the change `id`."""
+
+    stream: str
+    id: FeedId
+
+
+@dataclass(frozen=True)
+class FeedPosition:
+    """A reader's place in each shard's feed. Save it with `str`, and restore it with `parse`.
+
+    The text is the same in every edkv client. The default position, whose text is empty, is before the first snapshot
+    of every shard.
+    """
+
+    cursors: Mapping[int, Cursor] = dataclasses.field(default_factory=dict)
+
+    @classmethod
+    def parse(cls, text: Data) -> "FeedPosition":
+        """Parses the text form, or raises `ValueError`."""
+        cursors = {}
+        for word in encode(text).decode().split():
+            if not (match := _CURSOR.fullmatch(word)):
+                raise ValueError(f"malformed feed position {word!r}: expected SHARD:ID:STREAM")
+            cursors[int(match[1])] = Cursor(match[3], FeedId.parse(match[2]))
+        return cls(cursors)
+
+    def __str__(self) -> str:
+        return " ".join(f"{shard}:{it.id}:{it.stream}" for shard, it in sorted(self.cursors.items()))
+
+
+@dataclass(frozen=True)
+class Change:
+    """One durable change to one key. A field that does not apply to `op` is None.
+
+    `expires_at` is in Unix milliseconds. It is the member's for `zadd`, and the key's for `set`, `expire` and `copy`.
+    When something expires, the feed has a `del` or a `zrem`. Removing the last field or member deletes the key. `flush`
+    deletes every key of the shard, and has an empty `key`.
+    """
+
+    id: FeedId
+    op: Op
+    key: bytes
+    field: bytes | None = None
+    member: bytes | None = None
+    value: bytes | None = None
+    score: float | None = None
+    source: bytes | None = None
+    expires_at: int | None = None
+
+    @classmethod
+    def _parse(cls, entry: Any) -> "Change":
+        id_, words = entry
+        fields = dict(zip(words[::2], words[1::2], strict=True))
+        op, score, expires_at = fields[b"op"].decode(), fields.get(b"score"), fields.get(b"expires_at")
+        if op not in get_args(Op):
+            raise ValueError(op)
+        return cls(
+            FeedId.parse(id_),
+            op,
+            fields.get(b"key", b""),
+            fields.get(b"field"),
+            fields.get(b"member"),
+            fields.get(b"value"),
+            None if score is None else float(score),
+            fields.get(b"source"),
+            None if expires_at is None else int(expires_at),
+        )
+
+
+@dataclass
+class Record:
+    """A key's value: bytes, a hash's values by field, or a sorted set's scores by member."""
+
+    type: Literal["string", "hash", "zset"]
+    value: Any
+    expires_at: int | None = None
+
+
+class ShardCopy(dict[bytes, Record]):
+    """The keys of one shard. Applying the shard's changes to a snapshot keeps it equal to the shard."""
+
+    def apply(self, change: Change) -> None:
+        """Applies the shard's next change."""
+        # While a snapshot is being made, a key may be ahead of the change, and so be missing or of another type. The
+        # change wins, and the later changes put the key right.
+        key, record = change.key, self.get(change.key)
+        match change.op:
+            case "set":
+                self[key] = Record("string", change.value, change.expires_at)
+            case "copy" if source := self.get(change.source or b""):
+                value = source.value if source.type == "string" else dict(source.value)
+                self[key] = Record(source.type, value, change.expires_at)
+            case "del" | "copy":
+                self.pop(key, None)
+            case "expire" if record:
+                record.expires_at = change.expires_at
+            case "hset":
+                self._elements(key, "hash")[change.field] = change.value
+            case "zadd":
+                self._elements(key, "zset")[change.member] = change.score
+            case "hdel" | "zrem" if record and record.type == ("hash" if change.op == "hdel" else "zset"):
+                record.value.pop(change.field if change.op == "hdel" else change.member, None)
+                if not record.value:
+                    del self[key]
+            case "flush":
+                self.clear()
+
+    def _elements(self, key: bytes, type_: Literal["hash", "zset"]) -> Any:
+        if key not in self or self[key].type != type_:
+            self[key] = Record(type_, {})
+        return self[key].value
+
+
+@dataclass(frozen=True)
+class Changes:
+    """The next changes of a shard, in order. There is at least one, and a `MULTI` is never split."""
+
+    shard: int
+    changes: list[Change]
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """All of a shard's data at one moment, which replaces whatever the reader knew of the shard.
+
+    A shard begins with a snapshot if the position says nothing of the shard, and begins again with one if the reader
+    has fallen behind `feed.keep` or the shard has a new history.
+    """
+
+    shard: int
+    keys: ShardCopy
+
+
+def parse_changes(reply: Any) -> list[Change]:
+    """Parses the reply to an `XREAD` of one stream."""
+    return [] if reply is None else [Change._parse(entry) for entry in reply[0][1]]
+
+
+def parse_cursor(reply: Any) -> Cursor:
+    """Parses the reply to `ED.FEED`."""
+    stream, id_ = reply
+    return Cursor(encode(stream).decode(), FeedId.parse(id_))

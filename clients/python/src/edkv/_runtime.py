@@ -1,0 +1,58 @@
+"""What the client needs from its surroundings: connections, waiting, and concurrency.
+
+All of the client's logic is written once, as coroutines that await only a `Runtime`. `_asyncio` is the runtime of
+`AsyncClient`. `_threads` is the runtime of `Client`: its methods block and never suspend, so its coroutines run to
+their end without an event loop.
+
+The logic guards shared state with `threading.Lock`, and holds no such lock across an `await`.
+"""
+
+from collections.abc import Callable, Coroutine, Hashable, Sequence
+from contextlib import AbstractAsyncContextManager
+from typing import Any, Protocol, TypeVar
+
+T = TypeVar("T")
+
+Args = Sequence[bytes | str | int]
+Work = Coroutine[Any, Any, None]
+
+
+class Connection(Protocol):
+    """One of redis-py's bare connections. It dials at its first `send`. Failures are `redis.RedisError`."""
+
+    async def send(self, requests: Sequence[Args]) -> None: ...
+
+    async def has_reply(self, timeout: float) -> bool:
+        """Waits up to `timeout` for a reply."""
+
+    async def read(self) -> Any:
+        """Returns the reply that `has_reply` has found, or raises it if it is an error."""
+
+    async def is_reusable(self) -> bool:
+        """Whether an idle connection is still open."""
+
+    async def close(self) -> None: ...
+
+
+class Semaphore(Protocol):
+    async def acquire(self, timeout: float | None = None) -> bool:
+        """Returns False if `timeout` has passed first."""
+
+    def release(self) -> None: ...
+
+
+class Runtime(Protocol):
+    def connection(self, tls: bool, **options: Any) -> Connection: ...
+
+    def turn(self, queue: Hashable, limit: int) -> AbstractAsyncContextManager[Any]:
+        """Lets at most `limit` callers of one `queue` proceed at once, if nothing else bounds the number of callers."""
+
+    def semaphore(self, count: int) -> Semaphore: ...
+
+    async def sleep(self, seconds: float) -> None: ...
+
+    async def in_parallel(self, work: Callable[[T], Work], items: Sequence[T]) -> None:
+        """Runs `work` on every item in parallel, and then raises the first error, if any."""
+
+    def spawn(self, work: Work) -> Callable[[], object]:
+        """Runs `work` in the background. Returns a function that interrupts the work, where that is possible."""
