@@ -9,14 +9,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use edkv_client::{Answer, Client, Error, Fate, Options, Put, Reads, Receipt, Reply};
+use edkv_client::{
+    Answer, Client, Error, Fate, Options, Position, Put, ReadCommands, Reads, Receipt, Reply, WriteCommands,
+};
 use edkv_lab::{Cluster, PATIENCE};
 use tokio::task::JoinSet;
 
-use crate::support::{address, ready_to_lose, small, start, wait_until};
+use crate::support::{ROOT, address, ready_to_lose, small, start, wait_until};
 
 /// A client with timeouts so long that none ever ends a call.
-async fn connect(cluster: &Cluster) -> Result<Client> {
+pub(crate) async fn connect(cluster: &Cluster) -> Result<Client> {
     let suspect_after = Duration::from_millis(500);
     let options = Options { timeout: PATIENCE, reply_timeout: PATIENCE, suspect_after, ..Options::default() };
     Ok(Client::connect_with([address(cluster, "b0")], options).await?)
@@ -37,6 +39,80 @@ async fn every_kind_of_call_is_understood() -> Result<()> {
     assert!(matches!(client.command("TTL", "k", &[]).await?.value, Reply::Int(1..=600)));
     assert_eq!(client.fate(put.receipt).await?.value, Fate::Durable);
     assert_eq!(client.sync(mark.receipt).await?.receipt.epoch, client.sync_whole_history("k").await?.receipt.epoch);
+    Ok(())
+}
+
+#[tokio::test]
+async fn claims_sorted_sets_and_any_command_are_understood() -> Result<()> {
+    let cluster = start(small())?;
+    let client = connect(&cluster).await?;
+    let (scope, plain, durable) = (client.scope(), Put::default(), Put { ttl: None, durable: true });
+    assert!(scope.put_if_absent("k", "durable", durable).await?.value);
+    assert!(!scope.put_if_absent("k", "2", plain).await?.value);
+    assert!(scope.put_if_equal("k", "durable", "3", plain).await?.value);
+    assert!(!scope.put_if_equal("k", "durable", "4", durable).await?.value);
+    assert_eq!((scope.del_if_equal("k", "4").await?.value, scope.del_if_equal("k", "3").await?.value), (false, true));
+
+    assert_eq!(scope.zadd("z", [("durable", 1e-300), ("b", f64::INFINITY)], durable).await?.value, 2);
+    assert_eq!(scope.zincrby("z", "c", 2.5).await?.value, 2.5);
+    assert_eq!(scope.zscore("z", "durable").await?.value, Some(1e-300));
+    assert_eq!(scope.zrange("z", -1, -1).await?.value, [(b"b".to_vec(), f64::INFINITY)]);
+    assert_eq!(scope.zrange_by_score("z", 1.0, f64::INFINITY, 1).await?.value, [(b"c".to_vec(), 2.5)]);
+    assert!(scope.zrem("z", "b").await?.value);
+    assert_eq!(scope.query("ZINTERCARD", "1", &[b"z"]).await?.value, Reply::Int(2));
+    assert_eq!(scope.command("HINCRBY", "h", &[b"f", b"7"]).await?.value, Reply::Int(7));
+    assert!(matches!(scope.command("INCR", "h", &[]).await, Err(Error::Rejected(_))));
+    assert!(matches!(scope.command("NO-SUCH", "h", &[]).await, Err(Error::Rejected(_))));
+
+    let at = |longitude| Position { longitude, latitude: 52.37 };
+    scope.geoadd("city", [("far", at(4.95)), ("near", at(4.91))], plain).await?;
+    scope.geoadd("city", [("gone", at(4.9))], Put { ttl: Some(Duration::from_millis(1)), durable: true }).await?;
+    while scope.geopos("city", "gone").await?.value.is_some() {}
+    let found = client.durably(|reads| reads.nearest("city", at(4.9), 5000.0, 3)).await?.value;
+    assert_eq!(
+        Vec::from_iter(found.iter().map(|it| (&it.member[..], it.metres as u32 / 100))),
+        [(&b"near"[..], 6), (b"far", 33)]
+    );
+    assert_eq!(scope.geopos("city", "near").await?.value, Some(found[0].position));
+    Ok(scope.sync().await?)
+}
+
+/// A query is sent again without an answer, so it must accept no write. The node's own table is the reference.
+#[tokio::test]
+async fn a_query_accepts_exactly_the_data_commands_that_only_read() -> Result<()> {
+    let cluster = start(small())?;
+    let client = connect(&cluster).await?;
+    let python = std::fs::read_to_string(format!("{ROOT}/clients/python/src/edkv/_commands.py"))?;
+    let python =
+        python.split_once("READ_ONLY = ").and_then(|(_, rest)| rest.split("\"\"\"").nth(1)).context("a list")?;
+    for spec in edkv_store::COMMANDS.iter() {
+        let answer = client.query(spec.name, "k", &[]).await;
+        let is_accepted = !answer.is_err_and(|error| error.to_string().contains("read-only"));
+        let is_listed = python.split_whitespace().any(|name| name.eq_ignore_ascii_case(spec.name));
+        assert_eq!((is_accepted, is_listed), (!spec.writes, !spec.writes), "{}", spec.name);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_scope_covers_any_command_and_any_read_in_a_real_loss() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let client = connect(&cluster).await?;
+    let (writer, reader, rival) = (client.scope(), client.scope(), client.scope());
+    client.sync(writer.command("HSET", "{981}trip", &[b"fare", b"1250"]).await?.receipt).await?;
+
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    writer.command("HINCRBY", "{981}trip", &[b"fare", b"200"]).await?;
+    assert_eq!(reader.query("HGET", "{981}trip", &[b"fare"]).await?.value.as_str(), Some("1450"));
+    assert!(writer.put_if_absent("{981}driver", "ann", Put::default()).await?.value);
+    assert!(!rival.put_if_absent("{981}driver", "bob", Put::default()).await?.value);
+    cluster.node("a0").kill();
+
+    for (scope, expected) in [(&writer, &[true, false, false][..]), (&reader, &[false]), (&rival, &[false])] {
+        let Err(Error::Lost(lost)) = scope.sync().await else { panic!("the tip and the claim were lost") };
+        assert_eq!(lost.operations.iter().filter_map(|operation| operation.survived).collect::<Vec<_>>(), expected);
+    }
+    assert_eq!(client.query("HGET", "{981}trip", &[b"fare"]).await?.value.as_str(), Some("1250"));
     Ok(())
 }
 

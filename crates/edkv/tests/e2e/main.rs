@@ -8,6 +8,7 @@ mod bench;
 mod catch_up;
 mod changes;
 mod client;
+mod client_feed;
 mod clocks;
 mod command_line;
 mod dev;

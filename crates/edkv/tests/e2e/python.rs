@@ -4,9 +4,10 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_lab::Options;
+use edkv_lab::{Cluster, Options};
 
-use crate::support::{Process, ROOT, address, ready_to_lose, small, start};
+use crate::client_feed::with_feed;
+use crate::support::{Process, ROOT, address, losing, ready_to_lose, small, start};
 
 fn python(args: &[&str]) -> Command {
     let mut command = Command::new("python3");
@@ -25,9 +26,22 @@ fn its_own_tests_pass() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn it_comes_through_a_handover_and_reports_the_loss_in_a_crash() -> Result<()> {
-    let cluster = ready_to_lose()?;
+    run_with_faults(&ready_to_lose()?, &["tests/through_failover.py"])
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn its_feed_and_its_claims_come_through_a_crash_under_load() -> Result<()> {
+    ["blocking", "asyncio"]
+        .into_iter()
+        .try_for_each(|client| run_with_faults(&start(with_feed(losing()))?, &["tests/feed_under_load.py", client]))
+}
+
+/// Runs a script with a seed as its last argument, and does to `a0` whatever the script prints.
+fn run_with_faults(cluster: &Cluster, args: &[&str]) -> Result<()> {
     let leader = cluster.node("a0");
-    let mut script = python(&["tests/through_failover.py", &address(&cluster, "b0")]);
+    let mut script = python(args);
+    script.arg(address(cluster, "b0"));
     let mut script = Process(script.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
     let (mut answers, faults) = script.0.stdin.take().zip(script.0.stdout.take()).context("they were asked for")?;
     for fault in BufReader::new(faults).lines() {

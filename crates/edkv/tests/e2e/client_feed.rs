@@ -1,0 +1,250 @@
+//! The Rust client's feed reader, and the dispatch example, against real nodes that fail under load.
+
+#[expect(dead_code, reason = "the example's `main` is not called")]
+#[path = "../../../edkv-client/examples/dispatch.rs"]
+mod dispatch;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use edkv_client::{
+    Change, Client, Edit, Error, Event, FeedId, FeedPosition, Put, ReadCommands, Reply, ShardCopy, Value, WriteCommands,
+};
+use edkv_lab::{Cluster, Options};
+
+use crate::client::connect;
+use crate::support::{address, losing, small, start, wait_until};
+
+/// Keys with one tag may be renamed and copied to each other.
+const TAGS: u32 = 4;
+const KEYS_PER_TAG: u32 = 60;
+
+pub(crate) fn with_feed(options: Options) -> Options {
+    Options { shards: 2, feed: edkv_cluster::Feed { keep: 256 << 20 }, ..options }
+}
+
+fn wait_for_entries(cluster: &Cluster, node: &str, count: u64) -> Result<()> {
+    let entries = || anyhow::Ok(cluster.node(node).status()?.replicas.iter().map(|it| it.last_index).sum::<u64>());
+    let before = entries()?;
+    wait_until("more writes", || Ok(entries()? >= before + count))
+}
+
+/// Lets `a0` acknowledge `lost` entries that it cannot replicate, and then kills it.
+fn crash_with_a_loss(cluster: &Cluster, lost: u64) -> Result<()> {
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    wait_for_entries(cluster, "a0", lost)?;
+    cluster.node("a0").kill();
+    Ok(())
+}
+
+/// Every change from `position` until each shard has had a put that is made now.
+async fn changes_until_now(client: &Client, position: FeedPosition) -> Result<BTreeMap<u32, Vec<Change>>> {
+    for shard in 0..client.shard_count() {
+        client
+            .put_with(client.key_for_shard(shard).context("a shard")?, "end", Put { ttl: None, durable: true })
+            .await?;
+    }
+    let (mut feed, end, mut all) = (client.feed(position), client.feed_end().await?, BTreeMap::<_, Vec<_>>::new());
+    while (0..client.shard_count()).any(|shard| feed.position().id(shard) < end.id(shard)) {
+        let Event::Changes { shard, changes } = feed.next().await? else { bail!("the feed went stale") };
+        all.entry(shard).or_default().extend(changes);
+    }
+    Ok(all)
+}
+
+#[tokio::test]
+async fn the_example_matches_and_charges_each_rider_once_through_a_crash() -> Result<()> {
+    const RIDERS: usize = 150;
+    let cluster = start(with_feed(losing()))?;
+    let (client, seed) = (connect(&cluster).await?, address(&cluster, "b0"));
+    let beginning = client.feed_end().await?;
+    let crash = thread::spawn(move || {
+        wait_for_entries(&cluster, "a0", 200)?;
+        crash_with_a_loss(&cluster, 5).map(|()| cluster)
+    });
+    let mut totals = dispatch::run(&seed, "city", RIDERS).await?;
+    let _cluster = crash.join().expect("it does not panic")?;
+
+    assert!(totals.redone > 0, "the crash interrupted nothing");
+    totals.matched.sort();
+    assert_eq!(totals.matched, Vec::from_iter(0..RIDERS));
+    totals.charged.sort();
+    assert_eq!(totals.charged, Vec::from_iter(BTreeSet::from_iter((0..RIDERS).map(|it| format!("city:fare:{it}")))));
+
+    let mut taken = BTreeSet::new();
+    for Change { key, edit, .. } in changes_until_now(&client, beginning).await?.into_values().flatten() {
+        match edit {
+            Edit::Set { .. } => assert!(taken.insert(key.clone()), "{} was claimed twice", key.escape_ascii()),
+            Edit::Del => assert!(taken.remove(&key)),
+            _ => {}
+        }
+    }
+    assert!(!taken.iter().any(|key| key.starts_with(b"city:driver")), "a driver was never released");
+    Ok(())
+}
+
+fn churned_keys() -> impl Iterator<Item = String> {
+    (0..TAGS).flat_map(|tag| (0..KEYS_PER_TAG).map(move |key| format!("{{{tag}}}{key}")))
+}
+
+/// Sends random writes of every kind to a few keys, which therefore keep changing type, until `is_over`.
+async fn churn(client: &Client, is_over: &AtomicBool) -> Result<()> {
+    let mut rng = fastrand::Rng::with_seed(22);
+    while !is_over.load(Relaxed) {
+        let calls = Vec::from_iter((0..100).map(|_| {
+            let (tag, element, number) = (rng.u32(..TAGS), rng.u32(..3).to_string(), rng.u32(..).to_string());
+            let [key, other] = [(); 2].map(|()| format!("{{{tag}}}{}", rng.u32(..KEYS_PER_TAG)));
+            let (name, rest): (_, &[&str]) = match rng.u32(..200) {
+                0 => ("RENAME", &[&other]),
+                1 => ("COPY", &[&other, "REPLACE"]),
+                2..6 => ("SET", &[&number]),
+                6..16 => ("DEL", &[]),
+                16..46 => ("EXPIRE", &["3600"]),
+                46..50 => ("PEXPIRE", &["5"]),
+                50..55 => ("PERSIST", &[]),
+                55..60 => ("ED.ZADD", &["PX", "5", &number, &element]),
+                60..90 => ("HSET", &[&element, &number]),
+                90..130 => ("HDEL", &[&element]),
+                130..160 => ("ZADD", &[&number, &element]),
+                _ => ("ZREM", &[&element]),
+            };
+            client.command(name, key, &Vec::from_iter(rest.iter().map(|word| word.as_bytes())))
+        }));
+        for call in calls {
+            // A wrong type, an unknown outcome and a loss are all part of the load.
+            drop(call.await);
+        }
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    Ok(())
+}
+
+/// Takes snapshots of every shard until `is_over`. Returns each with its shard and its place in the feed.
+async fn take_snapshots(client: &Client, is_over: &AtomicBool) -> Result<Vec<(u32, FeedId, ShardCopy)>> {
+    let mut snapshots = Vec::new();
+    while !is_over.load(Relaxed) {
+        for shard in 0..client.shard_count() {
+            let mut feed = client.feed_of([shard], FeedPosition::default());
+            let Event::Snapshot { keys, .. } = feed.next().await? else { bail!("a feed begins with a snapshot") };
+            snapshots.push((shard, feed.position().id(shard).context("a place")?, keys));
+        }
+    }
+    Ok(snapshots)
+}
+
+/// Follows the feed until `is_over`, and restarts from the text of its position after every few events.
+async fn follow(client: &Client, from: &FeedPosition, is_over: &AtomicBool) -> Result<BTreeMap<u32, Vec<Change>>> {
+    let (mut saved, mut seen) = (from.to_string(), BTreeMap::<_, Vec<_>>::new());
+    while !is_over.load(Relaxed) {
+        let mut feed = client.feed(saved.parse()?);
+        for _ in 0..20 {
+            // The timeout also shows that a dropped `next` loses nothing.
+            if let Ok(event) = tokio::time::timeout(Duration::from_millis(20), feed.next()).await {
+                let Event::Changes { shard, changes } = event? else { bail!("the feed went stale") };
+                seen.entry(shard).or_default().extend(changes);
+            }
+        }
+        saved = feed.position().to_string();
+    }
+    Ok(seen)
+}
+
+/// Checks `copy` against what plain reads of the churned keys of `shard` find.
+async fn assert_equals_shard(client: &Client, shard: u32, copy: &ShardCopy) -> Result<()> {
+    for key in churned_keys().filter(|key| client.shard_of(key) == shard) {
+        let bytes = |reply: &Reply| reply.as_bytes().unwrap_or_default().to_vec();
+        let value = match client.query("TYPE", &key, &[]).await?.value.as_str() {
+            Some("string") => client.get(&key).await?.value.map(Value::String),
+            Some("zset") => Some(Value::SortedSet(client.zrange(&key, 0, -1).await?.value.into_iter().collect())),
+            Some("hash") => client
+                .query("HGETALL", &key, &[])
+                .await?
+                .value
+                .as_array()
+                .map(|words| Value::Hash(words.chunks(2).map(|pair| (bytes(&pair[0]), bytes(&pair[1]))).collect())),
+            _ => None,
+        };
+        let expires_at = client.query("PEXPIRETIME", &key, &[]).await?.value.as_int();
+        let record = value.map(|value| edkv_client::Record { value, expires_at });
+        assert_eq!(copy.records.get(key.as_bytes()), record.as_ref(), "{key}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn through_a_crash_and_a_pause_every_snapshot_is_exact_and_every_change_comes_once() -> Result<()> {
+    let cluster = start(with_feed(losing()))?;
+    let (client, is_over) = (connect(&cluster).await?, std::sync::Arc::new(AtomicBool::new(false)));
+    let (beginning, losses, done) = (client.feed_end().await?, client.scope(), is_over.clone());
+    losses.mark_all().await?;
+    let faults = thread::spawn(move || {
+        let faults = || {
+            wait_for_entries(&cluster, "a0", 10_000)?;
+            crash_with_a_loss(&cluster, 500)?;
+            cluster.heal();
+            cluster.node("a0").start()?;
+            cluster.wait_ready()?;
+            wait_for_entries(&cluster, "a0", 5000)?;
+            cluster.node("a0").pause();
+            wait_for_entries(&cluster, "b0", 5000)?;
+            cluster.node("a0").resume();
+            cluster.wait_ready()
+        };
+        let result = faults();
+        done.store(true, Relaxed);
+        result.map(|()| cluster)
+    });
+    let ((), snapshots, seen) = tokio::try_join!(
+        churn(&client, &is_over),
+        take_snapshots(&client, &is_over),
+        follow(&client, &beginning, &is_over)
+    )?;
+    let _cluster = faults.join().expect("it does not panic")?;
+    assert!(matches!(losses.sync().await, Err(Error::Lost(_))), "the crash lost nothing");
+
+    // End every short expiry, so that the shards stay as they are.
+    for key in churned_keys() {
+        while matches!(client.query("PTTL", &key, &[]).await?.value, Reply::Int(0..1000)) {}
+        if let Ok(members) = client.zrange(&key, 0, -1).await
+            && !members.value.is_empty()
+        {
+            client.zadd(&key, members.value, Put::default()).await?;
+        }
+    }
+    for (shard, changes) in changes_until_now(&client, beginning).await? {
+        assert!(changes.starts_with(&seen[&shard]), "the reader of shard {shard} missed, repeated or made up a change");
+        let (mut copy, mut changes) = (ShardCopy::default(), changes.into_iter().peekable());
+        for (_, id, snapshot) in snapshots.iter().filter(|it| it.0 == shard) {
+            std::iter::from_fn(|| changes.next_if(|change| change.id <= *id)).for_each(|change| copy.apply(change));
+            assert_eq!(*snapshot, copy, "the snapshot of shard {shard} at {id}");
+        }
+        changes.for_each(|change| copy.apply(change));
+        assert_equals_shard(&client, shard, &copy).await?;
+    }
+    println!("{} snapshots and {} changes", snapshots.len(), seen.values().map(Vec::len).sum::<usize>());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_that_has_fallen_behind_begins_again_with_every_key_of_any_size() -> Result<()> {
+    let cluster = start(Options { shards: 1, feed: edkv_cluster::Feed { keep: 64 << 10 }, ..small() })?;
+    let client = connect(&cluster).await?;
+    let beginning = client.feed_end().await?;
+    for batch in 0..30 {
+        client.zadd("set", (0..1000).map(|it| (format!("{batch}:{it}"), 1.0)), Put::default()).await?;
+        for put in Vec::from_iter((0..100).map(|key| client.put(format!("{batch}:{key}"), [0; 1000]))) {
+            put.await?;
+        }
+    }
+    client.put_with("last", "1", Put { ttl: None, durable: true }).await?;
+    let mut feed = client.feed(beginning);
+    let Event::Snapshot { keys, .. } = feed.next().await? else { bail!("a gap was skipped") };
+    assert_eq!(keys.records.len(), 3002);
+    assert!(matches!(&keys.records[&b"set"[..]].value, Value::SortedSet(members) if members.len() == 30_000));
+    client.del("set").await?;
+    assert!(matches!(feed.next().await?, Event::Changes { changes, .. } if changes[0].edit == Edit::Del));
+    Ok(())
+}
