@@ -43,6 +43,9 @@ pub(crate) struct Args {
     /// Restore the keys of this `edkv backup` directory into the new cluster. The number of shards may differ
     #[arg(long, value_name = "BACKUP")]
     from: Option<PathBuf>,
+    /// Accept a backup that lacks some shards. The new cluster has none of their keys
+    #[arg(long, requires = "from")]
+    allow_missing_shards: bool,
     /// Start at this cluster version, so that the nodes can go back to an older build [default: the newest that every
     /// node has]
     #[arg(long, value_name = "N")]
@@ -67,7 +70,7 @@ struct GaveUp(String);
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
-    let backup = args.from.as_deref().map(Backup::check).transpose()?;
+    let backup = args.from.as_deref().map(|from| Backup::check(from, args.allow_missing_shards)).transpose()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(init(&args, &file, backup.as_ref(), credentials));
     // Do not wait for a DNS lookup that may still be running.
@@ -110,7 +113,11 @@ async fn init(
             })?;
             let source = backup.map(|backup| format!(", from {backup}")).unwrap_or_default();
             let text = format!("Made cluster {name}, with id {id}{source}. All {shards} shards serve.");
-            done(text, json!({ "cluster": name, "cluster_id": id.to_string(), "created": true }))
+            let missing = backup.map_or(&[][..], |backup| &backup.missing);
+            done(
+                text,
+                json!({ "cluster": name, "cluster_id": id.to_string(), "created": true, "missing_shards": missing }),
+            )
         }
         Outcome::Exists(sealed) if args.cancel => refused(existing(&sealed), "There is nothing to cancel."),
         Outcome::Exists(sealed) if backup.is_some() => refused(

@@ -9,11 +9,15 @@ use anyhow::{Context, Result, ensure};
 use edkv_server::backup::{self, Label, Reader};
 use edkv_wire::Version;
 
-/// A complete backup: one file for each shard of one cluster.
+use crate::text::list;
+
+/// A backup of one cluster, with one file for each shard.
 pub(super) struct Backup {
     /// Keyed by shard.
     files: BTreeMap<u32, PathBuf>,
     oldest: Label,
+    /// The shards that have no file, which the operator has accepted.
+    pub(super) missing: Vec<u32>,
     /// The checksum of all the chunks, in order.
     pub(super) checksum: u32,
     /// The oldest cluster version that can hold the keys.
@@ -22,7 +26,7 @@ pub(super) struct Backup {
 
 impl Backup {
     /// Reads and verifies the whole backup, so that damage or a missing shard is found before any node is changed.
-    pub(super) fn check(directory: &Path) -> Result<Self> {
+    pub(super) fn check(directory: &Path, may_lack_shards: bool) -> Result<Self> {
         let (name, mut files, mut labels) = (directory.display(), BTreeMap::new(), Vec::new());
         let mut version = Version::FIRST;
         for path in backup::list(directory).with_context(|| format!("cannot read the backup {name}"))? {
@@ -37,10 +41,17 @@ impl Backup {
         let oldest = oldest.with_context(|| format!("there is no backup in {name}"))?.clone();
         ensure!(labels.iter().all(|it| it.cluster_id == oldest.cluster_id), "{name} has backups of several clusters");
         let count = files.range(..oldest.shards).count();
-        ensure!(count == oldest.shards as usize, "{name} holds {count} of {} shards", oldest.shards);
+        let missing: Vec<_> = (0..oldest.shards).filter(|shard| !files.contains_key(shard)).collect();
+        ensure!(
+            missing.is_empty() || may_lack_shards,
+            "{name} holds {count} of {} shards, and lacks {}. Copy the missing files in from another backup of that \
+             cluster, or pass --allow-missing-shards to go on without those keys",
+            oldest.shards,
+            list(&missing)
+        );
         ensure!(count == files.len(), "{name} holds a backup of the meta group, which has no keys of yours");
 
-        let (unchecked, mut hasher) = (Self { files, oldest, checksum: 0, version }, crc32fast::Hasher::new());
+        let (unchecked, mut hasher) = (Self { files, oldest, missing, checksum: 0, version }, crc32fast::Hasher::new());
         unchecked.chunks().try_for_each(|chunk| chunk.map(|chunk| hasher.update(&chunk)))?;
         Ok(Self { checksum: hasher.finalize(), ..unchecked })
     }
@@ -62,6 +73,7 @@ impl fmt::Display for Backup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Label { cluster, cluster_id, unix_ms, .. } = &self.oldest;
         let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(*unix_ms));
-        write!(f, "a backup of cluster {cluster} ({cluster_id}) that was begun at {made}")
+        write!(f, "a backup of cluster {cluster} ({cluster_id}) that was begun at {made}")?;
+        if self.missing.is_empty() { Ok(()) } else { write!(f, ", WITHOUT the keys of its {}", list(&self.missing)) }
     }
 }

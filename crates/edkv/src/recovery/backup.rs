@@ -1,11 +1,12 @@
 //! `edkv backup`: writes a directory with one file for each shard, copied from followers while the cluster serves.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use edkv_client::Client;
 use edkv_log::{Disk, RealDisk, TempFile};
@@ -18,13 +19,15 @@ use tokio::time::sleep;
 use super::NodeConnection;
 use crate::cluster_status::{ClusterStatus, Replica};
 use crate::remote::{Exit, Remote, Report, line};
+use crate::text::{gather, list};
 
 /// How often to poll for a shard's leader while the shard has none.
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The directory to create. It appears only once the backup is complete
+    /// The directory to create. It appears only once the backup is complete. If some shards are down, the others are
+    /// saved in DIRECTORY.partial, and the exit code is 7
     directory: PathBuf,
     /// The most bytes to copy in a second
     #[arg(long, value_name = "SIZE", default_value = "50MiB")]
@@ -62,49 +65,69 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
 
     let cluster_status = ClusterStatus::take(&client, args.remote.timeout).await;
     let mut backup = Backup { args, client, temp_dir: &temp_dir, cluster_status, bytes: 0 };
-    // On failure, delete the temporary directory only if it is empty. Shards already saved may be the last copies.
-    let receipts = backup.save_all().await.inspect_err(|_| drop(fs::remove_dir(&temp_dir)))?;
-    let parent = RealDisk::existing(temp_dir.join(".."))?;
-    temp_file.publish(&parent, &*parent.open(temp_file.temporary_name())?)?;
+    let (receipts, failures) = backup.save_all().await;
     let (count, size) = (receipts.len(), HumanBytes(backup.bytes));
-    let text = line(format!("Saved {count} shards ({size}) in {}.", directory.display()));
-    let json = json!({ "directory": directory, "bytes": backup.bytes, "as_of": receipts });
-    Ok(Report { exit: Exit::Done, text, advice: String::new(), json })
+    let missing: Vec<u32> = failures.keys().copied().collect();
+    let why = gather(failures.into_iter()).map(|why| format!("cannot back up {why}")).collect::<Vec<_>>().join("\n");
+    if receipts.is_empty() {
+        fs::remove_dir(&temp_dir)?;
+        bail!(why);
+    }
+    let (exit, directory, text, advice) = if missing.is_empty() {
+        let parent = RealDisk::existing(temp_dir.join(".."))?;
+        temp_file.publish(&parent, &*parent.open(temp_file.temporary_name())?)?;
+        (Exit::Done, &directory, format!("Saved {count} shards ({size}) in {}.", directory.display()), String::new())
+    } else {
+        // The directory keeps its temporary name, so that no script takes it for a whole backup.
+        RealDisk::existing(temp_dir.join(".."))?.sync()?;
+        let (all, name, lacking) = (count + missing.len(), temp_dir.display(), list(&missing));
+        let text = format!("Saved {count} of {all} shards ({size}) in {name}. The backup LACKS {lacking}.");
+        (Exit::Degraded, &temp_dir, text, why)
+    };
+    let json = json!({ "directory": directory, "bytes": backup.bytes, "as_of": receipts, "missing_shards": missing });
+    Ok(Report { exit, text: line(text), advice, json })
 }
 
 impl Backup<'_> {
-    async fn save_all(&mut self) -> Result<Vec<Receipt>> {
-        let mut receipts = Vec::new();
-        for shard in ProgressBar::new(self.cluster_status.shards.into()).wrap_iter(0..self.cluster_status.shards) {
-            receipts.push(self.save(shard).await.with_context(|| format!("cannot back up shard {shard}"))?);
-        }
-        Ok(receipts)
-    }
-
-    /// Backs up one shard from a follower, or else from the leader. Retries until the timeout, to outlast a failover.
-    async fn save(&mut self, shard: u32) -> Result<Receipt> {
-        let (name, timeout) = (format!("shard-{shard:05}.{EXTENSION}"), self.args.remote.timeout);
-        let (mut failure, mut failing_since) = (anyhow!("nobody serves it; `edkv status` says why"), None);
+    /// Returns the receipts of the shards that were saved, and why each other shard was not. Failed shards are retried
+    /// together, until none has succeeded for the length of the timeout.
+    async fn save_all(&mut self) -> (Vec<Receipt>, BTreeMap<u32, String>) {
+        let (mut receipts, mut left) = (Vec::new(), Vec::from_iter(0..self.cluster_status.shards));
+        let (progress, timeout, mut failing_since) =
+            (ProgressBar::new(left.len() as u64), self.args.remote.timeout, None);
         loop {
-            if let Some(leader) = self.cluster_status.leader(shard) {
-                for source in
-                    self.cluster_status.replicas(shard).filter(|replica| !replica.state.serving).chain([leader])
-                {
-                    match self.copy(source, leader, &name).await {
-                        Ok((as_of, bytes)) => {
-                            self.bytes += bytes;
-                            return Ok(as_of);
-                        }
-                        Err(error) => failure = error,
+            let mut failures = BTreeMap::new();
+            for shard in left {
+                match self.save(shard).await {
+                    Ok((as_of, bytes)) => {
+                        self.bytes += bytes;
+                        receipts.push(as_of);
+                        progress.inc(1);
+                        failing_since = None;
                     }
+                    Err(error) => _ = failures.insert(shard, format!("{error:#}")),
                 }
             }
-            if failing_since.get_or_insert_with(Instant::now).elapsed() > timeout {
-                return Err(failure);
+            if failures.is_empty() || failing_since.get_or_insert_with(Instant::now).elapsed() > timeout {
+                receipts.sort_by_key(|receipt| receipt.shard);
+                return (receipts, failures);
             }
+            left = failures.into_keys().collect();
             sleep(POLL_EVERY).await;
             self.cluster_status = ClusterStatus::take(&self.client, timeout).await;
         }
+    }
+
+    /// Backs up one shard from a follower, or else from the leader.
+    async fn save(&self, shard: u32) -> Result<(Receipt, u64)> {
+        let name = format!("shard-{shard:05}.{EXTENSION}");
+        let leader = self.cluster_status.leader(shard).context("no leader serves; `edkv status` says why")?;
+        for follower in self.cluster_status.replicas(shard).filter(|replica| !replica.state.serving) {
+            if let Ok(copied) = self.copy(follower, leader, &name).await {
+                return Ok(copied);
+            }
+        }
+        self.copy(leader, leader, &name).await
     }
 
     /// Copies one replica to the file `name`. Returns the receipt that the backup is current to, and the backup's size.

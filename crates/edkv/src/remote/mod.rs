@@ -22,7 +22,8 @@ Exit codes:
   4  lost: a failover erased something that was asked about
   5  unknown: the write or the order may or may not take effect
   6  unavailable: nothing changed, and it is safe to try again
-  7  (status) every shard serves, but some node is down or not ready, or some copy is missing";
+  7  (status) every shard serves, but some node is down or not ready, or some copy is missing
+     (backup) some shards were saved, and the others are named";
 
 /// See [`EXIT_CODES`].
 #[derive(Clone, Copy)]

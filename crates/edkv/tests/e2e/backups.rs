@@ -7,11 +7,11 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, DiskFile, wait_for};
-use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, shard_of, slot};
 use serde_json::Value;
 
-use crate::support::{Records, Router, is_lost, ok, ready_to_lose, receipt, single, start};
+use crate::support::{Records, Router, bulk, is_lost, ok, ready_to_lose, receipt, single, start};
 
 /// Runs `edkv` with `answer` on stdin, checks that the exit code is `code`, and returns all the output.
 pub(crate) fn edkv(cluster: &Cluster, args: &[&str], answer: &str, code: i32) -> Result<String> {
@@ -54,6 +54,36 @@ fn a_backup_holds_no_speculation() -> Result<()> {
     let chunk = client.call(&["ED.BACKUP", "NEXT"])?;
     assert!(chunk.as_bytes().is_some_and(|bytes| bytes.ends_with(b"settled")), "{chunk:?}");
     assert_eq!(client.call(&["ED.BACKUP", "NEXT"])?, Reply::Nil);
+    Ok(())
+}
+
+#[test]
+fn a_backup_takes_the_shards_that_serve_and_is_never_taken_for_whole() -> Result<()> {
+    let cluster = start(edkv_lab::Options { nodes_per_zone: 2, ..single() })?;
+    let (records, down) = (Records::small(0..100), cluster.home_node(0));
+    Router::new(&cluster).save(&records)?;
+    let missing = down.serving()?;
+    assert_eq!(missing, [0, 2, 4]);
+    down.kill();
+
+    let printed = edkv(&cluster, &["backup", "saved", "--timeout=2s"], "", 7)?;
+    assert!(printed.contains("3 of 6 shards") && printed.contains("LACKS shards 0, 2, 4"), "{printed}");
+    assert!(!cluster.dir().join("saved").exists());
+    down.wipe_disk().and_then(|()| down.start())?;
+    wait_for("the node to listen", || down.status())?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--from=saved.partial", "--timeout=60s"], "", 1)?;
+    assert!(printed.contains("does not hold shard 0"), "{printed}");
+
+    let other = Cluster::start_uninitialized(single())?;
+    let from = format!("--from={}", text(&cluster.dir().join("saved.partial")));
+    let restore = ["init", "--cluster=cluster.toml", &from, "--allow-missing-shards"];
+    assert!(edkv(&other, &restore[..3], "", 1)?.contains("lacks shards 0, 2, 4"));
+    assert!(edkv(&other, &restore, "", 0)?.contains("WITHOUT the keys of its shards 0, 2, 4"));
+    let mut router = Router::new(&other);
+    for (key, value) in records.pairs() {
+        let is_missing = missing.contains(&shard_of(slot(key.as_bytes()), 6));
+        assert_eq!(router.call(&["GET", &key])?, if is_missing { Reply::Nil } else { bulk(&value) });
+    }
     Ok(())
 }
 
