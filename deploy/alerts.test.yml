@@ -266,3 +266,23 @@ tests:
             exp_annotations: { summary: "a0 does not answer" }
           - exp_labels: { job: edkv, instance: a1, severity: page }
             exp_annotations: { summary: "a1 does not answer" }
+
+  - name: a certificate nears its end, and its replacement is bad
+    interval: 1m
+    input_series:
+      # Fourteen days and ten minutes after the test begins.
+      - { series: 'edkv_certificate_expiry_timestamp_seconds{job="edkv", instance="a0", port="peer"}', values: 1210200x20 }
+      - { series: 'edkv_certificate_reload_failed{job="edkv", instance="a0", port="peer"}', values: 0 1 0 1x17 }
+    alert_rule_test:
+      - { alertname: EdkvCertificateExpiring, eval_time: 9m }
+      - { alertname: EdkvCertificateNotReloaded, eval_time: 7m }
+      - alertname: EdkvCertificateExpiring
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, port: peer, severity: ticket }
+            exp_annotations: { summary: "The peer certificate of a0 has less than 14 days left" }
+      - alertname: EdkvCertificateNotReloaded
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, port: peer, severity: ticket }
+            exp_annotations: { summary: "a0 cannot use the new files of its peer certificate" }

@@ -148,3 +148,16 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} holds more memory than max_memory"
+
+      - alert: EdkvCertificateExpiring
+        expr: edkv_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The {{ $labels.port }} certificate of {{ $labels.instance }} has less than 14 days left"
+
+      - alert: EdkvCertificateNotReloaded
+        expr: edkv_certificate_reload_failed == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the new files of its {{ $labels.port }} certificate"

@@ -1,10 +1,14 @@
 //! Passwords and TLS, for nodes and clients.
 //!
-//! A client has [`Credentials`]: a [`Password`], and a [`Connector`] that verifies a node's certificate. A node accepts
-//! TLS with an [`Acceptor`]. Between nodes, each end has both a connector and an acceptor, as [`PeerTls`]. Every
+//! A client has [`Credentials`]: a [`Password`], and a [`Connector`] that verifies a node's certificate. Every
 //! connection becomes a [`Stream`], so other code need not know whether the connection is encrypted.
+//!
+//! The feature `node` adds a node's side: a `NodeCertificate`, which follows its files, and `PeerTls` between nodes.
 
+#[cfg(feature = "node")]
+mod certificate;
 mod password;
+#[cfg(feature = "node")]
 mod peer;
 mod stream;
 mod tls;
@@ -14,10 +18,20 @@ use std::path::{Path, PathBuf};
 
 use tokio::net::TcpStream;
 
+#[cfg(feature = "node")]
+pub use certificate::NodeCertificate;
 pub use password::Password;
-pub use peer::{PeerTls, peer_name};
+#[cfg(feature = "node")]
+pub use peer::PeerTls;
 pub use stream::Stream;
 pub use tls::{Acceptor, Authorities, Connector, Identity};
+
+const PEER_SUFFIX: &str = ".edkv";
+
+/// The DNS name that a node's certificate must carry. The name is never resolved, so the node's address may change.
+pub fn peer_name(cluster: &str, node: &str) -> String {
+    format!("{node}.{cluster}{PEER_SUFFIX}")
+}
 
 /// What a client needs to connect. The default suits a cluster with no password and no TLS.
 #[derive(Clone, Debug, Default)]

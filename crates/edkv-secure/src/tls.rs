@@ -1,7 +1,7 @@
 //! Certificates from PEM files, and the two ends of a TLS handshake.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use rustls::crypto::{CryptoProvider, ring};
@@ -49,7 +49,6 @@ impl Authorities {
 /// A certificate, its chain up to an authority, and its private key.
 #[derive(Clone)]
 pub struct Identity {
-    pub(crate) path: PathBuf,
     pub(crate) key: Arc<CertifiedKey>,
 }
 
@@ -62,7 +61,7 @@ impl Identity {
         let secret = secret.map_err(|_| Error::new(key, "it holds no private key in PEM form"))?;
         let mismatch = |why| Error::new(key, format!("it is no key for {}: {why}", certificate.display()));
         let key = Arc::new(CertifiedKey::from_der(chain, secret, &provider()).map_err(mismatch)?);
-        Ok(Self { path: certificate.to_owned(), key })
+        Ok(Self { key })
     }
 
     fn resolver(&self) -> Arc<SingleCertAndKey> {

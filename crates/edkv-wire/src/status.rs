@@ -42,6 +42,8 @@ pub struct NodeStatus {
     pub checkpoint_bytes: u64,
     /// How far the node's wall clock is ahead of the majority of its shards' replicas. Negative if the clock is behind.
     pub clock_skew_ms: i64,
+    /// The certificates that the node shows.
+    pub certificates: Vec<CertificateStatus>,
     /// The node's disk space.
     pub disk: DiskStatus,
     /// The log's flushes.
@@ -62,6 +64,18 @@ pub struct NodeStatus {
     pub problems: Vec<String>,
     /// If the node leads the meta group: each node that is silent, or that automatic repair has drained.
     pub repairs: Vec<RepairStatus>,
+}
+
+/// The certificate in use at one of a node's ports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CertificateStatus {
+    /// `client` or `peer`.
+    pub port: String,
+    /// When the certificate, or any in its chain, expires. In Unix seconds.
+    pub expires_at: i64,
+    /// Why the files on disk are not the ones in use.
+    pub reload_problem: Option<String>,
 }
 
 /// What automatic repair is doing about one node.

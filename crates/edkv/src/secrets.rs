@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use edkv_secure::{Acceptor, Authorities, Connector, Credentials, Identity, Password, PeerTls};
+use edkv_secure::{Authorities, Connector, Credentials, NodeCertificate, Password, PeerTls};
 use edkv_server::Security;
 
 const PASSWORD: &str = "EDKV_PASSWORD";
@@ -64,7 +64,9 @@ impl SecurityFlags {
         let is_shared = |admin: &Password| data_passwords.iter().any(|data| data.matches(admin.reveal()));
         ensure!(!admin_passwords.iter().any(is_shared), "a password for administration must not be one for data too");
 
-        let client_tls = identity(&self.tls_cert, &self.tls_key)?.map(|identity| Acceptor::new(&identity, None));
+        let client_tls = self.tls_cert.as_deref().zip(self.tls_key.as_deref());
+        let client_tls =
+            client_tls.map(|(certificate, key)| NodeCertificate::for_clients(certificate, key)).transpose()?;
         let peer_tls = self.peer.load(node)?;
         Ok(Security { data_passwords, admin_passwords, client_tls, peer_tls, insecure: self.insecure })
     }
@@ -86,10 +88,10 @@ pub(crate) struct PeerFlags {
 
 impl PeerFlags {
     pub(crate) fn load(&self, node: &str) -> Result<Option<PeerTls>> {
-        let Some((identity, ca)) = identity(&self.peer_cert, &self.peer_key)?.zip(self.peer_ca.as_deref()) else {
+        let Self { peer_cert: Some(certificate), peer_key: Some(key), peer_ca: Some(ca) } = self else {
             return Ok(None);
         };
-        Ok(Some(PeerTls::new(node, &identity, &Authorities::load(ca)?)?))
+        Ok(Some(PeerTls::load(node, certificate, key, ca)?))
     }
 
     /// Passes these flags to `command`, and removes the passwords from its environment.
@@ -100,11 +102,6 @@ impl PeerFlags {
         }
         command.env_remove(PASSWORD).env_remove(ADMIN_PASSWORD);
     }
-}
-
-pub(crate) fn identity(certificate: &Option<PathBuf>, key: &Option<PathBuf>) -> Result<Option<Identity>> {
-    let paths = certificate.as_deref().zip(key.as_deref());
-    Ok(paths.map(|(certificate, key)| Identity::load(certificate, key)).transpose()?)
 }
 
 /// Loads the passwords in `file`, or else the single password in the environment `variable`.

@@ -50,9 +50,14 @@ impl Authority {
 
     /// Signs a certificate that expired long ago.
     pub fn issue_expired(&self, name: &str) -> Result<Issued> {
+        self.issue_until(name, 2020)
+    }
+
+    /// Signs a certificate that expires when `year` begins.
+    pub fn issue_until(&self, name: &str, year: i32) -> Result<Issued> {
         let mut params = CertificateParams::new([name.to_owned()])?;
-        params.not_after = date_time_ymd(2020, 1, 1);
-        self.sign(&format!("expired-{name}"), params)
+        params.not_after = date_time_ymd(year, 1, 1);
+        self.sign(&format!("until-{year}-{name}"), params)
     }
 
     fn sign(&self, stem: &str, mut params: CertificateParams) -> Result<Issued> {
@@ -63,7 +68,8 @@ impl Authority {
         Ok(issued)
     }
 
-    fn files(&self, stem: &str) -> Issued {
+    /// The files that [`Authority::issue`] writes for this name.
+    pub fn files(&self, stem: &str) -> Issued {
         Issued { certificate: self.dir.join(format!("{stem}.pem")), key: self.dir.join(format!("{stem}.key")) }
     }
 }

@@ -32,6 +32,7 @@ use crate::client::{ClientPool, accept_clients};
 use crate::clock;
 use crate::commands::Context;
 use crate::memory::{Memory, monitor_for_ever};
+use crate::net::security::reload_for_ever;
 use crate::observe::metrics::Metrics;
 use crate::observe::status::StatusReporter;
 use crate::observe::{audit, http};
@@ -69,6 +70,9 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
         // process.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         tokio::spawn(audit::count_suppressed());
+        for (port, certificate) in options.security.certificates() {
+            tokio::spawn(reload_for_ever(port, certificate.clone()));
+        }
         let mut listeners = Listeners::default();
         let placement = tokio::select! {
             found = find_cluster(&options, &mut listeners) => found?,
@@ -130,7 +134,8 @@ fn start(
     let Listeners { client: Some(client_listener), peer: Some(peer_listener), http: http_listener } = listeners else {
         unreachable!("every node has a client address and a peer address")
     };
-    let reporter = leak(StatusReporter { host, memory: memory.clone(), disk, log, metrics });
+    let reporter =
+        leak(StatusReporter { host, security: security.clone(), memory: memory.clone(), disk, log, metrics });
     let (started_at, run_id) = (clock::now().time, clock::entropy());
     let context = leak(Context { host, security, memory: memory.clone(), metrics, reporter, started_at, run_id });
     tokio::spawn(peer::accept_peers(cluster, peer_listener, peer_threads));

@@ -1,8 +1,12 @@
 //! Who may connect, and what each may do.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use edkv_secure::{Acceptor, Password, PeerTls};
+use edkv_secure::{NodeCertificate, Password, PeerTls};
+
+/// How often the certificates' files are read. Polling needs no signal from whatever renews them.
+const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
 /// A node's passwords and TLS settings. The default has none, and is safe only on loopback.
 #[derive(Clone, Default)]
@@ -12,7 +16,7 @@ pub struct Security {
     /// Any of these lets a client change the cluster, back it up or empty it, but not run commands on keys.
     pub admin_passwords: Vec<Password>,
     /// If set, clients must use TLS.
-    pub client_tls: Option<Acceptor>,
+    pub client_tls: Option<NodeCertificate>,
     /// If set, nodes authenticate each other with certificates.
     pub peer_tls: Option<PeerTls>,
     /// Whether a port without authentication may listen beyond loopback.
@@ -45,6 +49,12 @@ impl Port {
 }
 
 impl Security {
+    /// The node's certificates, each with the port that shows it.
+    pub(crate) fn certificates(&self) -> impl Iterator<Item = (Port, &NodeCertificate)> {
+        let peer = self.peer_tls.iter().map(|tls| (Port::Peer, tls.certificate()));
+        self.client_tls.iter().map(|certificate| (Port::Client, certificate)).chain(peer)
+    }
+
     /// The rights of a client that has given no password. Setting either kind of password closes the admin commands.
     pub(crate) fn unauthenticated_rights(&self) -> Rights {
         let data = self.data_passwords.is_empty();
@@ -67,5 +77,18 @@ impl Security {
             Port::Peer => self.peer_tls.is_none().then_some("--peer-cert, --peer-key and --peer-ca"),
         };
         missing.filter(|_| !self.insecure && !address.ip().to_canonical().is_loopback())
+    }
+}
+
+/// Keeps `certificate` up to date with its files, and logs each change and each new problem.
+pub(crate) async fn reload_for_ever(port: Port, certificate: NodeCertificate) {
+    loop {
+        tokio::time::sleep(RELOAD_EVERY).await;
+        let (port, reloading, known_problem) = (port.name(), certificate.clone(), certificate.problem());
+        if tokio::task::spawn_blocking(move || reloading.reload()).await.unwrap_or(false) {
+            tracing::info!("loaded a new {port} certificate");
+        } else if let Some(problem) = certificate.problem().filter(|it| Some(it) != known_problem.as_ref()) {
+            tracing::error!("keeping the earlier {port} certificate: {problem}");
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use edkv_wire::status::{NodeStatus, RepairStatus, ReplicaStatus, Timings};
+use edkv_wire::status::{CertificateStatus, NodeStatus, RepairStatus, ReplicaStatus, Timings};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType::{self, Counter as COUNTER, Gauge as GAUGE};
@@ -60,6 +60,11 @@ const OF_THE_NODE: [Metric<NodeStatus>; 25] = [
 fn sum_repairs(node: &NodeStatus, figure: fn(&RepairStatus) -> u64) -> f64 {
     node.repairs.iter().map(figure).sum::<u64>() as f64
 }
+
+const OF_EACH_CERTIFICATE: [Metric<CertificateStatus>; 2] = [
+    ("certificate_expiry_timestamp_seconds", GAUGE, "When the one in use expires", |it| it.expires_at as f64),
+    ("certificate_reload_failed", GAUGE, "1 if its new files cannot be used", |it| it.reload_problem.is_some().into()),
+];
 
 const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 17] = [
     ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),
@@ -204,6 +209,10 @@ impl Collector for StatusCollector {
         let Self(node) = self;
         for (name, kind, help, read) in OF_THE_NODE {
             encode(&mut encoder, (name, kind, help), [(Vec::new(), read(node))])?;
+        }
+        for (name, kind, help, read) in OF_EACH_CERTIFICATE {
+            let samples = node.certificates.iter().map(|it| (vec![("port", it.port.clone())], read(it)));
+            encode(&mut encoder, (name, kind, help), samples)?;
         }
         let shard = |replica: &ReplicaStatus| ("shard", replica.shard.to_string());
         for (name, kind, help, read) in OF_EACH_REPLICA {

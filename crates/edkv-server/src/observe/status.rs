@@ -5,13 +5,14 @@ use edkv_cluster::NodeState;
 use edkv_core::rebalance::repair_status;
 use edkv_core::replica::Shard;
 use edkv_wire::Versions;
-use edkv_wire::status::{NodeStatus, ReplicaStatus};
+use edkv_wire::status::{CertificateStatus, NodeStatus, ReplicaStatus};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::metrics::Metrics;
 use crate::clock;
 use crate::memory::Memory;
+use crate::net::security::Security;
 use crate::state::{DiskSpace, LocalHost, LogQueue};
 
 /// The disk counts as stalled when a write has waited for this many leases.
@@ -19,6 +20,7 @@ const LEASES_FOR_A_FLUSH: u32 = 10;
 
 pub(crate) struct StatusReporter {
     pub(crate) host: LocalHost,
+    pub(crate) security: Security,
     pub(crate) memory: Arc<Memory>,
     pub(crate) disk: &'static DiskSpace,
     pub(crate) log: &'static LogQueue,
@@ -57,7 +59,15 @@ impl StatusReporter {
         NodeStatus {
             cluster: self.host.cluster.name.clone(),
             cluster_id: Some(placement.cluster_id.to_string()),
-            problems: self.host.cluster.foreign_callers.problems(),
+            problems: self
+                .host
+                .cluster
+                .foreign_callers
+                .problems()
+                .into_iter()
+                .chain(self.certificate_problems())
+                .collect(),
+            certificates: self.certificates().collect(),
             repairs: repair_status(&self.host),
             node: self.host.cluster.me.id.clone(),
             release: env!("CARGO_PKG_VERSION").to_owned(),
@@ -87,6 +97,25 @@ impl StatusReporter {
             copies: placement.copies(),
             replicas: self.host.replicas.each_shard(describe).collect(),
         }
+    }
+
+    fn certificates(&self) -> impl Iterator<Item = CertificateStatus> {
+        self.security.certificates().map(|(port, certificate)| CertificateStatus {
+            port: port.name().to_owned(),
+            expires_at: certificate.expires_at(),
+            reload_problem: certificate.problem(),
+        })
+    }
+
+    fn certificate_problems(&self) -> impl Iterator<Item = String> {
+        self.certificates().flat_map(|CertificateStatus { port, expires_at, reload_problem }| {
+            let has_expired = expires_at < (clock::now().unix_ms / 1000) as i64;
+            let expired = has_expired
+                .then(|| format!("the {port} certificate has expired, so new connections fail; replace its files"));
+            expired
+                .into_iter()
+                .chain(reload_problem.map(|why| format!("the earlier {port} certificate stays in use: {why}")))
+        })
     }
 
     /// The largest difference between this node's wall clock and the time of any of its groups.

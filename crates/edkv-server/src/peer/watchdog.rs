@@ -46,6 +46,8 @@ pub fn run_watchdog(tls: Option<PeerTls>) -> io::Result<()> {
             while parent_id() == node {
                 sleep(PARENT_POLL_INTERVAL).await;
             }
+            // The certificate may have been renewed since the node started.
+            tls.iter().for_each(|tls| _ = tls.certificate().reload());
             deliver_all(notice, tls).await;
         };
         Ok(timeout(lease, execute).await?)

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::pipeline::{Pipeline, RateLimit, SILENCE_LIMIT};
 use super::value::time_ms;
 use crate::remote::address;
-use crate::secrets::{identity, passwords};
+use crate::secrets::passwords;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The source")]
@@ -132,7 +132,8 @@ impl Login {
     fn load(flags: &SourceFlags) -> Result<Self> {
         let password = passwords(flags.from_password_file.as_deref(), "EDKV_FROM_PASSWORD")?.into_iter().next();
         ensure!(password.is_some() || flags.from_user.is_none(), "--from-user needs --from-password-file");
-        let own: Option<Identity> = identity(&flags.from_tls_cert, &flags.from_tls_key)?;
+        let own = flags.from_tls_cert.as_deref().zip(flags.from_tls_key.as_deref());
+        let own = own.map(|(certificate, key)| Identity::load(certificate, key)).transpose()?;
         let authorities = flags.from_tls_ca.as_deref().map(Authorities::load).transpose()?;
         let tls = authorities.map(|authorities| Connector::new(&authorities, own.as_ref()));
         Ok(Self { user: flags.from_user.clone(), password, tls })

@@ -6,6 +6,7 @@ mod bad_input;
 mod bad_start;
 mod bench;
 mod catch_up;
+mod certificates;
 mod changes;
 mod client;
 mod client_feed;

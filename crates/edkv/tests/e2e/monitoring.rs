@@ -29,7 +29,7 @@ fn promtool_accepts_the_alert_rules_and_each_fires_when_it_should() -> Result<()
 
 #[test]
 fn every_metric_in_the_alert_rules_exists() -> Result<()> {
-    let metrics = start(small())?.home_node(0).metrics()?;
+    let metrics = start(Options { secure: true, ..small() })?.home_node(0).metrics()?;
     let rules = std::fs::read_to_string(format!("{MONITORING}/alerts.yml"))?;
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for name in words.filter(|word| word.starts_with("edkv_")) {
