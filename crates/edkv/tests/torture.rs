@@ -80,7 +80,9 @@ scenarios![
     home,
     upgrade,
     upgrade_crashes,
+    certificates,
     backup,
+    partial_backup,
     restore,
     recover
 ];

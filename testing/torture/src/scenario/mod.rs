@@ -3,9 +3,10 @@
 //! A scenario is a script that injects faults through a `Harness`, and states what it expects beyond the promises. The
 //! scripts are grouped by target: `processes`, `network`, `disks`, `clocks`, `leaders`, and `changes` to the cluster's
 //! nodes. Those in `recovery` back up, restore and recover the cluster. In `greed`, other clients cause the trouble.
-//! In `upgrade`, the nodes run two builds.
+//! In `upgrade`, the nodes run two builds, and in `certificates` their files change under them.
 
 mod aim;
+mod certificates;
 mod changes;
 mod clocks;
 mod disks;
@@ -42,7 +43,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 30] = [
+pub static ALL: [Scenario; 32] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("death-notice", "Nodes are killed, and their watchdogs tell the others", processes::death_notice),
@@ -92,7 +93,15 @@ pub static ALL: [Scenario; 30] = [
         upgrade::crashes,
     )
     .starting_on_previous_build(),
+    Scenario::new(
+        "certificates",
+        "Certificates are spoilt and renewed, while other nodes restart",
+        certificates::renew,
+    )
+    .arranged(certificates::for_renewals),
     Scenario::new("backup", "Backups are taken while the tool or a node is killed", recovery::backup),
+    Scenario::new("partial-backup", "A backup is taken while some shards have no quorum", recovery::partial_backup)
+        .arranged(recovery::for_partial_backup),
     Scenario::new("restore", "A recovery from a backup meets a crash and a power cut", recovery::restore),
     Scenario::new("recover", "A lost quorum is recovered, and an old replica returns", recovery::recover),
 ];

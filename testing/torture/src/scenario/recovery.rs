@@ -12,7 +12,7 @@ use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
 use edkv_wire::resp::Reply;
 use edkv_wire::{Receipt, key_for_shard};
 
-use super::Harness;
+use super::{Harness, Setup};
 use crate::record::WithoutMajority;
 use crate::report::Line;
 
@@ -46,6 +46,47 @@ pub(super) fn backup(harness: &mut Harness) -> Result<()> {
     let outcome = Tool::start(&other, &restore)?.finish();
     other.wait_ready().with_context(|| format!("the second init gave {outcome:?}"))?;
     early.expect_kept(harness, &other, true, "Another cluster restores all that was synced before the backup")
+}
+
+pub(super) fn for_partial_backup(setup: &mut Setup) {
+    (setup.cluster.nodes_per_zone, setup.cluster.repair_after) = (2, None);
+}
+
+/// The backup must name exactly the shards that have no quorum, and must hold all that the other shards had synced.
+pub(super) fn partial_backup(harness: &mut Harness) -> Result<()> {
+    let (cluster, replicas) = (harness.cluster, harness.cluster.file().replicas);
+    let (early, victims) =
+        (DurablePuts::make(cluster, "early")?, Vec::from_iter(cluster.replicas(0).take(replicas / 2 + 1)));
+    let is_down =
+        |shard: &u32| victims.iter().all(|victim| cluster.replicas(*shard).any(|node| node.id() == victim.id()));
+    let (down, up): (Vec<u32>, Vec<u32>) = (0..cluster.file().shards).partition(is_down);
+    victims.iter().try_for_each(|node| harness.kill(node))?;
+    let back_up = || {
+        up.iter().try_for_each(|&shard| cluster.wait_for_leader(shard).map(drop))?;
+        wait_until("the other shards to stop", || Ok(down.iter().all(|&shard| cluster.leader(shard).is_none())))?;
+        let output = cluster.tool(&["backup", "saved", "--json"])?.output()?;
+        let said = String::from_utf8_lossy(&output.stdout);
+        let names_them = said.contains(&format!(r#""missing_shards":{down:?}"#).replace(' ', ""));
+        ensure!(output.status.code() == Some(7) && names_them, "{down:?} are down, and {}: {said}", output.status);
+        Ok(())
+    };
+    harness.record_fault(
+        "A majority of some shards is killed, and a backup runs".to_owned(),
+        WithoutMajority::Nobody,
+        back_up,
+    )?;
+    harness.revive()?;
+
+    let other = Cluster::start_uninitialized(Options { dir: None, ..cluster.options().clone() })?;
+    let from = format!("--from={}", cluster.dir().join("saved.partial").display());
+    ensure!(other.init(&[&from]).is_err(), "a backup that lacks shards passes for a whole one");
+    other.init(&[&from, "--allow-missing-shards"])?;
+    let is_restored =
+        |shard: &&u32| call(&other, **shard, &["GET", &early.0[**shard as usize].0]).is_ok_and(|it| it != Reply::Nil);
+    let (found, all) = (up.iter().filter(is_restored).count(), up.len());
+    harness
+        .expect(move |_| Line::new("The shards that served are restored", found == all, format!("{found} of {all}")));
+    Ok(())
 }
 
 /// Most disks are lost. A recovery from a backup is interrupted by a crash and by a power loss, and is then run again.
