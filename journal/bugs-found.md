@@ -1005,3 +1005,9 @@ use `HSCAN`. Now a step also ends at 1 MiB of reply. Found by `edkv import`'s ve
 `a_write_that_even_the_reserve_cannot_take_waits_unconfirmed` hangs the disk, sends a put, and waits for the put to reach the log's file. Since `9d28ccbd`, a node flushes its commit index after
 a large commit. On a busy machine that flush was the one that hung, so the put was never written, and the test timed out before it had checked anything: in over half of the runs, twelve at a time.
 The last frame in such a run's log was the commit index. The node was right. The test now makes one small durable put first, which leaves the log idle. Its faults and checks are unchanged.
+
+## Storage and peers: data of a newer build passed for damage, or was skipped
+
+An older build would have set a newer checkpoint aside as damaged, overwritten a newer marker, dropped an unknown log entry as a torn write, and ignored an unknown message.
+[One cluster version](one-cluster-version.md) has the whole list. Found by reading every decoder, before any release could meet them. Held by
+`a_newer_format_is_refused_and_not_taken_for_damage`, `an_unknown_entry_is_refused_and_not_taken_for_a_torn_write`, and the end-to-end tests in `upgrades.rs`.
