@@ -134,6 +134,16 @@ impl Spec {
         fixed.chain(&args[self.more_keys.map_or(0..0, |positions| positions(args))]).copied()
     }
 
+    /// How many [keys](Self::keys) there are. `args` need not suit the arity.
+    #[inline]
+    pub(crate) fn count_keys(&self, args: &[&[u8]]) -> usize {
+        match (self.last_key, self.more_keys) {
+            (1, None) => 1,
+            _ if fits_arity(self.arity, args.len()) => self.keys(args).count(),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn run(&self, transaction: &mut Transaction, args: &[&[u8]], out: &mut Writer) -> Result {
         if !fits_arity(self.arity, args.len()) {
             return Err(Error::arity(self.name));

@@ -91,8 +91,9 @@ pub struct Transaction<'a> {
     /// The record of the last string written. If that is the only change, the record is also the effect.
     last_string: Option<Effect>,
     abort: Option<Abort>,
-    /// Whether the running command is a read. Only those count in `lookups`.
-    is_reading: bool,
+    /// How many more of the running command's lookups count in `lookups`: one for each key of a read, which may look
+    /// a key up again, and none for a write.
+    lookups_to_count: usize,
     lookups: Lookups,
 }
 
@@ -115,7 +116,7 @@ impl<'a> Transaction<'a> {
             has_stored_value: false,
             last_string: None,
             abort: None,
-            is_reading: false,
+            lookups_to_count: 0,
             lookups: Lookups::default(),
         }
     }
@@ -125,7 +126,7 @@ impl<'a> Transaction<'a> {
         if self.is_aborted() {
             return;
         }
-        self.is_reading = !spec.writes;
+        self.lookups_to_count = if spec.writes { 0 } else { spec.count_keys(args) };
         let paid = self.pay(work::COMMAND + args.len() * work::ARGUMENT).map_err(Error::from);
         match paid.and_then(|()| spec.run(self, args, out)).and_then(|()| Ok(self.check_reply(out)?)) {
             Ok(()) => {}
@@ -252,7 +253,8 @@ impl<'a> Transaction<'a> {
             self.write(Change::delete(key.bytes))?;
         }
         let record = self.keyspace.table.get(key);
-        if self.is_reading {
+        if self.lookups_to_count > 0 {
+            self.lookups_to_count -= 1;
             self.lookups += Lookups { hits: record.is_some().into(), misses: record.is_none().into() };
         }
         Ok(record)

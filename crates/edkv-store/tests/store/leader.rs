@@ -151,7 +151,9 @@ pub(crate) fn contents(store: &mut Store) -> Contents {
         let expires_at = read("PEXPIRETIME", &key).as_int();
         (key, (value, expires_at))
     };
-    keys.into_iter().map(entry).collect()
+    let contents: Contents = keys.into_iter().map(entry).collect();
+    assert_eq!(contents.values().filter(|(_, expires_at)| expires_at.is_some()).count(), store.expiring());
+    contents
 }
 
 pub(crate) fn chunks(mut snapshot: Snapshot) -> Vec<Vec<u8>> {
