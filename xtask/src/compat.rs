@@ -22,6 +22,7 @@ const PACKAGES: &[Package] = &[
     Package { name: "php-cli", probe: "php --version" },
     Package { name: "php-redis", probe: "php --ri redis" },
     Package { name: "prometheus", probe: "promtool --version" },
+    Package { name: "prometheus-redis-exporter", probe: "prometheus-redis-exporter --version" },
     Package { name: "python3-venv", probe: "python3 -c 'import ensurepip'" },
     Package { name: "tcl", probe: "command -v tclsh" },
 ];

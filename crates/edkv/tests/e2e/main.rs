@@ -35,6 +35,7 @@ mod library_defaults;
 mod marker;
 mod memory;
 mod monitoring;
+mod monitoring_tools;
 mod one_core;
 mod python;
 mod reaching;

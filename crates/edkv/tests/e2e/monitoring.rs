@@ -10,7 +10,7 @@ use edkv_wire::key_for_shard;
 
 use crate::support::{Router, is_lost, is_refusal, led_by_a0, receipt, small, start, wait_until};
 
-const MONITORING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+pub(crate) const MONITORING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
 fn wait_until_positive(nodes: &[&Node], sample: &str) -> Result<()> {
     let is_positive = |node: &&Node| node.metric(sample).is_ok_and(|value| value > 0.0);

@@ -17,7 +17,7 @@ const TAGS: &str =
 /// How many tests Redis itself passes, with the same options.
 const REDIS_PASSES: usize = 582;
 
-fn run(command: &mut Command) -> Result<String> {
+pub(crate) fn run(command: &mut Command) -> Result<String> {
     let output = command.output()?;
     let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     ensure!(output.status.success(), "{command:?} failed: {text}");
@@ -25,7 +25,7 @@ fn run(command: &mut Command) -> Result<String> {
 }
 
 /// One of Redis's programs, pointed at `a0`.
-fn tool(name: &str, cluster: &Cluster) -> Command {
+pub(crate) fn tool(name: &str, cluster: &Cluster) -> Command {
     let (mut command, address) = (Command::new(name), cluster.node("a0").addresses().client);
     command.args(["-h", &address.ip().to_string(), "-p", &address.port().to_string()]);
     command
