@@ -345,8 +345,8 @@ impl Session {
         // A command that left a gap has no reply at `start`. Its error, if any, is counted when the gap is filled.
         if self.replies.gaps_left() == gaps && is_error(self.out(), start) {
             self.counting.count_error(command, &self.replies.tail().as_bytes()[start..]);
-        } else if !self.is_blocked {
-            self.counting.count_call(self.counting.command);
+        } else if let Some(command) = command.filter(|_| !self.is_blocked) {
+            self.counting.count_call(command.name);
         }
     }
 

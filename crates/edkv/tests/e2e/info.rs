@@ -123,6 +123,12 @@ fn each_command_counts_once_under_load() -> Result<()> {
     };
     let outcomes = std::thread::scope(|scope| {
         let threads: Vec<_> = (0..16).map(|number| scope.spawn(move || work(number))).collect();
+        let (mut watcher, mut seen) = (cluster.node("a0").connect()?, 0.0);
+        while !threads.iter().all(|thread| thread.is_finished()) {
+            pipeline(&mut watcher, &["CLIENT LIST", "SLOWLOG GET"])?;
+            let total = figures(&mut watcher)?["total_commands_processed"];
+            assert!(total > std::mem::replace(&mut seen, total), "a count went back");
+        }
         threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect::<Result<Vec<_>>>()
     })?;
     let [accepted, refused] = [0, 1].map(|place| outcomes.iter().map(|it| it[place]).sum());
