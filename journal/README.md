@@ -136,6 +136,7 @@ Each page begins where the one before fell short.
 - [Feeding ten times the load](feeding-ten-times-the-load.md): three million requests a second, with no task for each.
 - [The core that the disk interrupts](the-core-that-the-disk-interrupts.md): the load keeps off it, and the floor polls.
 - [How much is the machine](how-much-is-the-machine.md): the same code on a busy host and a quiet one, and a gain that we had overstated.
+- [Counting commands](counting-commands.md): once for each run of a session, with the clock reads that were there already.
 - [A thousand nodes on one machine](a-thousand-nodes-on-one-machine.md): what an idle node costs, a relay that starved, and elections on slow disks.
 
 ## Checking the promises

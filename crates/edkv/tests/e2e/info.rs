@@ -225,7 +225,10 @@ fn a_long_list_of_clients_is_paced_and_refused_inside_multi() -> Result<()> {
     let mut clients = (0..150).map(|_| node.connect()).collect::<Result<Vec<_>>>()?;
     wait_until("every client", || Ok(text(&mut clients[0], "CLIENT LIST")?.lines().count() == 150))?;
     let replies = pipeline(&mut clients[0], &["MULTI", "UNWATCH", "CLIENT LIST", "EXEC", "ECHO next"])?;
-    assert!(matches!(replies[3].as_array(), Some([_, Reply::Error(_)])), "{replies:?}");
+    assert!(
+        matches!(replies[3].as_array(), Some([_, Reply::Error(error)]) if error.to_string().contains("too long")),
+        "{replies:?}"
+    );
     assert_eq!(replies[4], bulk("next"));
     Ok(())
 }
