@@ -27,7 +27,9 @@ pub(super) struct Counting {
     pub(super) thread: &'static ThreadCounts,
     /// The name of the running command, or else of the latest.
     pub(super) command: &'static str,
-    /// This run's calls of each command. Bounded by the table of commands.
+    /// This run's latest calls in a row, all of `command`.
+    streak: u64,
+    /// This run's earlier calls of each command. Bounded by the table of commands.
     calls: SmallVec<[(&'static str, u64); 2]>,
     pub(super) lookups: Lookups,
     /// When the next command to finish was first tried, if that command is timed alone.
@@ -41,15 +43,31 @@ pub(super) struct Counting {
 impl Counting {
     pub(super) fn new(thread: &'static ThreadCounts) -> Self {
         let (calls, lookups, started, last_request, is_blocked) = Default::default();
-        Self { thread, command: "NULL", calls, lookups, started, last_request, is_blocked }
+        Self { thread, command: "NULL", streak: 0, calls, lookups, started, last_request, is_blocked }
     }
 
     #[inline]
-    pub(super) fn count_call(&mut self, name: &'static str) {
-        match self.calls.iter_mut().find(|(known, _)| std::ptr::eq(*known, name)) {
-            Some((_, calls)) => *calls += 1,
-            None => self.calls.push((name, 1)),
+    pub(super) fn begin_command(&mut self, name: &'static str) {
+        if !std::ptr::eq(name, self.command) {
+            self.end_streak();
+            self.command = name;
         }
+    }
+
+    #[inline(never)]
+    fn end_streak(&mut self) {
+        let (name, streak) = (self.command, std::mem::take(&mut self.streak));
+        match self.calls.iter_mut().find(|(known, _)| std::ptr::eq(*known, name)) {
+            Some((_, calls)) => *calls += streak,
+            None if streak > 0 => self.calls.push((name, streak)),
+            None => {}
+        }
+    }
+
+    /// Counts a call of the running command.
+    #[inline]
+    pub(super) fn count_call(&mut self) {
+        self.streak += 1;
     }
 
     /// Counts a request that was answered at once with the encoded error `reply`.
@@ -61,7 +79,7 @@ impl Counting {
             Some(command) if REJECTIONS.contains(&kind) => counts.command(command.name).rejected += 1,
             Some(command) => {
                 counts.command(command.name).failed += 1;
-                self.count_call(command.name);
+                self.count_call();
             }
             None => {}
         }
@@ -101,6 +119,15 @@ impl Session {
     /// Call after each try of the request at `offset` of `input`.
     #[inline]
     pub(super) fn time_request(&mut self, input: &[u8], offset: usize) {
+        if self.is_blocked || self.counting.started.is_some() {
+            self.time_alone(&input[offset..]);
+        } else {
+            self.counting.last_request = Some(offset);
+        }
+    }
+
+    #[cold]
+    fn time_alone(&mut self, input: &[u8]) {
         self.counting.last_request = None;
         if self.awaits_changes() {
             // As in Redis, the time for which `XREAD` blocks does not make it slow.
@@ -108,9 +135,7 @@ impl Session {
         } else if self.is_blocked {
             self.counting.started.get_or_insert(self.now.time);
         } else if let Some(started) = self.counting.started.take() {
-            self.log_if_slow(&input[offset..], clock::now().time - started);
-        } else {
-            self.counting.last_request = Some(offset);
+            self.log_if_slow(input, clock::now().time - started);
         }
     }
 
@@ -131,11 +156,17 @@ impl Session {
     /// Lets other threads see this run's counts, and this session's state.
     #[inline]
     pub(super) fn publish_counts(&mut self, input_bytes: usize, took: Duration) {
-        let Counting { thread, command, calls, lookups, is_blocked, .. } = &mut self.counting;
-        let nanos_each = took.as_nanos() as u64 / calls.iter().map(|(_, calls)| calls).sum::<u64>().max(1);
-        let mut counts = thread.lock();
-        for &(name, calls) in &std::mem::take(calls) {
-            counts.count_calls(name, calls, calls * nanos_each, self.now.time);
+        let Counting { thread, command, streak, calls, lookups, is_blocked, .. } = &mut self.counting;
+        let (streak, mut nanos, mut counts) = (std::mem::take(streak), took.as_nanos() as u64, thread.lock());
+        if !calls.is_empty() {
+            let nanos_each = nanos / (streak + calls.iter().map(|(_, calls)| calls).sum::<u64>());
+            for (name, calls) in std::mem::take(calls) {
+                counts.count_calls(name, calls, calls * nanos_each, self.now.time);
+            }
+            nanos = streak * nanos_each;
+        }
+        if streak > 0 {
+            counts.count_calls(command, streak, nanos, self.now.time);
         }
         counts.lookups += std::mem::take(lookups);
         counts.input_bytes += input_bytes as u64;

@@ -329,7 +329,7 @@ impl Session {
         }
         let (found, start, gaps) = (table::find(args), self.out().len(), self.replies.gaps_left());
         let command = found.as_ref().ok().copied();
-        self.counting.command = command.map_or("NULL", |command| command.name);
+        self.counting.begin_command(command.map_or("NULL", |command| command.name));
         let outcome = match found.and_then(|command| self.check_rights(command)) {
             Ok(command) if self.transaction.is_open() && !command.has(table::IMMEDIATE) => self.enqueue(command, args),
             Ok(command) => self.execute_command(command, args),
@@ -345,8 +345,8 @@ impl Session {
         // A command that left a gap has no reply at `start`. Its error, if any, is counted when the gap is filled.
         if self.replies.gaps_left() == gaps && is_error(self.out(), start) {
             self.counting.count_error(command, &self.replies.tail().as_bytes()[start..]);
-        } else if let Some(command) = command.filter(|_| !self.is_blocked) {
-            self.counting.count_call(command.name);
+        } else if command.is_some() && !self.is_blocked {
+            self.counting.count_call();
         }
     }
 
