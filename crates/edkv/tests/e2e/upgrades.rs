@@ -10,7 +10,7 @@ use std::{env, fs};
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::AdminOp;
 use edkv_core::framing;
-use edkv_lab::{Build, Cluster, Node, Options, wait_for};
+use edkv_lab::{Build, Cluster, Node, Options, wait_for, wait_until};
 use edkv_wire::Version;
 use edkv_wire::resp::Reply;
 use serde_json::Value;
@@ -164,7 +164,24 @@ fn a_new_cluster_starts_at_the_newest_version_that_all_its_nodes_have() -> Resul
 
 #[test]
 #[ignore = "cargo xtask torture"]
-fn the_previous_build_stops_at_whatever_it_cannot_read() -> Result<()> {
+fn the_previous_build_stops_at_a_finalized_cluster_with_sorted_sets() -> Result<()> {
+    check_previous_build_stops_after(save_a_sorted_set, "a change of kind 6")
+}
+
+#[test]
+#[ignore = "cargo xtask torture"]
+fn the_previous_build_stops_at_a_finalized_cluster_with_a_feed() -> Result<()> {
+    let keep_a_feed = |cluster: &Cluster| {
+        edkv(cluster, &KEEP_A_FEED, "", 0)?;
+        let mut router = Router::new(cluster);
+        wait_until("the feed to start", || Ok(router.call(&["ED.FEED", "drivers"])?.as_array().is_some()))?;
+        router.call(&["SET", "drivers", "ann"]).map(drop)
+    };
+    check_previous_build_stops_after(keep_a_feed, "a change of kind 7")
+}
+
+/// `use_feature` must write the key `drivers` last. `in_log` is what the previous build must say about the log.
+fn check_previous_build_stops_after(use_feature: fn(&Cluster) -> Result<()>, in_log: &str) -> Result<()> {
     let cluster = Cluster::start(Options { previous: Some(previous()?), spares_per_zone: 1, ..small() })?;
     let (c0, records) = (cluster.node("c0"), Records::small(0..100));
     Router::new(&cluster).save(&records)?;
@@ -174,9 +191,8 @@ fn the_previous_build_stops_at_whatever_it_cannot_read() -> Result<()> {
     }
     let (cluster_meta, before_finalizing) = (c0.data_dir().join("cluster_meta"), files(c0)?);
     edkv(&cluster, &["upgrade", "finalize", "--timeout=60s"], "", 0)?;
-    save_a_sorted_set(&cluster)?;
-    edkv(&cluster, &KEEP_A_FEED, "", 0)?;
-    wait_for("c0 to store the sorted set", || {
+    use_feature(&cluster)?;
+    wait_for("c0 to store the key", || {
         ensure!(files(c0)?.values().any(|bytes| bytes.windows(7).any(|it| it == b"drivers")));
         Ok(())
     })?;
@@ -188,7 +204,7 @@ fn the_previous_build_stops_at_whatever_it_cannot_read() -> Result<()> {
     assert!(files(c0)? == before);
     // As if the entry had reached c0 before the placement did.
     fs::write(&cluster_meta, &before_finalizing[&cluster_meta])?;
-    c0.start().and_then(|()| check_it_stops(c0, "a change of kind 6"))?;
+    c0.start().and_then(|()| check_it_stops(c0, in_log))?;
     c0.install(Build::Current);
     c0.start().and_then(|()| cluster.wait_ready())?;
     assert!(!c0.log().contains("lost data"));
