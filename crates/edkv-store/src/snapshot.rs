@@ -47,7 +47,7 @@ impl Snapshot {
     pub fn next_chunk_of(&mut self, bytes: usize, chunk: &mut Vec<u8>) -> bool {
         let bytes = bytes.clamp(1, CHUNK_BYTES);
         chunk.clear();
-        while chunk.len() < bytes && self.feed.write_next(chunk) {}
+        while chunk.len() < bytes && self.feed.write_next(bytes - chunk.len(), chunk) {}
         while chunk.len() < bytes {
             if let Some((record, mut elements)) = self.unfinished.take() {
                 if write_elements(&record, &mut elements, bytes, chunk) {

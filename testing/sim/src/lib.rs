@@ -52,6 +52,8 @@ pub enum Target {
     Recovery,
     /// `node` on even seeds and `recovery` on odd seeds, with sorted sets in place of the hashes.
     SortedSets,
+    /// `node`, or `recovery` on every fourth seed, with a consumer of the change feed.
+    Feed,
     /// A cluster of nodes, with the meta group, the planner, gossip, and an operator who changes the cluster.
     Cluster,
 }
@@ -79,6 +81,10 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
             World::<Node>::new(seed, trace, Scenario::with_sorted_sets).run()
         }
         Target::SortedSets => World::<Node>::new(seed, trace, |it| it.for_recovery().with_sorted_sets()).run_recovery(),
+        Target::Feed if seed % 4 == 3 => {
+            World::<Node>::new(seed, trace, |it| it.for_recovery().with_feed(seed)).run_recovery()
+        }
+        Target::Feed => World::<Node>::new(seed, trace, |it| it.with_feed(seed)).run(),
         Target::Cluster => cluster::run(seed, trace),
     };
     Report { target, seed, violations, stats }

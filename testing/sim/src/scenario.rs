@@ -17,6 +17,8 @@ use crate::world::{Fault, Moment, Trial};
 pub(crate) struct Scenario {
     /// Whether a node's last keys are sorted sets, and not hashes.
     pub(crate) sorted_sets: bool,
+    /// `feed.keep`, if the change feed is switched on during the run.
+    pub(crate) feed_keep: Option<u64>,
     /// The group's initial voters are the machines numbered below this.
     pub(crate) initial_voters: u32,
     /// The number of machines. Those beyond the initial voters are spares, which membership changes may add.
@@ -103,6 +105,7 @@ impl Scenario {
         let changes_members = faults.iter().any(|&(fault, _)| fault == Fault::ChangeMembers);
         Self {
             sorted_sets: false,
+            feed_keep: None,
             initial_voters,
             machines: initial_voters + if changes_members { rng.u32(1..=2) } else { 0 },
             fewest_voters: if changes_members && rng.percent(30) {
@@ -188,6 +191,12 @@ impl Scenario {
 
     pub(crate) fn with_sorted_sets(self) -> Self {
         Self { sorted_sets: true, ..self }
+    }
+
+    /// Switches the change feed on. The bits of `seed` choose the variants, so the rest is drawn as without the feed.
+    pub(crate) fn with_feed(self, seed: u64) -> Self {
+        let feed_keep = Some([300, 20 << 10, 1 << 20][(seed / 8 % 3) as usize]);
+        Self { feed_keep, sorted_sets: seed & 4 != 0, ..self }
     }
 
     pub(crate) fn has(&self, fault: Fault) -> bool {

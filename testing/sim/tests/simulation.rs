@@ -8,11 +8,12 @@ use std::process::Command;
 
 use edkv_sim::{Count, Stats, Target, Until, run, sweep};
 
-const TARGETS: [(Target, u64); 5] = [
+const TARGETS: [(Target, u64); 6] = [
     (Target::Raft, 5_000),
     (Target::Node, 1_000),
     (Target::Recovery, 1_000),
     (Target::SortedSets, 1_000),
+    (Target::Feed, 1_000),
     (Target::Cluster, 200),
 ];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -47,7 +48,10 @@ fn must_reach(target: Target, count: Count) -> bool {
             | LossyStops
             | ThrottledWrites
     );
+    let is_of_feed = matches!(count, FeedChanges | FeedRereads | StaleConsumers);
     match target {
+        Target::Feed => is_of_feed || is_of_recovery || matches!(count, PutsLost | Snapshots | Checkpoints | Moves),
+        _ if is_of_feed => false,
         Target::Raft => !is_of_cluster && !is_of_recovery && !is_of_node,
         Target::Node => !is_of_cluster && !is_of_recovery,
         Target::Recovery => is_of_recovery || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),

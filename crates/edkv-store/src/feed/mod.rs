@@ -23,6 +23,8 @@ use crate::record::allocation;
 
 /// The size of a block, unless it holds one larger effect. Old changes are dropped a block at a time.
 const BLOCK_BYTES: usize = 16 << 10;
+/// A snapshot splits a block no finer than this. The limits on bytes in flight let any one entry or value pass whole too.
+const SMALLEST_PART_BYTES: usize = 4 << 10;
 /// How much a feed may still grow once its node is out of memory, so that a consumer at the end is not made stale.
 const GRACE_BYTES: usize = 4 * BLOCK_BYTES;
 /// Upper bounds on the encoding of an [`Entry`] without its effect, and (below) on an effect that holds a setting.
@@ -54,6 +56,8 @@ pub struct Feed {
     bytes: usize,
     /// The limit on `bytes` while the node is out of memory.
     ceiling: Option<usize>,
+    /// While a snapshot is being loaded, the first parts of the next block.
+    arriving: Vec<u8>,
 }
 
 #[derive(Clone)]
@@ -74,11 +78,13 @@ struct Entry<'a> {
 #[derive(Serialize, Deserialize)]
 enum Part<'a> {
     /// Replaces the setting. A feed that was off begins after `start`.
-    Setting {
-        setting: FeedSetting,
-        start: FeedId,
+    Setting { setting: FeedSetting, start: FeedId },
+    /// The next bytes of a block. A block may be much larger than the chunks that flow control allows.
+    Block {
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+        is_last: bool,
     },
-    Block(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 impl<'a> Change<'a> {
@@ -139,7 +145,7 @@ impl Feed {
     /// The heap bytes of the kept changes.
     pub fn memory(&self) -> usize {
         let unused = if self.blocks.is_empty() { 0 } else { BLOCK_BYTES };
-        self.bytes + unused + self.blocks.len() * allocation(size_of::<Block>())
+        self.bytes + unused + self.arriving.capacity() + self.blocks.len() * allocation(size_of::<Block>())
     }
 
     /// While the node `is_full`, old changes make room for new ones even if the feed is within its setting.
@@ -166,7 +172,12 @@ impl Feed {
                 self.start = if self.is_on() { self.start } else { start };
                 self.setting = setting;
             }
-            Ok(Part::Block(entries)) => decode(entries).for_each(|(entry, _)| self.push(entry)),
+            Ok(Part::Block { bytes, is_last }) => {
+                self.arriving.extend_from_slice(bytes);
+                if is_last {
+                    decode(&std::mem::take(&mut self.arriving)).for_each(|(entry, _)| self.push(entry));
+                }
+            }
             Err(_) => {}
         }
         self.trim(garbage);
@@ -206,7 +217,7 @@ impl Feed {
     /// The feed as it is now, for a snapshot. Empty if the feed is off.
     pub(crate) fn snapshot(&self) -> FeedSnapshot {
         let setting = self.is_on().then_some(Part::Setting { setting: self.setting, start: self.start });
-        FeedSnapshot { setting, blocks: self.blocks.clone() }
+        FeedSnapshot { setting, blocks: self.blocks.clone(), written: 0 }
     }
 }
 
@@ -215,13 +226,26 @@ impl Feed {
 pub(crate) struct FeedSnapshot {
     setting: Option<Part<'static>>,
     blocks: VecDeque<Arc<Block>>,
+    /// How much of the first block has been written.
+    written: usize,
 }
 
 impl FeedSnapshot {
-    /// Appends the next part to `chunk`. Returns false if none is left.
-    pub(crate) fn write_next(&mut self, chunk: &mut Vec<u8>) -> bool {
-        let setting = self.setting.take().map(|part| part.to_body());
-        let body = setting.or_else(|| Some(Part::Block(&self.blocks.pop_front()?.entries).to_body()));
-        body.map(|body| encode(&Change::feed(&body), chunk)).is_some()
+    /// Appends the next part to `chunk`, with about `bytes` of a block at most. Returns false if no part is left.
+    pub(crate) fn write_next(&mut self, bytes: usize, chunk: &mut Vec<u8>) -> bool {
+        let body = match (self.setting.take(), self.blocks.front()) {
+            (Some(setting), _) => setting.to_body(),
+            (None, Some(block)) => {
+                let (rest, bytes) = (&block.entries[self.written..], bytes.max(SMALLEST_PART_BYTES));
+                let (bytes, is_last) = (&rest[..bytes.min(rest.len())], rest.len() <= bytes);
+                self.written = if is_last { 0 } else { self.written + bytes.len() };
+                let body = Part::Block { bytes, is_last }.to_body();
+                self.blocks.pop_front_if(|_| is_last);
+                body
+            }
+            (None, None) => return false,
+        };
+        encode(&Change::feed(&body), chunk);
+        true
     }
 }

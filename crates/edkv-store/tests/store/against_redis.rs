@@ -42,7 +42,7 @@ fn grammar(command: &str) -> &'static [&'static str] {
     }
 }
 
-fn random_command(spec: &Spec, random: &mut Rng) -> Vec<&'static [u8]> {
+pub(crate) fn random_command(spec: &Spec, random: &mut Rng) -> Vec<&'static [u8]> {
     let grammar = grammar(spec.name);
     let least = spec.arity.unsigned_abs() as usize - 2;
     let count = if spec.arity < 0 || random.u8(..10) == 0 { random.usize(..=grammar.len()) } else { least };

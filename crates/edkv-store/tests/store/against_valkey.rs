@@ -102,7 +102,7 @@ fn expand(template: &str, random: &mut Rng) -> String {
     words.join(" ")
 }
 
-fn random_command(random: &mut Rng) -> String {
+pub(crate) fn random_command(random: &mut Rng) -> String {
     let (names, template) = random.choice(TEMPLATES).unwrap();
     let name = random.choice(names.split(' ').collect::<Vec<_>>()).unwrap();
     let line = format!("{name} {}", expand(template, random));

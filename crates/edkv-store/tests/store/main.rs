@@ -2,6 +2,7 @@
 
 mod against_redis;
 mod against_valkey;
+mod feed;
 mod leader;
 mod limits;
 mod model;

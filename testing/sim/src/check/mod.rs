@@ -1,12 +1,14 @@
 //! The rules that every run must keep. [`invariants`] inspects the replicas after every event. [`promises`] checks the
 //! clients' answers at the end of the run, when it is known which writes survived.
 
+mod feed;
 mod invariants;
 mod promises;
 
 use std::any::Any;
 use std::fmt;
 
+pub(crate) use feed::{Consumer, Visit};
 pub(crate) use invariants::Invariants;
 pub(crate) use promises::{Answer, Call, Transcript, check_promises, has_survived};
 
@@ -71,6 +73,9 @@ pub enum Rule {
     Backlog,
     /// No key expires before its deadline while only a minority of wall clocks is wrong.
     Expiry,
+    /// The change feed shows only durable changes, has the same ids on every replica, and keeps `feed.keep` through every
+    /// fault. A copy built from it equals the shard.
+    Feed,
     /// The code under test never panics.
     NoPanic,
 }

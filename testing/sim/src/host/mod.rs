@@ -11,7 +11,7 @@ use std::fmt::Display;
 pub(crate) use bare::Bare;
 pub(crate) use commands::{call, chunks_of, values_in};
 use ed_raft::{Body, Change, Config, Entry, Message, NodeId, Replica, Time};
-use edkv_core::replica::{Now, Target};
+use edkv_core::replica::{Now, Shard, Target};
 use fastrand::Rng;
 pub(crate) use node::Node;
 
@@ -82,6 +82,10 @@ pub(crate) trait Host: Sized {
 
     /// Exposes a replica to the checks.
     fn replica(&self, shard: usize) -> &Replica;
+    /// Exposes a node's replica, with its keys.
+    fn as_shard(&mut self, _shard: usize) -> Option<&mut Shard> {
+        None
+    }
     /// The committed value of every key, ignoring expiry. No client could read these values from a follower.
     fn committed(&mut self, shard: usize) -> Vec<Option<i64>>;
 }

@@ -315,6 +315,10 @@ impl Host for Node {
         self.shards[shard].0.replica()
     }
 
+    fn as_shard(&mut self, shard: usize) -> Option<&mut Shard> {
+        Some(self.shard(shard))
+    }
+
     fn committed(&mut self, shard: usize) -> Vec<Option<i64>> {
         commands::values_in(&commands::chunks_of(self.shards[shard].0.store().snapshot()))
     }

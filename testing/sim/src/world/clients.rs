@@ -1,12 +1,12 @@
 //! The clients. They send to any replica that believes that it leads, so a deposed leader gets requests too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ed_raft::{NodeId, Receipt, Term, Time};
 
 use super::inputs::Input;
 use super::{Event, Moment, Traced, World, trace};
-use crate::check::{Answer, Call, Invariants, Rule};
+use crate::check::{Answer, Call, Consumer, Invariants, Rule};
 use crate::host::{Host, Ticket};
 use crate::model::{EXPIRES_BY_MEMBER, FIRST_HASH, KEYS, Reply, Request, Step};
 use crate::rng::RngExt;
@@ -23,6 +23,9 @@ pub(super) struct ShardRecord {
     pub(super) stopped_cleanly: Vec<(NodeId, Term)>,
     /// See [`Transcript`](crate::check::Transcript).
     pub(super) wild_terms: BTreeSet<Term>,
+    /// The feed's consumer in each history, and (below) the leader and the epoch that were read last.
+    pub(super) consumers: BTreeMap<u64, Consumer>,
+    pub(super) followed: Option<(NodeId, u64)>,
 }
 
 impl<H: Host> World<H> {

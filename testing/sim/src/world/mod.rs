@@ -10,6 +10,7 @@ mod defects;
 mod disks;
 mod event_queue;
 mod faults;
+mod feed;
 mod healing;
 mod inputs;
 mod machine;
@@ -117,7 +118,7 @@ enum Event<P> {
 }
 
 impl<H: Host> World<H> {
-    pub(crate) fn new(seed: u64, is_traced: bool, adapt: fn(Scenario) -> Scenario) -> Self {
+    pub(crate) fn new(seed: u64, is_traced: bool, adapt: impl FnOnce(Scenario) -> Scenario) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
         let scenario = adapt(Scenario::draw(&mut rng, H::MAX_SHARDS, H::IS_NODE));
         let (packets, replies) = (Vec::new(), Vec::new());

@@ -89,6 +89,7 @@ impl<H: Host> World<H> {
                     self.exploit_deposed_leader(shard);
                 }
             }
+            self.follow_feed(id, shard);
             if !self.scenario.wild_clocks && !self.scenario.recovery {
                 self.watch_serving(id, shard);
             }

@@ -1,0 +1,208 @@
+//! The change feed: a copy built from it, what it keeps, and the bounds on one read.
+
+use std::collections::BTreeMap;
+
+use edkv_store::{COMMANDS, FeedChange, FeedSetting, Store, Work};
+use edkv_wire::FeedId;
+use edkv_wire::resp::Writer;
+use fastrand::Rng;
+
+use crate::leader::{Leader, chunks, contents, parse};
+use crate::{against_redis, against_valkey};
+
+fn set_keep(leader: &mut Leader, keep: u64) {
+    let set =
+        |transaction: &mut edkv_store::Transaction, _: &mut _| transaction.set_feed(FeedSetting { keep, version: 1 });
+    let outcome = leader.store.execute_all(leader.context, &mut leader.out, set);
+    leader.append(outcome.unwrap().effect);
+    leader.commit_all();
+}
+
+fn keeping(keep: u64) -> Leader {
+    let mut leader = Leader::new();
+    set_keep(&mut leader, keep);
+    leader
+}
+
+/// Reads from `id` to the end in light replies, and returns the last id. `None` if the reader is stale.
+fn follow(store: &Store, mut id: FeedId, mut visit: impl FnMut(FeedId, FeedChange)) -> Option<FeedId> {
+    loop {
+        let changes = store.feed().after(id).ok()?;
+        if changes.is_empty() {
+            return Some(id);
+        }
+        for (next, change) in changes.iter().take(changes.fitting(7, Work::LIGHT).unwrap_or_else(|part| part)) {
+            assert!(next > id);
+            id = next;
+            visit(id, change);
+        }
+    }
+}
+
+fn ids_after(store: &Store, id: FeedId) -> Option<Vec<FeedId>> {
+    let mut ids = Vec::new();
+    follow(store, id, |id, _| ids.push(id)).map(|_| ids)
+}
+
+/// A copy that is kept as the guide tells a consumer to: by the plain command for each change, with no clock.
+struct Copy(Leader);
+
+impl Copy {
+    fn apply(&mut self, FeedChange { op, key, field, member, value, score, source, expires_at }: FeedChange) {
+        let (score, expiry) = (score.map(|it| it.to_string()), expires_at.map(|it| it.to_string()));
+        let (score, expiry) = (score.as_ref().map(String::as_bytes), expiry.as_ref().map(String::as_bytes));
+        let mut run = |words: &[Option<&[u8]>]| {
+            let reply = self.0.run_args(&words.iter().flatten().copied().collect::<Vec<_>>());
+            assert!(!reply.starts_with("ERR") && !reply.starts_with("WRONGTYPE"), "{op}: {reply}");
+        };
+        match op {
+            "flush" => return drop(self.0.store.clear(self.0.context)),
+            "expire" => {}
+            "copy" => run(&[Some(b"COPY"), source, key, Some(b"REPLACE")]),
+            // The copy's clock stands at 0, so a member's lifetime is its deadline.
+            "zadd" => run(&[Some(b"ED.ZADD"), key, expiry.and(Some(b"PX")), expiry, score, member]),
+            _ => run(&[Some(op.as_bytes()), key, field, member, value]),
+        }
+        if matches!(op, "set" | "expire" | "copy") {
+            run(&[Some(if expiry.is_some() { b"PEXPIREAT" } else { b"PERSIST" }), key, expiry]);
+        }
+    }
+}
+
+fn random_line(random: &mut Rng) -> String {
+    let spec = random.choice(COMMANDS).unwrap();
+    match random.u8(..20) {
+        0 => format!("ED.ZADD a PX {} {} m{}", random.u32(1..300), random.u8(..), random.u8(..4)),
+        1 => format!("PEXPIRE {} {}", random.choice(["a", "b"]).unwrap(), random.u32(1..900)),
+        2 => format!("{} h f{} f{}", random.choice(["HSET", "HDEL"]).unwrap(), random.u8(..2), random.u8(..2)),
+        3 => format!("PEXPIRE h {}", random.u32(1..900)),
+        4..11 => against_valkey::random_command(random),
+        _ if against_valkey::is_compared_with_valkey(spec) => "DEL a".into(),
+        _ => String::from_utf8_lossy(&against_redis::random_command(spec, random).join(&b' ')).into(),
+    }
+}
+
+#[test]
+fn a_copy_built_from_the_feed_equals_the_store_after_any_commands() {
+    let (mut random, mut ops) = (Rng::with_seed(1), BTreeMap::<&str, usize>::new());
+    let (mut leader, mut copy) = (keeping(1 << 20), Copy(Leader::new()));
+    let mut id = leader.store.feed().end();
+    copy.0.context.now_ms = 0;
+    for _ in 0..20_000 {
+        leader.context.now_ms += random.u64(..20);
+        let lines: Vec<_> = (0..random.u8(1..4)).map(|_| random_line(&mut random)).collect();
+        leader.exec(&lines);
+        match random.u8(..100) {
+            0 => {
+                let outcome = leader.store.clear(leader.context);
+                leader.append(outcome.unwrap().effect);
+            }
+            1..10 => leader.expire_all(),
+            10..15 => {
+                leader.store.drop_speculation();
+                leader.uncommitted.clear();
+            }
+            _ => {}
+        }
+        assert_eq!(leader.store.feed().end(), id, "the feed shows no speculation");
+        leader.commit_all();
+        let apply = |_, change: FeedChange| {
+            *ops.entry(change.op).or_default() += 1;
+            copy.apply(change);
+        };
+        id = follow(&leader.store, id, apply).unwrap();
+        assert_eq!(contents(&mut copy.0.store), contents(&mut leader.store), "after {lines:?}");
+    }
+    assert!(ops.len() == 9 && ops.values().all(|&count| count > 20), "{ops:?}");
+}
+
+#[test]
+fn at_least_the_setting_is_kept_and_a_gap_is_stale_on_every_replica_alike() {
+    const KEEP: usize = 100_000;
+    let (mut random, mut leader, mut follower) = (Rng::with_seed(2), Leader::new(), Store::new(2));
+    leader.run("SET early 1");
+    follower.commit(1, &leader.uncommitted[0].1).unwrap();
+    set_keep(&mut leader, KEEP as u64);
+    let mut entries = vec![(leader.store.feed().end(), 0)];
+    for round in 0..600 {
+        // A replica that has loaded a snapshot goes on like the others.
+        if round % 50 == 0 {
+            follower = Store::new(2);
+            let (mut snapshot, mut chunk) = (leader.store.snapshot(), Vec::new());
+            while snapshot.next_chunk_of(5000, &mut chunk) {
+                follower.load_chunk(&chunk).unwrap();
+                assert!(chunk.len() < 10_000 || !follower.is_empty(), "only a value may exceed the chunk's size");
+            }
+        }
+        let value = "x".repeat(1 << random.u32(..16));
+        leader.run(&format!("MSET a {value} b 1"));
+        let (index, effect) = leader.uncommitted[0].clone();
+        leader.commit_all();
+        follower.commit(index, &effect).unwrap();
+        entries.push((FeedId { index, place: 1 }, effect.len() + 8));
+
+        let mut bytes_after = 0;
+        for (later, &(id, bytes)) in entries.iter().rev().enumerate().take(80) {
+            let ids = ids_after(&leader.store, id);
+            assert_eq!(ids, ids_after(&follower, id));
+            assert!(ids.as_ref().map_or(bytes_after > KEEP, |ids| ids.len() == 2 * later), "after {id}: {ids:?}");
+            bytes_after += bytes;
+        }
+        assert!(leader.store.feed().memory() < KEEP + (64 << 10));
+    }
+    assert_eq!(ids_after(&leader.store, entries[0].0), None);
+}
+
+#[test]
+fn a_feed_that_is_off_and_a_backup_hold_nothing_of_it() {
+    let (mut plain, mut leader) = (Leader::new(), keeping(1 << 20));
+    for leader in [&mut plain, &mut leader] {
+        leader.run("SET a 1");
+        leader.commit_all();
+    }
+    assert_eq!(chunks(leader.store.snapshot().keys_only()), chunks(plain.store.snapshot()));
+    set_keep(&mut leader, 0);
+    assert_eq!(chunks(leader.store.snapshot()), chunks(plain.store.snapshot()));
+    assert_eq!(leader.store.memory(), plain.store.memory());
+}
+
+#[test]
+fn a_full_node_stops_the_feed_growing_and_still_shows_the_newest_changes() {
+    let mut leader = keeping(1 << 30);
+    let overwrite = |leader: &mut Leader| {
+        for _ in 0..1000 {
+            let id = leader.store.feed().end();
+            leader.run(&format!("SET a {}", "x".repeat(1000)));
+            leader.commit_all();
+            assert_eq!(ids_after(&leader.store, id).map(|ids| ids.len()), Some(1));
+        }
+        leader.store.memory()
+    };
+    let before = overwrite(&mut leader);
+    leader.store.limit_feed(true);
+    assert!(overwrite(&mut leader).abs_diff(before) < 70 << 10);
+    leader.store.limit_feed(false);
+    assert!(overwrite(&mut leader) > before + 900_000);
+}
+
+#[test]
+fn a_reply_has_bounded_work_and_ends_inside_an_entry_only_if_that_entry_alone_is_too_much() {
+    let mut leader = keeping(1 << 30);
+    let fitting = |leader: &mut Leader, lines: &[String], work| {
+        let id = leader.store.feed().end();
+        lines.iter().for_each(|line| drop(leader.run(line)));
+        leader.commit_all();
+        let (changes, mut out) = (leader.store.feed().after(id).unwrap(), Writer::default());
+        let fitting = changes.fitting(usize::MAX, work);
+        changes.write(fitting.unwrap_or_else(|part| part), &mut out);
+        assert!(parse(out.as_bytes()).as_array().is_some_and(|it| !it.is_empty()) && out.len() < 33 << 20);
+        fitting
+    };
+    let triples = fitting(&mut leader, &vec!["MSET a 1 b 2 c 3".into(); 5000], Work::LIGHT);
+    assert!(triples.is_ok_and(|count| count % 3 == 0 && (1000..5000).contains(&count)), "{triples:?}");
+
+    let fields = |key: &str| [format!("HSET {key}{}", (0..6000).map(|n| format!(" {n} 1")).collect::<String>())];
+    assert!(fitting(&mut leader, &fields("light"), Work::LIGHT).is_err());
+    assert_eq!(fitting(&mut leader, &fields("heavy"), Work::LIMIT), Ok(6000));
+    assert!(fitting(&mut leader, &fields(&"k".repeat(60_000)), Work::LIMIT).is_err_and(|part| part > 100));
+}

@@ -1,0 +1,55 @@
+//! In runs with the change feed on: gives the hosts its setting, and lets a [`Consumer`] read from each leader.
+
+use ed_raft::{HistoryId, NodeId};
+use edkv_core::replica::FeedError;
+use edkv_store::FeedSetting;
+
+use super::World;
+use crate::check::{Consumer, Rule, Visit};
+use crate::host::Host;
+
+/// An upper bound on a log entry without its padding.
+const SMALL_ENTRY_BYTES: u64 = 400;
+
+impl<H: Host> World<H> {
+    /// Call after each of the machine's inputs.
+    pub(super) fn follow_feed(&mut self, id: NodeId, number: usize) {
+        let Some(keep) = self.scenario.feed_keep else { return };
+        let Some(shard) = self.machines[id].process.as_mut().and_then(|it| it.host.as_shard(number)) else { return };
+        // A process starts with a placement from before the feed was switched on, and may lead before it hears more.
+        if self.io.rng.u32(..100) == 0 {
+            shard.configure_feed(FeedSetting { keep, version: 1 });
+        }
+        let (now, record) = (self.io.clocks(), &mut self.shards[number]);
+        let Ok(served) = shard.serving(now) else { return };
+        let (history, end) = match shard.feed_end(now).expect("the replica serves") {
+            Ok(found) => found,
+            // With a wild clock, a leader from before the feed began may still serve.
+            Err(error @ (FeedError::Off | FeedError::Starting)) => {
+                let is_excused = self.scenario.wild_clocks || !record.consumers.contains_key(&served.history);
+                return self.violations.require(is_excused, Rule::Feed, || format!("the feed of n{id} is {error:?}"));
+            }
+            Err(error) => panic!("the end of a feed is {error:?}"),
+        };
+        let is_new_leader = record.followed.replace((id, served.epoch)) != Some((id, served.epoch));
+        // The consumer is usually behind, and so has to continue at another replica.
+        if !is_new_leader && self.io.rng.u32(..20) > 0 {
+            return;
+        }
+        let consumer = record.consumers.entry(history).or_insert_with(|| Consumer::begin(shard, history, end));
+        let durable = Some(record.invariants.durable()).filter(|it| it.history() == Some(HistoryId(history)));
+        let mut visit = Visit {
+            shard,
+            now,
+            durable: durable.map(|durable| durable.last().index),
+            keep,
+            largest_entry: SMALL_ENTRY_BYTES + 2 * self.scenario.hardware.map_or(0, |it| u64::from(it.largest_value)),
+            violations: &mut self.violations,
+            stats: &mut self.io.stats,
+        };
+        consumer.catch_up(&mut visit, end);
+        if is_new_leader {
+            consumer.read_again(&mut visit, end);
+        }
+    }
+}
