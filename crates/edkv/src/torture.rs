@@ -40,6 +40,9 @@ pub(crate) struct Args {
     /// Use a light load and short pauses, for a small machine. The full load needs 16 cores or more
     #[arg(long)]
     short: bool,
+    /// Switch the change feed on, follow every shard, and check the changes too
+    #[arg(long)]
+    feed: bool,
     #[command(flatten)]
     rates: Rates,
     /// The program that the nodes run [default: this one]
@@ -153,6 +156,9 @@ fn play_all(args: &Args) -> Result<bool> {
 fn play(args: &Args, scenario: &Scenario, replicas: usize, stem: &Path) -> Result<bool> {
     let server = args.server.clone().map_or_else(env::current_exe, Ok)?;
     let mut setup = if args.short { Setup::short(server, replicas) } else { Setup::full(server, replicas) };
+    if args.feed {
+        setup = setup.with_feed();
+    }
     setup.workload = args.rates.applied_to(setup.workload);
     setup.previous = args.previous.clone();
     setup.cluster.dir = Some(stem.to_owned());

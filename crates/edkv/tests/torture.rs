@@ -17,12 +17,16 @@ const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
 const LEFT_BEHIND: &str = env!("CARGO_TARGET_TMPDIR");
 
 fn play(name: &str, replicas: usize) {
+    play_with(name, &replicas.to_string(), Setup::short(EDKV, replicas));
+}
+
+fn play_with(name: &str, variant: &str, setup: Setup) {
     let scenario = Scenario::named(&name.replace('_', "-")).unwrap();
     let previous = std::env::var_os("EDKV_PREVIOUS").map(Into::into);
-    let report = scenario.run(Setup { previous, ..Setup::short(EDKV, replicas) }).unwrap();
+    let report = scenario.run(Setup { previous, ..setup }).unwrap();
     println!("{report}");
     if !report.passed() {
-        let stem = Path::new(LEFT_BEHIND).join(format!("{}-{replicas}", scenario.name));
+        let stem = Path::new(LEFT_BEHIND).join(format!("{}-{variant}", scenario.name));
         std::fs::write(stem.with_extension("html"), report.page()).unwrap();
         report.record.save(&stem.with_extension("record")).unwrap();
         panic!("see above, and {}.html and .record", stem.display());
@@ -51,6 +55,32 @@ macro_rules! scenarios {
         }
     };
 }
+
+macro_rules! with_the_feed {
+    ($($name:ident),*) => {
+        mod with_the_feed {
+            $(#[test]
+            #[ignore = "cargo xtask torture"]
+            fn $name() {
+                super::play_with(stringify!($name), "feed", super::Setup::short(super::EDKV, 3).with_feed());
+            })*
+        }
+    };
+}
+
+// One scenario for each way in which a replica loses, regains or hands over its state. `edkv torture --feed` runs all,
+// and `slow-handovers` fails there: see `journal/bugs-found.md`.
+with_the_feed![
+    sigterm,
+    divergent_tail,
+    pause,
+    kill_all,
+    zone_partition,
+    empty_disk,
+    old_disk,
+    interrupted_moves,
+    recover
+];
 
 scenarios![
     sigterm,

@@ -20,6 +20,9 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Time for the generators to connect before the first request is due.
 const HEAD_START: Duration = Duration::from_millis(300);
 
+/// `feed.keep` with `--follow`: about ten seconds of a shard's changes at Kestrel's load.
+const FEED_KEEP: u64 = 4 << 20;
+
 /// Without a terminal, a line of progress is printed at this interval.
 const SECONDS_PER_LOG_LINE: u32 = 10;
 
@@ -34,6 +37,9 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     // The order matters: fix the servers' thread counts, then reserve the generators' cores, then start the servers on
     // the rest.
     let mut lab = options.setup.start.then(|| options.setup.lab_options(target, null_server_threads)).transpose()?;
+    if let Some(lab) = lab.as_mut().filter(|_| options.clients.follow) {
+        lab.feed.keep = FEED_KEEP;
+    }
     let _nodes_cores = lab.as_mut().map(|lab| options.setup.reserve_cores(lab)).transpose()?;
     let reservation = options.clients.generators.filter(|_| options.clients.pin).map(Reservation::new).transpose()?;
     let servers = lab.map(|lab| Servers::start(lab, target, &options.setup)).transpose()?;

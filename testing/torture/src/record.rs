@@ -20,7 +20,7 @@ pub type Nanos = u64;
 pub type OpId = u32;
 
 /// The first bytes of a saved record. The number changes whenever the types below do.
-const MAGIC: &[u8] = b"edkv torture record 1\n";
+const MAGIC: &[u8] = b"edkv torture record 2\n";
 
 /// One run, with everything needed to check the run later on another machine.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub struct Record {
     pub faults: Vec<Fault>,
     /// The operations on each shard, in no particular order.
     pub shards: Vec<Vec<Op>>,
+    /// What the consumer of each shard's change feed saw, in order. Empty if the feed was off.
+    pub feeds: Vec<Vec<Op>>,
 }
 
 /// An injected fault. The fault was fully in effect from `from` to `until`, and may have lasted slightly longer.
@@ -89,6 +91,8 @@ pub enum Caller {
     Pinned(u16),
     /// Reads every key once the load has ended.
     ReadBack,
+    /// Follows the change feed.
+    Consumer,
 }
 
 /// One request and its answer.
@@ -139,6 +143,10 @@ pub enum Call {
     Fate(OpId),
     /// The end of an attempt of the client's `durably`, which may return this get's value only if the value is durable.
     Durably(OpId),
+    /// The arrival of a change from the feed. The outcome has the key's new state, and the index of the change's id.
+    Change(Key),
+    /// The consumer was told `STALE`.
+    Stale,
 }
 
 /// An answer.
@@ -269,6 +277,8 @@ impl fmt::Display for Call {
             Self::DurablePut(key) => write!(f, "durable put {key}"),
             Self::Delete(key) => write!(f, "delete {key}"),
             Self::Get(key) => write!(f, "get {key}"),
+            Self::Change(key) => write!(f, "change of {key}"),
+            Self::Stale => write!(f, "STALE"),
             Self::Mark => write!(f, "mark"),
             Self::Durably(get) => write!(f, "make get #{get} durable"),
             Self::Sync(Some(from)) => write!(f, "sync from #{from}"),

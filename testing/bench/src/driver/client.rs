@@ -12,19 +12,21 @@ pub(crate) struct Batching {
     billing: Client,
 }
 
+pub(crate) async fn connect_client(load: &Load) -> Result<Client, Error> {
+    let layout = load.layout.clone();
+    // Give a second seed, since the home node may be down.
+    let home = &load.layout.shards[usize::from(load.shards_in_use[0])].address;
+    let seeds = [home].into_iter().chain(&load.layout.source);
+    let dial = Arc::new(move |address: &str| layout.way_to(address));
+    let credentials = load.layout.credentials.clone();
+    let suspect_after = load.clients.suspect_after.unwrap_or(Options::default().suspect_after);
+    let options = Options { timeout: load.workload.timeout, suspect_after, dial, credentials, ..Options::default() };
+    Client::connect_with(seeds, options).await
+}
+
 impl Batching {
     pub(super) async fn connect(load: &Load) -> Result<Self, Error> {
-        let layout = load.layout.clone();
-        // Give a second seed, since the home node may be down.
-        let home = &load.layout.shards[usize::from(load.shards_in_use[0])].address;
-        let seeds = || [home].into_iter().chain(&load.layout.source);
-        let dial = Arc::new(move |address: &str| layout.way_to(address));
-        let credentials = load.layout.credentials.clone();
-        let suspect_after = load.clients.suspect_after.unwrap_or(Options::default().suspect_after);
-        let options =
-            Options { timeout: load.workload.timeout, suspect_after, dial, credentials, ..Options::default() };
-        let connect = || Client::connect_with(seeds(), options.clone());
-        Ok(Self { writers: connect().await?, billing: connect().await? })
+        Ok(Self { writers: connect_client(load).await?, billing: connect_client(load).await? })
     }
 
     pub(super) async fn put(&self, key: &Key, value: Vec<u8>, durable: bool) -> Result<(), Miss> {

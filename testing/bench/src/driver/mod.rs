@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use self::client::Batching;
+pub(crate) use self::client::connect_client;
 pub(crate) use self::plain::Plain;
 use crate::load::{Key, Load, Workload};
 

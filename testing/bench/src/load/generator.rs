@@ -113,16 +113,20 @@ impl Generator {
             return city.drive(self, key).await;
         }
         let (put, value) = self.begin_put(key);
-        Self::end_put(key, put, self.driver.put(key, value, durable).await)
+        self.end_put(key, put, self.driver.put(key, value, durable).await)
     }
 
     /// Registers a put in its key's versions, and builds the put's value.
     pub(super) fn begin_put(&self, key: &Key) -> (OpenPut, Vec<u8>) {
         let put = key.versions.lock().begin_put();
+        self.load.following.iter().for_each(|following| following.begin_put(key, put.version));
         (put, ValueHeader { run: self.load.run, key: key.number, version: put.version }.encode(key.large))
     }
 
-    pub(super) fn end_put(key: &Key, put: OpenPut, outcome: Result<(), Miss>) -> Result<(), Miss> {
+    pub(super) fn end_put(&self, key: &Key, put: OpenPut, outcome: Result<(), Miss>) -> Result<(), Miss> {
+        if let (Some(following), Err(miss)) = (&self.load.following, &outcome) {
+            following.fail_put(key, put.version, miss.may_apply);
+        }
         match &outcome {
             Ok(()) => key.versions.lock().acknowledged(put),
             Err(miss) if !miss.may_apply => key.versions.lock().close(put),

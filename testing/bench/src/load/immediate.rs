@@ -40,7 +40,7 @@ impl Immediate {
         match self {
             Self::Put(put, pending) => Pin::new(pending)
                 .poll(context)
-                .map(|answer| Generator::end_put(key, *put, answer.map(drop).map_err(Miss::from))),
+                .map(|answer| generator.end_put(key, *put, answer.map(drop).map_err(Miss::from))),
             Self::Get(get, pending) => Pin::new(pending).poll(context)?.map(|answer| {
                 generator.end_get(key, *get, answer.value);
                 Ok(())

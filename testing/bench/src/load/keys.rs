@@ -23,6 +23,7 @@ const HOT_SHARE: f64 = 0.05;
 
 /// One key in this many has a companion key that holds a large value.
 const KEYS_PER_LARGE_KEY: usize = 1000;
+pub(super) const SMALL_KEY_PREFIX: &str = "driver:";
 pub(crate) const LARGE_KEY_PREFIX: &str = "photo:{driver:";
 
 /// The `index`th of `count` equal parts of the keys, written `1/4` to `4/4`.
@@ -63,9 +64,9 @@ impl Key {
 }
 
 /// A large value's key has the same hash tag, and so the same shard, as the small value's key with the same number.
-fn name(number: u32, large: bool) -> Name {
+pub(super) fn name(number: u32, large: bool) -> Name {
     let mut digits = itoa::Buffer::new();
-    let (before, after) = if large { (LARGE_KEY_PREFIX, "}") } else { ("driver:", "") };
+    let (before, after) = if large { (LARGE_KEY_PREFIX, "}") } else { (SMALL_KEY_PREFIX, "") };
     let mut name = Name::from_slice(before.as_bytes());
     name.extend_from_slice(digits.format(number).as_bytes());
     name.extend_from_slice(after.as_bytes());

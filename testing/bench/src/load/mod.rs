@@ -6,6 +6,7 @@
 
 mod arrivals;
 mod city;
+mod follow;
 mod gaps;
 mod generator;
 mod immediate;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 
 use self::city::City;
 pub use self::city::Dispatch;
+use self::follow::Following;
 use self::gaps::Gap;
 use self::generator::Generator;
 use self::keys::Keys;
@@ -85,6 +87,9 @@ pub struct Clients {
     /// Add a second client that offers this many puts a second to half of the keys. Only the first client is timed
     #[arg(long, value_name = "RATE", conflicts_with_all = ["hot", "begin_at"])]
     pub flood: Option<u32>,
+    /// Follow every shard's change feed, and time and check each change. With --start, this sets feed.keep
+    #[arg(long, conflicts_with = "flood")]
+    pub follow: bool,
     /// In a run with a flood, which half of the keys gets all of this client's traffic.
     #[arg(skip)]
     pub(crate) half: Option<u32>,
@@ -117,6 +122,7 @@ pub(crate) struct Load {
     gaps: Vec<Gap>,
     /// One for each generator: the results since the last [`Load::collect`].
     stats: Vec<Mutex<Stats>>,
+    following: Option<Following>,
 }
 
 impl Load {
@@ -141,6 +147,7 @@ impl Load {
             cores: cores.to_vec(),
             gaps: layout.shards.iter().map(|_| Gap::default()).collect(),
             stats: (0..generators).map(|_| Mutex::default()).collect(),
+            following: (clients.follow && target == Target::Edkv).then(|| Following::new(layout.shards.len())),
             layout,
         }))
     }
@@ -166,6 +173,22 @@ impl Load {
 
     /// Sends the whole workload, whose warm-up begins at `start`.
     pub(crate) fn send(self: &Arc<Self>, start: Instant) -> anyhow::Result<()> {
+        let Some(following) = &self.following else { return self.generate(start) };
+        let position = crate::block_on(follow::first_position(self))?;
+        following.set_sending(true);
+        thread::scope(|scope| {
+            let (position, measured_from) = (&position, start + self.workload.warm_up_time());
+            let follow = |shards: Vec<u32>| {
+                scope.spawn(move || crate::block_on(follow::run(self, &shards, position.clone(), measured_from)))
+            };
+            let consumers: Vec<_> = follow::shards_of_each_thread(self).into_iter().map(follow).collect();
+            let sent = self.generate(start);
+            following.set_sending(false);
+            consumers.into_iter().try_for_each(|thread| thread.join().expect("a consumer panicked")).and(sent)
+        })
+    }
+
+    fn generate(self: &Arc<Self>, start: Instant) -> anyhow::Result<()> {
         self.on_each_generator(|generator| async move {
             // Spawn the loop as a task, so that it queues behind the requests that it started. The runtime's main
             // future would run first.
@@ -191,7 +214,7 @@ impl Load {
 
     /// Moves the generators' results so far into `total`.
     pub(crate) fn collect(&self, total: &mut Stats) {
-        for stats in &self.stats {
+        for stats in self.stats.iter().chain(self.following.as_ref().map(|following| &following.stats)) {
             let fresh = std::mem::take(&mut *stats.lock());
             total.add(&fresh);
         }

@@ -145,7 +145,7 @@ fn send_plainly(generator: &Rc<Generator>, plain: &Plain, request: Request, star
     if matches!(request.op, Op::Put | Op::LargePut) {
         let (put, value) = generator.begin_put(key);
         plain.put(key, &value, generator.load.workload.durable, move |started, outcome| {
-            end(&this, started, Generator::end_put(&this.load.keys.all[request.key], put, outcome));
+            end(&this, started, this.end_put(&this.load.keys.all[request.key], put, outcome));
         });
     } else {
         let get = key.versions.lock().begin_get();

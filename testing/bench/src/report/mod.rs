@@ -160,10 +160,22 @@ impl Report {
             ("stolen_cores", Some(self.stolen_cores)),
         ];
         figures.extend(rest.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
+        figures.extend(self.change_figures());
         figures.extend(self.event_figures());
         figures.extend(self.flood.iter().flat_map(FloodReport::figures));
         figures.extend(self.cost());
         figures
+    }
+
+    fn change_figures(&self) -> Figures {
+        let changes = &self.stats.changes;
+        let rate = (
+            "change_per_s".to_owned(),
+            (changes.count() - changes.misses()) as f64 / f64::from(self.workload.duration),
+        );
+        let latencies =
+            PERCENTILES.map(|(name, fraction)| (format!("change_{name}_ms"), changes.quantile(fraction).millis()));
+        std::iter::once(rate).chain(latencies).filter(|_| changes.count() > 0).collect()
     }
 
     /// When the event is injected.

@@ -33,6 +33,9 @@ pub struct Stats {
     pub lateness: Latencies,
     /// The latency of each sync without its preceding get. Syncs in bursts are not included.
     pub sync_alone: Latencies,
+    /// With `--follow`, the time from sending each put until its change reached the consumer.
+    #[serde(default)]
+    pub changes: Latencies,
     /// How many requests were missed for each reason.
     pub miss_reasons: BTreeMap<String, u64>,
     /// How many gets or searches had a wrong answer.
@@ -84,6 +87,7 @@ impl Stats {
         }
         self.lateness.add(&other.lateness);
         self.sync_alone.add(&other.sync_alone);
+        self.changes.add(&other.changes);
         for (reason, count) in &other.miss_reasons {
             *self.miss_reasons.entry(reason.clone()).or_default() += count;
         }

@@ -45,7 +45,11 @@ impl Report {
             PERCENTILES.iter().try_for_each(|&(_, fraction)| write!(f, "{:>10}", row.latencies.quantile(fraction)))?;
             writeln!(f, "{:>10} at {} s", row.worst_second.0, row.worst_second.1)?;
         }
-        let parts = [("of which sent late", &self.stats.lateness), ("a sync without its get", &self.stats.sync_alone)];
+        let parts = [
+            ("of which sent late", &self.stats.lateness),
+            ("a sync without its get", &self.stats.sync_alone),
+            ("a put until its change arrives", &self.stats.changes),
+        ];
         for (name, latencies) in parts.into_iter().filter(|(_, latencies)| latencies.count() > 0) {
             write!(f, "  {name:<41}")?;
             PERCENTILES.iter().try_for_each(|&(_, fraction)| write!(f, "{:>10}", latencies.quantile(fraction)))?;

@@ -16,6 +16,7 @@
 
 mod bound;
 mod evidence;
+mod feed;
 mod receipts;
 mod suffix;
 mod syncs;
@@ -88,6 +89,9 @@ fn check_shard(record: &Record, shard: usize, ops: &[Op]) -> Findings {
     bound::check_outages(record, ops, &mut verdicts);
     receipts::check_order(ops, &mut verdicts);
     receipts::check_fates(ops, &evidence, &mut verdicts);
+    if let Some(feed) = record.feeds.get(shard) {
+        feed::check(ops, feed, &evidence, &mut verdicts);
+    }
     verdicts.locate(shard);
     Findings { verdicts, losses: losses(shard, &evidence) }
 }

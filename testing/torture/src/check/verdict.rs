@@ -26,11 +26,15 @@ pub enum Claim {
     LossWithinWindow,
     /// Every written key is read after the load. Otherwise the other verdicts would rest on too little evidence.
     EverythingReadBack,
+    /// The change feed shows only puts that were made, and none that was lost.
+    FeedIsDurable,
+    /// The consumer sees each surviving write once and in order, is never stale, and ends with a copy of the shard.
+    FeedIsComplete,
 }
 
 impl Claim {
     /// Every claim, in the order in which they are shown.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::SyncedSurvives,
         Self::LossIsSuffix,
         Self::LostStaysLost,
@@ -40,6 +44,8 @@ impl Claim {
         Self::FatesAreTrue,
         Self::LossWithinWindow,
         Self::EverythingReadBack,
+        Self::FeedIsDurable,
+        Self::FeedIsComplete,
     ];
 
     /// A description of the claim, and of what [`Verdict::cases`] counts for the claim.
@@ -56,6 +62,8 @@ impl Claim {
             Self::FatesAreTrue => ("Fates are true and never change", "verdicts"),
             Self::LossWithinWindow => ("A failure erases at most the window's age", "lost writes"),
             Self::EverythingReadBack => ("Every key was read back at the end", "keys"),
+            Self::FeedIsDurable => ("The feed never shows a lost put", "changes"),
+            Self::FeedIsComplete => ("A copy built from the feed equals the shard", "keys"),
         }
     }
 }

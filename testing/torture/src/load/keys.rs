@@ -76,6 +76,19 @@ impl Keys {
         format!("torture-{:x}{{{}}}{key}", self.run, self.tag(shard))
     }
 
+    /// The inverse of [`Self::name`]. `None` for a key that is not of this run.
+    pub(super) fn parse(&self, name: &[u8]) -> Option<Key> {
+        let (run, rest) = str::from_utf8(name).ok()?.strip_prefix("torture-")?.split_once('{')?;
+        let (kind, number) = rest.split_once('}')?.1.split_once(':')?;
+        let kind = match kind {
+            "trip" => Key::Trip,
+            "driver" => Key::Driver,
+            "hot" => Key::Hot,
+            _ => return None,
+        };
+        (u32::from_str_radix(run, 16) == Ok(self.run)).then_some(kind(number.parse().ok()?))
+    }
+
     /// The value of a put: the put's id, followed by pseudo-random bytes that the id determines.
     pub(super) fn value(&self, put: OpId) -> Vec<u8> {
         let mut noise = Rng::with_seed(u64::from(self.run) << 32 | u64::from(put));

@@ -4,9 +4,11 @@
 //! also has one `pinned` client for each of its nodes. Every call goes through the thread's `recorder`, which times and
 //! records the call. The threads share a clock and a list of `recent_writes`, so that one client can read what another
 //! wrote. When the load ends, `read_back` reads every key that was ever written.
+//! If the cluster has its change feed on, the `consumer` follows every shard throughout.
 //!
 //! The load is open-loop: calls are made on schedule, whether or not earlier calls have been answered.
 
+mod consumer;
 mod keys;
 mod pinned;
 mod read_back;
@@ -28,6 +30,7 @@ use edkv_client::{Client, Credentials};
 use edkv_cluster::{ClusterFile, Placement};
 use tokio::task::LocalSet;
 
+use self::consumer::Consumer;
 use self::keys::Keys;
 pub(crate) use self::recent_writes::AckedWrites;
 use self::recent_writes::RecentWrites;
@@ -76,6 +79,7 @@ pub type DialOverrides = Vec<HashMap<String, String>>;
 pub struct Load {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<Result<Vec<Vec<Op>>>>>,
+    consumer: Option<Consumer>,
 }
 
 /// What all threads share.
@@ -126,11 +130,12 @@ impl Load {
             next_id: AtomicU32::new(0),
             stopped: AtomicBool::new(false),
         });
+        let consumer = (!file.feed.is_off()).then(|| Consumer::start(shared.clone()));
         let spawn = |thread_share| {
             let shared = shared.clone();
             thread::spawn(move || work_at(shared, thread_share, serve))
         };
-        Self { threads: shared.thread_shares().into_iter().map(spawn).collect(), shared }
+        Self { threads: shared.thread_shares().into_iter().map(spawn).collect(), consumer, shared }
     }
 
     /// The time on the record's clock.
@@ -164,6 +169,7 @@ impl Load {
             load_ended: shared.now(),
             faults: Vec::new(),
             shards: vec![Vec::new(); shared.file.shards as usize],
+            feeds: Vec::new(),
         };
         for thread in self.threads.drain(..) {
             append(&mut record, thread.join().unwrap_or_else(|panic| resume_unwind(panic))?);
@@ -171,6 +177,7 @@ impl Load {
         for reads in read_back::everything(&shared, &record.shards) {
             append(&mut record, reads?);
         }
+        record.feeds = self.consumer.take().map_or(Ok(Vec::new()), Consumer::finish)?;
         Ok(record)
     }
 }

@@ -152,7 +152,7 @@ impl Pinned {
             }
             Call::Delete(key) => encode_request(outbox, &["ED.DEL", &keys.name(shard, key)]),
             Call::Get(key) => encode_request(outbox, &["ED.GET", &keys.name(shard, key)]),
-            Call::Mark | Call::Sync(_) | Call::Fate(_) | Call::Durably(_) => unreachable!("it is not of the usual mix"),
+            _ => unreachable!("it is not of the usual mix"),
         }
         Some(open)
     }

@@ -74,7 +74,7 @@ async fn track(recorder: Rc<Recorder>, client: Client, open: OpenOp) {
         Call::DurablePut(key) => call_result(put(key, true).await, |()| Found::NotRead),
         Call::Delete(key) => call_result(client.del(name(key)).await, found_by_delete),
         Call::Get(key) => recorder.get_result(client.get(name(key)).await),
-        Call::Mark | Call::Sync(_) | Call::Fate(_) | Call::Durably(_) => unreachable!("it only writes and reads"),
+        _ => unreachable!("it only writes and reads"),
     };
     recorder.close(open, answer);
 }

@@ -6,7 +6,7 @@ mod timeline;
 
 use std::fmt;
 
-use crate::check::{Findings, Loss, check};
+use crate::check::{Claim, Findings, Loss, check};
 use crate::record::{Call, Caller, Nanos, Op, Outcome, Record, seconds};
 
 /// A record, with the result of every check.
@@ -81,7 +81,9 @@ impl Report {
     }
 
     fn lines(&self) -> Vec<Line> {
-        let verdicts = self.findings.verdicts.iter().map(|(claim, verdict)| {
+        let applies =
+            |claim| !self.record.feeds.is_empty() || !matches!(claim, Claim::FeedIsDurable | Claim::FeedIsComplete);
+        let verdicts = self.findings.verdicts.iter().filter(|&(claim, _)| applies(claim)).map(|(claim, verdict)| {
             let (claim, cases) = claim.words();
             let violations =
                 if verdict.violations > 0 { format!("{} violations; ", verdict.violations) } else { String::new() };

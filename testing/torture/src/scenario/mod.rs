@@ -151,6 +151,12 @@ impl Setup {
             busy_machine: true,
         }
     }
+
+    /// Switches the change feed on, and so adds its consumer. At the full load, a shard keeps half a minute of changes.
+    pub fn with_feed(mut self) -> Self {
+        self.cluster.feed.keep = 16 << 20;
+        self
+    }
 }
 
 impl Scenario {
