@@ -52,8 +52,8 @@ impl Connection {
                     .collect(),
             };
         })?;
-        // The checks treat this like any other refusal of a write.
-        if out.as_bytes().starts_with(b"-DISKFULL") {
+        // The checks treat these like any other refusal of a write. Replacing a megabyte of members is too much work.
+        if [&b"-DISKFULL"[..], b"-ERR too much work"].iter().any(|error| out.as_bytes().starts_with(error)) {
             return Err(Refusal::WindowFull);
         }
 
