@@ -1011,3 +1011,8 @@ The last frame in such a run's log was the commit index. The node was right. The
 An older build would have set a newer checkpoint aside as damaged, overwritten a newer marker, dropped an unknown log entry as a torn write, and ignored an unknown message.
 [One cluster version](one-cluster-version.md) has the whole list. Found by reading every decoder, before any release could meet them. Held by
 `a_newer_format_is_refused_and_not_taken_for_damage`, `an_unknown_entry_is_refused_and_not_taken_for_a_torn_write`, and the end-to-end tests in `upgrades.rs`.
+
+## Node: as process 1 of a container, it reaped no orphans, and its watchdog died with it
+
+A crash then cost a whole lease. Now process 1 only supervises: see [running in a pod](running-in-a-pod.md). Held by `the_watchdog_outlives_a_node_that_crashes` and
+`process_1_obeys_signals_and_reaps_orphans`.

@@ -17,13 +17,14 @@ const PACKAGES: &[Package] = &[
     tools::REDIS_CLI,
     tools::REDIS_SERVER,
     Package { name: "curl", probe: "curl --version" },
+    Package { name: "iproute2", probe: "ip -V" },
     Package { name: "npm", probe: "npm --version" },
     Package { name: "openssl", probe: "openssl version" },
     Package { name: "php-cli", probe: "php --version" },
     Package { name: "php-redis", probe: "php --ri redis" },
     Package { name: "prometheus", probe: "promtool --version" },
     Package { name: "prometheus-redis-exporter", probe: "prometheus-redis-exporter --version" },
-    Package { name: "python3-venv", probe: "python3 -c 'import ensurepip'" },
+    tools::PYTHON_VENV,
     Package { name: "tcl", probe: "command -v tclsh" },
 ];
 

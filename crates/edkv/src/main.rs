@@ -14,6 +14,7 @@ mod inspect;
 mod keys;
 mod memory_holder;
 mod node;
+mod process_one;
 mod receipts;
 mod recovery;
 mod remote;
@@ -101,12 +102,20 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    let outcome = if std::process::id() == 1 { process_one::supervise() } else { run() };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run() -> anyhow::Result<ExitCode> {
     // Make data, backups and all other files that any subcommand writes private to their owner.
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     if let Err(error) = descriptors::make_room() {
         eprintln!("warning: cannot make room for many open files: {error}");
     }
-    let outcome = match Cli::parse().command {
+    match Cli::parse().command {
         Command::Serve(args) => serve::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Init(args) => init::run(args),
         #[cfg(feature = "testing")]
@@ -134,11 +143,7 @@ fn main() -> ExitCode {
         Command::Watchdog(args) => serve::run_watchdog(&args).map(|()| ExitCode::SUCCESS),
         #[cfg(feature = "testing")]
         Command::Relay => edkv_lab::serve_relay().map(|()| ExitCode::SUCCESS),
-    };
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    }
 }
 
 fn completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {

@@ -12,6 +12,7 @@ mod client;
 mod client_feed;
 mod clocks;
 mod command_line;
+mod containers;
 mod dev;
 mod disk;
 mod disk_space;

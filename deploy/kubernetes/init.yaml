@@ -1,0 +1,44 @@
+# Makes the cluster, once every node answers. If the cluster exists, this changes nothing.
+
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: init
+  namespace: edkv
+spec:
+  # A job cannot be edited, so a finished one would make the next `kubectl apply` with a new image fail.
+  ttlSecondsAfterFinished: 600
+  template:
+    spec:
+      restartPolicy: OnFailure
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: init
+          image: edkv:0.1.0
+          args: [init, --cluster=/etc/edkv/cluster.toml]
+          env:
+            - { name: EDKV_PASSWORD_FILE, value: /etc/secrets/admin-password }
+            - { name: EDKV_TLS_CA, value: /etc/secrets/ca.pem }
+          resources:
+            requests: { cpu: 100m, memory: 256Mi }
+            limits: { memory: 256Mi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: cluster-file, mountPath: /etc/edkv, readOnly: true }
+            - { name: secrets, mountPath: /etc/secrets, readOnly: true }
+      volumes:
+        - name: cluster-file
+          configMap: { name: cluster-file }
+        - name: secrets
+          secret: { secretName: shared, defaultMode: 0440 }
