@@ -1,6 +1,7 @@
 //! `cargo xtask`: every check and chore besides `cargo test`. Each task installs the tools that it needs, or names them.
 
 mod compat;
+mod dist;
 mod lint;
 mod mutants;
 mod previous;
@@ -20,7 +21,7 @@ use crate::tiers::{Selection, Tier};
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// All that CI runs besides `cargo test`: lint, slow, torture, compat and mutants
+    /// All that CI runs besides `cargo test`: lint, slow, torture, compat, dist and mutants
     Ci,
     /// Formatting, clippy, rustdoc, licences and bans, and that the fuzzers and the server alone still build
     Lint,
@@ -38,6 +39,8 @@ enum Task {
     Previous,
     /// The tests that need other programs: Redis, its client libraries, the Python client, Prometheus, openssl
     Compat(Selection),
+    /// Make the binary's archive, the wheel and the client's crates in target/dist, and install and use each
+    Dist,
     /// Show that the tests catch each seeded bug in testing/mutants
     Mutants(mutants::Args),
     /// Long runs of the simulator
@@ -91,6 +94,7 @@ fn run(task: Task) -> Result<()> {
             lint::run()?;
             // One after the other: the mutants' builds would take the processor from tests that run real clusters.
             tiers::run(&[Tier::Slow, Tier::Torture, Tier::Compat], &Selection::default())?;
+            dist::run()?;
             mutants::run(&mutants::Args::default())
         }
         Task::Lint => lint::run(),
@@ -102,6 +106,7 @@ fn run(task: Task) -> Result<()> {
             .run(),
         Task::Previous => previous::prepare().map(|path| println!("{}", path.display())),
         Task::Compat(selection) => tiers::run(&[Tier::Compat], &selection),
+        Task::Dist => dist::run(),
         Task::Mutants(args) => mutants::run(&args),
         Task::Sim { from } => simulate(from),
         Task::Exhaustive(selection) => tiers::run(&[Tier::Exhaustive], &selection),
