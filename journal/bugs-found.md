@@ -1016,3 +1016,9 @@ An older build would have set a newer checkpoint aside as damaged, overwritten a
 
 A crash then cost a whole lease. Now process 1 only supervises: see [running in a pod](running-in-a-pod.md). Held by `the_watchdog_outlives_a_node_that_crashes` and
 `process_1_obeys_signals_and_reaps_orphans`.
+
+## Clients: a stale name left a shard unavailable for good
+
+If a leader's name briefly led to another node, as when pods swap addresses, a client without TLS kept that connection. The node answered `MOVED` with the same name, for as long as calls kept the
+connection busy. Now a `MOVED` that names the connection's own address closes the connection. Nothing was lost. Held by `clients_dial_again_if_the_leaders_name_led_to_another_node`.
+Stock Redis libraries have not been tried in this case. With TLS, the wrong node's certificate is refused.

@@ -13,7 +13,7 @@ A CPU quota was already counted. These failed:
 | After a crash, a shard had no leader for the whole lease (set to 60 s, and given up after 40 s) | The kernel kills the watchdog with the namespace's process 1. |
 | An orphan was still a zombie after 90 s | The node reaps nobody. |
 
-`edkv init` has no handler for SIGTERM either, and the kernel drops such a signal to process 1.
+Our clients could also [keep a connection to the wrong node](bugs-found.md#clients-a-stale-name-left-a-shard-unavailable-for-good). `edkv init` has no handler for SIGTERM either, and the kernel drops such a signal to process 1.
 
 ## An init in the binary
 

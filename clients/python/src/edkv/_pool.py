@@ -60,10 +60,11 @@ class Pool:
         await connection.close()
         return replies
 
-    async def close(self) -> None:
+    async def close(self, address: str | None = None) -> None:
+        """Closes the idle connections to `address`, or to every node."""
         with self._lock:
-            idle, self._idle = self._idle, {}
-        for connections in idle.values():
+            idle = [self._idle.pop(known) for known in list(self._idle) if address in (None, known)]
+        for connections in idle:
             for connection in connections:
                 await connection.close()
 

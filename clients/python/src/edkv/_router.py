@@ -97,7 +97,11 @@ class Router:
             reply = call.deciding_reply(list(itertools.islice(unread, len(call.requests))))
             call.unreached = leader if isinstance(reply, NotApplied | Unanswered) else None
             if isinstance(reply, MovedError):
-                self._map.redirect(call.shard, str(reply).partition(" ")[2])
+                named = str(reply).partition(" ")[2]
+                self._map.redirect(call.shard, named)
+                if named == leader:
+                    # No node redirects to itself, so another node answered: the name was stale when dialled.
+                    await self._pool.close(self._dial(leader))
             call.conclude(reply)
             if not isinstance(call.outcome, NotApplied | Unanswered):
                 self._map.note_served(call.shard)

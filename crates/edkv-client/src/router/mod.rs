@@ -223,7 +223,15 @@ impl Router {
         match (link.take_answered(now), reply) {
             (Awaited::Call(call), reply) => {
                 let queue = QueueId::of(&call);
+                // No node redirects to itself, so the link leads to another node: the name was stale when dialled.
+                let own = &self.map.info(id.node).address;
+                let is_misrouted = matches!(&reply, Err(ErrorReply::Moved { address, .. }) if address == own);
+                let has_calls = || link.awaited.iter().any(|(awaited, _)| matches!(awaited, Awaited::Call(_)));
+                let must_redial = is_misrouted && !has_calls();
                 self.conclude(call, id.node, reply);
+                if must_redial {
+                    self.close(id, "another node answers at this address", now);
+                }
                 self.dispatch(queue, now);
                 if self.queues[queue].wants_fast_retry() && !std::mem::replace(&mut self.fast_retry, true) {
                     self.wakeup.notify_one();

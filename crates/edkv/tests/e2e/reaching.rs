@@ -59,6 +59,20 @@ fn clients_say_that_a_leader_is_up_but_out_of_their_reach() -> Result<()> {
     Ok(())
 }
 
+/// As when one pod gets the old address of another, and the DNS is late.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn clients_dial_again_if_the_leaders_name_led_to_another_node() -> Result<()> {
+    let cluster = with_a_fare(led_by_a0())?;
+    let target = Arc::new(Mutex::new(cluster.node("b0").addresses().client));
+    let mut dial_overrides = HashMap::from(["b0", "c0"].map(|node| (address(&cluster, node), address(&cluster, node))));
+    dial_overrides.insert(address(&cluster, "a0"), name_for(target.clone())?);
+    let mut readers = readers(&address(&cluster, "c0"), dial_overrides)?;
+    all_say(&mut readers, &["is unavailable"])?;
+    *target.lock().unwrap() = cluster.node("a0").addresses().client;
+    all_say(&mut readers, &["1250"])
+}
+
 fn with_a_fare(options: Options) -> Result<Cluster> {
     let cluster = start(options)?;
     assert_eq!(cluster.node("a0").connect()?.call(&["SET", "fare", "1250"])?, ok());
@@ -78,7 +92,10 @@ fn all_say(readers: &mut [Reader], words: &[&str]) -> Result<()> {
 fn readers_in_zone_b(cluster: &Cluster, seed: &str) -> Result<[Reader; 2]> {
     let dial_overrides =
         cluster.client_dial_overrides("b")?.into_iter().map(|(node, way)| (node.to_string(), way.to_string()));
-    let dial_overrides: HashMap<_, _> = dial_overrides.collect();
+    readers(seed, dial_overrides.collect())
+}
+
+fn readers(seed: &str, dial_overrides: HashMap<String, String>) -> Result<[Reader; 2]> {
     let mut python = Command::new("python3");
     python.arg(format!("{ROOT}/clients/python/tests/reader.py")).arg(seed);
     python.args(dial_overrides.iter().map(|(node, way)| format!("{node}={way}")));
