@@ -110,6 +110,7 @@ Each page begins where the one before fell short.
 - [Refounding a shard](refounding-a-shard.md): a restore and a forced recovery both begin a new history, on one replica. Its ranking by a clock, and the restore in place, are superseded by the next page.
 - [Fencing a recovery](fencing-a-recovery.md): a majority promises first, no clock ranks histories, and a failed command says what is pending.
 - [One cluster version](one-cluster-version.md): it gates every format, finalizing asks every node, and a `cfg` makes the old build for tests.
+- [Importing by comparing](importing-by-comparing.md): one kind of pass copies, verifies, resumes and redoes what a failover lost.
 - [Running in a pod](running-in-a-pod.md): `edkv` is its own init, a new pod is a reboot, and nothing rolls by itself.
 
 ## Clients and strangers
