@@ -15,6 +15,8 @@ A CPU quota was already counted. These failed:
 
 Our clients could also [keep a connection to the wrong node](bugs-found.md#clients-a-stale-name-left-a-shard-unavailable-for-good). `edkv init` has no handler for SIGTERM either, and the kernel drops such a signal to process 1.
 
+A listing of the image showed that podman's `WORKDIR` had created no directory. A compose volume would then have belonged to root. The Containerfile now copies the directory, and `cargo xtask dist` checks its owner.
+
 ## An init in the binary
 
 | Option | For | Against |

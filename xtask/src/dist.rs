@@ -131,8 +131,12 @@ fn try_image(unpacked: &Path) -> Result<()> {
     let tag = format!("localhost/edkv-dist-test:{}", std::process::id());
     command(&format!("podman build --quiet -f deploy/Containerfile -t {tag} .")).current_dir(unpacked).run()?;
     let user = command("podman image inspect --format {{.Config.User}}").arg(&tag).read();
+    let layers = format!("podman save {tag} | tar -xO --wildcards '*.tar' --exclude '*/*' | tar -itv --numeric-owner");
+    let files = command("sh -c").arg(layers).read();
     command("podman image rm").arg(&tag).read()?;
     ensure!(user?.trim() == "65532:65532", "the image has not the user that the manifests expect");
+    let is_volume = |line: &str| line.ends_with(" var/lib/edkv/") && line.contains(" 65532/65532 ");
+    ensure!(files?.lines().any(is_volume), "the image's user could not write to a new volume");
     Ok(())
 }
 
