@@ -40,9 +40,9 @@ class Call(Generic[T]):
         marked: bool = False,
         blocks_for: float = 0.0,
     ) -> None:
-        words = [encode(str(arg) if isinstance(arg, int | float) else arg) for arg in args]
+        words = [encode(str(arg) if isinstance(arg, (int, float)) else arg) for arg in args]
         # The node would close the connection on an oversized request, and the write's outcome would be unknown.
-        if sum(len(word) + FRAMING_BYTES for word in words) > MAX_REQUEST_BYTES:
+        if sum(map(len, words)) + len(words) * FRAMING_BYTES > MAX_REQUEST_BYTES:
             raise Rejected(f"a request may take at most {MAX_REQUEST_BYTES} bytes")
         self.key = words[key_at]
         self.requests: list[Args] = [["MULTI"], words, ["ED.MARK", self.key], ["EXEC"]] if marked else [words]
