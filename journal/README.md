@@ -127,6 +127,7 @@ Each page begins where the one before fell short.
 - [One list of scenarios for both clients](one-list-for-both-clients.md): and a Python sync that pipelines, with one timeout for all its shards.
 - [Sending stock clients on from a partitioned leader](sending-stock-clients-on.md): a guess that leads only to later terms. Three libraries are **not helped** after a kill.
 - [Outliving every node](outliving-every-node.md): the seeds are asked again after a second, and only a replica's word says that a leader is up.
+- [Any command, the feed and asyncio in our clients](feeds-and-any-command-in-the-clients.md): receipts by `MULTI`, snapshots that are exact, and one body of logic in Python.
 - [Reading durably](reading-durably.md): by the fates of what was read, so a cut that spared a record is no error.
 - [Renewing certificates, and backing up part of a cluster](renewals-and-partial-backups.md): a node polls its files, and an incomplete backup keeps its temporary name.
 - [Where strangers wait](where-strangers-wait.md): passwords and TLS are dealt with off the path of a put.

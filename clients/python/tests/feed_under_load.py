@@ -1,4 +1,4 @@
-"""Follows the feed, takes snapshots and increments a counter, under load and through a crash that loses writes.
+"""Follows the feed, takes snapshots and adds to a ledger, under load and through a crash that loses writes.
 
 `crates/edkv/tests/e2e/python.rs` runs this script with `blocking` or `asyncio`, and a node's address. Each line that
 the script prints names a fault. The Rust test applies the fault to the leader, and answers with a line.
@@ -45,7 +45,7 @@ async def churn(client, seed):
 
 
 async def count(client, worker):
-    """The read-modify-write of the guide. Returns the entries that this worker has added, each exactly once."""
+    """The read-modify-write of `docs/guide/recipes.md`. Returns the entries that this worker has added."""
     added = []
     while not is_over:
         entry = f"{worker}.{len(added)}".encode()

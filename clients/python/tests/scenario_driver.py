@@ -1,7 +1,8 @@
 """Makes the calls of `clients/scenarios.txt`. `crates/edkv-client/tests/scripted/scenarios.rs` runs this script.
 
-The arguments are `blocking` or `asyncio`, and then the client's options. Each line of input is `NAME CALL`. The script prints `NAME began` once later
-calls are sure to be ordered after the call, and `NAME OUTCOME` when the call ends.
+The arguments are `blocking` or `asyncio`, and then the client's options. Each line of input is `NAME CALL`. The
+script prints `NAME began` once later calls are sure to be ordered after the call, and
+`NAME OUTCOME` when the call ends.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Cases that `clients/scenarios.txt` cannot set up: a minute passing, threads that cannot be started, and cancellation."""
+"""Cases that `clients/scenarios.txt` cannot set up: a minute passing, threads that cannot start, and cancellation."""
 
 import asyncio
 import time

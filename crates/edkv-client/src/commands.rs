@@ -71,7 +71,7 @@ pub trait ReadCommands {
         self.run(read(&[b"ZCARD", key.as_ref()], Response::count))
     }
 
-    /// The members from rank `first` to rank `last`, with their scores. Rank 0 has the lowest score, and -1 the highest.
+    /// The members from rank `first` to rank `last`, with their scores. Rank 0 is the lowest, and -1 the highest.
     fn zrange(&self, key: impl AsRef<[u8]>, first: i64, last: i64) -> Pending<Answer<Scored>> {
         let [first, last] = [first, last].map(text);
         self.run(read(&[b"ZRANGE", key.as_ref(), &first, &last, b"WITHSCORES"], |it| it.with_receipt(scored)))
@@ -107,7 +107,7 @@ pub trait ReadCommands {
 }
 
 /// The writes of a [`Client`](crate::Client) and a [`Scope`](crate::Scope), beyond put and delete. A write that gets no
-/// answer fails as [`Error::Unknown`], and is never sent again: a condition could then fail because of the write itself.
+/// answer fails as [`Error::Unknown`], and is never sent again: its condition could fail against its own effect.
 ///
 /// A condition that fails has read the key, and the answer's receipt covers that read.
 pub trait WriteCommands: ReadCommands {

@@ -49,3 +49,8 @@ pub use error::{Cause, Error, Lost, Operation};
 pub use feed::{BadPosition, Change, Edit, Event, Feed, FeedPosition, Record, ShardCopy, Value};
 pub use options::Options;
 pub use scope::Scope;
+
+/// Compiles the guide's Rust recipes.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/guide/recipes.md")]
+struct Recipes;

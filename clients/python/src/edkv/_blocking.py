@@ -1,4 +1,4 @@
-"""The blocking interface. Each class wraps its `Async` counterpart, whose coroutines it runs on the `Threads` runtime."""
+"""The blocking interface. Each class wraps its `Async` counterpart, and runs its coroutines on `Threads`."""
 
 import functools
 from collections.abc import Callable, Coroutine, Iterable

@@ -41,7 +41,7 @@ pub enum Edit {
     Flush,
 }
 
-/// Parses the reply to an `XREAD` of one stream. Gives `None` if it is malformed, or has an `op` that is not known here.
+/// Parses the reply to an `XREAD` of one stream. Gives `None` if it is malformed, or has an `op` that is unknown.
 pub(super) fn parse_all(reply: Reply) -> Option<Vec<Change>> {
     if reply == Reply::Nil {
         return Some(Vec::new());

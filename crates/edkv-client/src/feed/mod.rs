@@ -1,7 +1,7 @@
 //! [`Feed`]: a reader of every shard's durable changes, which keeps its place.
 //!
 //! Each shard has one *step* under way at a time: a blocking `XREAD` from the shard's cursor, or a [`snapshot`] if the
-//! shard has no cursor or a stale one. The cursor moves, and the next step begins, only when the caller takes the step's
+//! shard has no cursor or a stale one. The cursor moves, and the next step begins, only when the caller takes the
 //! event. So the position never runs ahead of the caller, and a slow caller costs one event of memory for each shard.
 
 mod change;
@@ -52,7 +52,7 @@ pub enum Event {
     },
 }
 
-/// A reader of durable changes. A feed has its own connections, one for each shard, and follows leaders as any call does.
+/// A reader of durable changes. A feed has its own connection for each shard, and follows leaders as calls do.
 ///
 /// ```no_run
 /// # use edkv_client::{Client, Error, Event, FeedPosition};

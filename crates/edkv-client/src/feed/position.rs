@@ -7,8 +7,8 @@ use std::str::FromStr;
 use edkv_wire::FeedId;
 use edkv_wire::resp::Reply;
 
-/// A reader's place in each shard's feed. Save it with `to_string`, and restore it with `parse`. The text is the same in
-/// every edkv client: for each shard `SHARD:ID:STREAM`, with spaces between.
+/// A reader's place in each shard's feed. Save it with `to_string`, and restore it with `parse`. The text is the same
+/// in every edkv client: for each shard `SHARD:ID:STREAM`, with spaces between.
 ///
 /// The default position, whose text is empty, is before the first snapshot of every shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

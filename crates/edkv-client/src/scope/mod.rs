@@ -82,7 +82,7 @@ impl Scope {
         self.start(commands::del(key.as_ref(), false), Response::existed)
     }
 
-    /// Like [`Client::command`], but with a receipt, so that the scope's sync covers whatever the command read or wrote.
+    /// Like [`Client::command`], but with a receipt, so that the scope's sync covers what the command read or wrote.
     /// The command is treated as a write. For one that only reads, prefer [`query`](ReadCommands::query).
     pub fn command(&self, name: &str, key: impl AsRef<[u8]>, rest: &[&[u8]]) -> Pending<Answer<Reply>> {
         self.start(commands::any(name, key.as_ref(), rest, Shape::Marked, Access::Write), |it| it.with_receipt(Some))
