@@ -12,6 +12,7 @@ use super::tuning::INTERVAL;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WriteRate {
     bytes: f32,
+    last_write_bytes: f32,
     at: Time,
 }
 
@@ -26,6 +27,9 @@ impl WriteRate {
 
     pub(crate) fn add(&mut self, bytes: u64) {
         self.bytes += bytes as f32;
+        if bytes > 0 {
+            self.last_write_bytes = bytes as f32;
+        }
     }
 }
 
@@ -38,11 +42,26 @@ pub(crate) struct Writers {
 
 impl Writers {
     pub(crate) fn is_light(&self, writer: &WriteRate) -> bool {
-        writer.bytes < self.typical / 2.0
+        writer.bytes.max(writer.last_write_bytes) < self.typical / 2.0
     }
 
     /// Takes in a write of so many `bytes`. The average is over about the last `span` bytes.
     pub(crate) fn note(&mut self, writer: &WriteRate, bytes: u64, span: u64) {
         self.typical += (writer.bytes - self.typical) * bytes as f32 / (bytes + span) as f32;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_with_large_writes_does_not_become_light_by_waiting() {
+        let (mut writers, mut large, mut small) = (Writers::default(), WriteRate::default(), WriteRate::default());
+        large.add(1 << 20);
+        small.add(100);
+        writers.note(&large, 1 << 20, 4 << 10);
+        large.advance(Time::ZERO + 10 * INTERVAL);
+        assert!(!writers.is_light(&large) && writers.is_light(&small));
     }
 }
