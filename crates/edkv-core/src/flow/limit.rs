@@ -16,7 +16,7 @@ pub(super) struct Limit {
     pub(super) bytes: Option<u64>,
     /// The queue that the last round trip met.
     pub(super) queue: Duration,
-    round_trip: Duration,
+    pub(super) round_trip: Duration,
     /// The bytes that all shards together had in flight in that round trip.
     pub(super) in_flight: u64,
     /// Since when every sample has met a queue.

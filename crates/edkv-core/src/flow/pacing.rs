@@ -7,6 +7,7 @@
 //! Paced writers do not show how fast the quorum is, or whether the overload has ended. So one lease in ten is unpaced.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ed_raft::{Config, NodeId, Time};
 
@@ -18,6 +19,8 @@ pub(crate) struct Pacing {
     peers: BTreeMap<NodeId, Peer>,
     /// A lease after a writer last had to wait.
     overloaded_until: Time,
+    /// The latest round trip to the quickest peer.
+    pub(super) round_trip: Duration,
 }
 
 /// What made a writer wait.
@@ -52,10 +55,9 @@ impl Pacing {
 
     /// Records that a shard has `sent` so many bytes to peer `id` while so many `committed`, and judges the peer again.
     pub(crate) fn count(&mut self, now: Time, id: NodeId, sent: u64, committed: u64, config: &Config) {
-        let is_last_lease = now.next_multiple_of(config.lease * LEASES_IN_A_CYCLE) - now <= config.lease;
-        let (may_pace, is_held_back) = (self.is_overloaded(now) && !is_last_lease, self.bottlenecks(now).count() > 0);
+        let (may_pace, is_held_back) = (self.is_on(now, config), self.bottlenecks(now).count() > 0);
         let peer = self.peers.entry(id).or_default();
-        let decay = 1.0 + (now - peer.counted_at).div_duration_f32(config.lease);
+        let decay = 1.0 + (now - peer.counted_at).div_duration_f32(config.lease.max(4 * self.round_trip));
         (peer.sent, peer.counted_at) = (peer.sent / decay + sent as f32, now.max(peer.counted_at));
         if !is_held_back {
             peer.committed = peer.committed / decay + committed as f32;
@@ -67,6 +69,11 @@ impl Pacing {
 
     pub(crate) fn is_overloaded(&self, now: Time) -> bool {
         now < self.overloaded_until
+    }
+
+    /// Whether writers are paced at all: in an overload, except in the last lease of each cycle.
+    pub(crate) fn is_on(&self, now: Time, config: &Config) -> bool {
+        self.is_overloaded(now) && now.next_multiple_of(config.lease * LEASES_IN_A_CYCLE) - now > config.lease
     }
 
     pub(crate) fn applies_to(&self, id: NodeId) -> bool {

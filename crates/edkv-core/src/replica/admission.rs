@@ -145,7 +145,7 @@ impl Shard {
         let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
         for (follower, traffic) in &before {
             // With more in flight than writers may add, a follower gains on its leader.
-            let share = tail.max(self.paced_limit(follower.id, limits).unwrap_or(0)) * 3 / 2;
+            let share = tail.max(self.paced_limit(now, follower.id, limits).unwrap_or(0)) * 3 / 2;
             let stream = self.flow.streams.entry(follower.id).or_default();
             let earlier = std::mem::replace(&mut stream.answered, follower.answered);
             if earlier > Time::ZERO && follower.answered - earlier > config.lease {
@@ -159,7 +159,7 @@ impl Shard {
         self.replica.poll_messages(now.time, &mut self.output.messages);
         for (after, (before, traffic)) in self.replica.followers().zip(&before) {
             // Catching up yields to live entries, unless writers are waiting for it.
-            let traffic = self.paced_limit(after.id, limits).map_or(*traffic, |_| Traffic::Live);
+            let traffic = self.paced_limit(now, after.id, limits).map_or(*traffic, |_| Traffic::Live);
             let Stream { timed, packets, committed, .. } = self.flow.streams.entry(after.id).or_default();
             self.output
                 .messages
@@ -195,9 +195,8 @@ impl Shard {
             live.map(|(it, _)| limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
         let limit = highest.into_iter().take(membership.voters().count() / 2).next_back()?;
-        // Entries that cannot be in flight would queue in the leader, where no round trip shows the queue. And a
-        // follower's share must fit, too.
-        let most = self.replica.config().in_flight_bytes / 3 * 2;
+        // Entries that cannot be in flight would queue in the leader, where no round trip shows the queue.
+        let most = self.replica.config().in_flight_bytes;
         if limit == u64::MAX {
             return limits.pacing.is_overloaded(now.time).then_some(most);
         }

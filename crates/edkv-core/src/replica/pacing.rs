@@ -3,6 +3,8 @@
 //! A follower that keeps up gives *credit* for the room under its own limit, as a quorum does. A follower with a backlog
 //! beyond that gives one byte for every two that its responses let through, so the backlog shrinks whatever the
 //! bottleneck is. That holds for a snapshot too, so the log that the follower needs afterwards is still in memory.
+//!
+//! A new home gives no credit while it has a backlog, because the leader transfer cannot begin until the backlog is gone.
 
 use ed_raft::{FollowerState, NodeId};
 use smallvec::SmallVec;
@@ -27,10 +29,13 @@ impl Credits {
 
 impl Shard {
     /// The backlog at which writers wait for follower `id`, if they are paced to that follower.
-    pub(super) fn paced_limit(&self, id: NodeId, limits: &Limits) -> Option<u64> {
-        let limit =
-            self.flow.limit.filter(|_| limits.pacing.applies_to(id) && self.replica.membership().is_voter(id))?;
-        Some(limit.min(limits.bytes(id, Traffic::Live).unwrap_or(limit)))
+    pub(super) fn paced_limit(&self, now: Now, id: NodeId, limits: &Limits) -> Option<u64> {
+        let (limit, config) = (self.flow.limit?, self.replica.config());
+        let is_awaited = self.is_awaiting_home(now, id) && limits.pacing.is_on(now.time, config);
+        // A follower behind the quorum needs slack, so that an unpaced lease does not leave it needing a snapshot.
+        let most = if self.replica.lag(id) == Some(0) { limit } else { config.in_flight_bytes / 3 * 2 };
+        let is_paced_to = (limits.pacing.applies_to(id) || is_awaited) && self.replica.membership().is_voter(id);
+        is_paced_to.then(|| limit.min(most).min(limits.bytes(id, Traffic::Live).unwrap_or(limit)))
     }
 
     /// Ends a poll that found the followers as they were `before`, and so many bytes `written` since the last poll.
@@ -41,14 +46,18 @@ impl Shard {
         [written, committed]: [u64; 2],
         limits: &mut Limits,
     ) {
+        // A new home's responses can wait behind the entries of the shards that the new home already leads.
+        let is_going_home = before.iter().any(|(it, _)| self.is_awaiting_home(now, it.id));
+        self.replica.tolerate_late_appends(is_going_home && limits.pacing.is_overloaded(now.time));
         let old = std::mem::take(&mut self.flow.credits);
         for (after, (before, _)) in self.replica.followers().zip(before) {
             let snapshot_bytes = self.take_snapshot_bytes(after.id);
             let sent = after.in_flight_bytes - before.in_flight_bytes + snapshot_bytes.unwrap_or(0);
             limits.pacing.count(now.time, after.id, sent, committed, self.replica.config());
-            let Some(limit) = self.paced_limit(after.id, limits) else { continue };
+            let Some(limit) = self.paced_limit(now, after.id, limits) else { continue };
             let credit = match after.unsent_bytes.map(|unsent| after.in_flight_bytes + unsent) {
                 Some(backlog) if backlog < limit => (limit - backlog) as i64,
+                _ if self.is_awaiting_home(now, after.id) => 0,
                 // A follower whose snapshot has yet to begin could give no credit.
                 None if snapshot_bytes.is_none() => continue,
                 _ => {

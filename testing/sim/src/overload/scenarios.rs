@@ -46,6 +46,8 @@ pub enum Scenario {
     SharedCores,
     /// The shards' home changes, while both followers' links are far too narrow for values of 1 MiB.
     NarrowHandover,
+    /// The same with six shards, and the new home's link is the narrower. Clients fill that link too. Not yet handled well.
+    NarrowerHome,
     /// Each node takes 300 puts a second.
     Trickle,
     /// No faults, under the load that three nodes are sized for.
@@ -235,6 +237,11 @@ impl Scenario {
             Self::NarrowHandover => {
                 let plan = Plan::one_leader(0, (4000, 14_000), [narrow(2000, 4), vec![(4000, 2, Home)]].concat());
                 Plan { shards: 2, keys: 8, value_bytes: 1 << 20, clients: vec![loud(30)], ..plan }
+            }
+            Self::NarrowerHome => {
+                let changes = vec![(0, 1, Receiving(megabytes(8))), (0, 2, Receiving(megabytes(6))), (8000, 2, Home)];
+                let plan = Plan::one_leader(0, (8000, 28_000), changes);
+                Plan { shards: 6, keys: 8, value_bytes: 1 << 20, clients: vec![loud(10); 6], ..plan }
             }
             Self::Trickle => {
                 let clients = quiet(900, 18);
