@@ -182,8 +182,7 @@ impl Shard {
         {
             self.close();
         }
-        let is_home = self.replica.leader() == self.leader_transfer.home;
-        let latest = if is_home { now.time } else { now.time + self.replica.config().lease * LEASES_TO_PACE_FOR_HOME };
+        let latest = now.time + self.replica.config().lease * LEASES_TO_PACE_FOR_HOME;
         self.leader_transfer.home_awaited_until = self.leader_transfer.home_awaited_until.min(latest);
         // When the whole cluster is stopping, the followers must receive the release before they exit.
         self.leader_transfer.is_quorum_leaving = self.replica.is_quorum_leaving(now.time);

@@ -4,7 +4,7 @@
 //! beyond that gives one byte for every two that its responses let through, so the backlog shrinks whatever the
 //! bottleneck is. That holds for a snapshot too, so the log that the follower needs afterwards is still in memory.
 //!
-//! A new home gives no credit while it has a backlog, because the leader transfer cannot begin until the backlog is gone.
+//! A new home gives credit in the same way however slow it is, because a leader transfer needs a successor with no backlog.
 
 use ed_raft::{FollowerState, NodeId};
 use smallvec::SmallVec;
@@ -57,7 +57,6 @@ impl Shard {
             let Some(limit) = self.paced_limit(now, after.id, limits) else { continue };
             let credit = match after.unsent_bytes.map(|unsent| after.in_flight_bytes + unsent) {
                 Some(backlog) if backlog < limit => (limit - backlog) as i64,
-                _ if self.is_awaiting_home(now, after.id) => 0,
                 // A follower whose snapshot has yet to begin could give no credit.
                 None if snapshot_bytes.is_none() => continue,
                 _ => {
