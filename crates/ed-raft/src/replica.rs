@@ -82,8 +82,8 @@ impl Replica {
         self.as_leader().into_iter().flat_map(|leader| leader.followers(&self.core))
     }
 
-    /// On a leader, sets whether a follower can be [fit](Self::is_fit) although only its responses to lease probes are
-    /// prompt. That allows a handover over full links, but such a handover may time out and end in an election.
+    /// On a leader, sets whether a follower can be [fit](Self::is_fit), or be sent a snapshot, although only its
+    /// responses to lease probes are prompt. That allows a handover over full links, which may then time out.
     pub fn tolerate_late_appends(&mut self, is_tolerated: bool) {
         if let Role::Leader(leader) = &mut self.role {
             leader.tolerates_late_appends = is_tolerated;
