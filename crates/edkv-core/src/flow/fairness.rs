@@ -1,8 +1,12 @@
-//! Who waits when a shard is at its limit: the connections that write the most.
+//! Which connections wait when a shard is at its limit.
 //!
-//! A connection that has lately written under half as much as the shard's typical writer goes ahead. Such connections
-//! cannot fill the queue, for if they wrote most of the bytes they would be the typical ones. Among the others, one that
-//! keeps losing the race for room soon counts as light, so none gets less than about half of another's share.
+//! A connection is *light* if it has lately written under half as much as the shard's typical writer. A light
+//! connection does not wait. Light connections cannot fill the queue, because connections that write most of the bytes
+//! are by definition the typical writers. A heavy connection that keeps missing its turn soon becomes light, so no
+//! connection gets much less than half of another's share.
+//!
+//! A connection's last write always counts in full. Otherwise a writer of large values would become light by waiting
+//! briefly, and could then exceed any limit.
 
 use ed_raft::Time;
 
@@ -17,7 +21,7 @@ pub struct WriteRate {
 }
 
 impl WriteRate {
-    /// Forgets the older writes, by the time that has passed.
+    /// Decays the count by the time that has passed.
     pub(crate) fn advance(&mut self, now: Time) {
         if now > self.at {
             self.bytes /= 1.0 + (now - self.at).div_duration_f32(INTERVAL);
@@ -36,7 +40,7 @@ impl WriteRate {
 /// A shard's writers.
 #[derive(Debug, Default)]
 pub(crate) struct Writers {
-    /// The [`WriteRate`] behind the average byte of its recent writes.
+    /// The average [`WriteRate`] of the shard's recent writes, weighted by their bytes.
     typical: f32,
 }
 
@@ -45,7 +49,7 @@ impl Writers {
         writer.bytes.max(writer.last_write_bytes) < self.typical / 2.0
     }
 
-    /// Takes in a write of so many `bytes`. The average is over about the last `span` bytes.
+    /// Records a write of `bytes`. The average covers about the last `span` bytes.
     pub(crate) fn note(&mut self, writer: &WriteRate, bytes: u64, span: u64) {
         self.typical += (writer.bytes - self.typical) * bytes as f32 / (bytes + span) as f32;
     }

@@ -8,25 +8,25 @@ use ed_raft::Time;
 use super::load::{Sample, Traffic};
 use super::tuning::{FAIR_STEP_BYTES, INTERVAL, PACKET_BYTES};
 
-/// The most bytes that any one shard may have in flight. All shards have the same limit, so a busy shard cannot take
-/// the part of a quiet one.
+/// The most bytes that one shard may have in flight to a peer. All shards have the same limit, so a busy shard cannot
+/// take a quiet shard's share of the link.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Limit {
     /// `None` while there is no limit.
     pub(super) bytes: Option<u64>,
-    /// The queue that the last round trip met.
+    /// The time spent in queues, averaged over the samples of the last adjustment.
     pub(super) queue: Duration,
     pub(super) round_trip: Duration,
-    /// The bytes that all shards together had in flight in that round trip.
+    /// The bytes in flight, summed over those samples.
     pub(super) in_flight: u64,
-    /// Since when every sample has met a queue.
+    /// Since when every sample has queued for over twice the target.
     queued_since: Option<Time>,
     adjusted_at: Time,
-    /// When a shard last had half of the limit in flight.
+    /// When a shard last had at least half of the limit in flight.
     used_at: Time,
     /// The samples since the last adjustment.
     sum: Sum,
-    /// The end of the last silence that the limit fell for. Every shard reports the same silence.
+    /// The end of the last silence that lowered the limit. Every shard reports the same silence, which counts once.
     silent_until: Time,
 }
 
@@ -40,7 +40,7 @@ struct Sum {
 }
 
 impl Limit {
-    /// Takes in one round trip. A limit that has grown to `most` is lifted.
+    /// Records one round trip. A limit that has grown to `most` is removed.
     pub(super) fn observe(&mut self, sample: Sample, most: u64) {
         let (bytes, answered_at) = (sample.in_flight as f64, sample.sent_at + sample.round_trip);
         self.queued_since = (sample.queue > 2 * sample.target).then(|| self.queued_since.unwrap_or(answered_at));
@@ -50,14 +50,14 @@ impl Limit {
             queue: self.sum.queue + bytes * sample.queue.as_secs_f64(),
             most_in_flight: self.sum.most_in_flight.max(sample.in_flight),
         };
-        // Only what was sent after the last adjustment shows its effect.
+        // Only entries sent after the last adjustment show the effect of that adjustment.
         if sample.sent_at >= self.adjusted_at {
             self.adjust(answered_at, sample, most);
         }
     }
 
-    /// Falls to a quarter for each `lease` of the peer's `silence` after the first. So an outage brings the limit to the
-    /// least, but the stalls of a machine that is short of processor do not undo what took many round trips to gain.
+    /// Divides the limit by four for each `lease` of the peer's `silence` after the first. An outage thus resets the
+    /// limit, while a short stall of a busy machine changes little.
     pub(super) fn decay(&mut self, silence: Range<Time>, lease: Duration) {
         if silence.start >= self.silent_until {
             let halvings = (silence.end - silence.start).saturating_sub(lease).div_duration_f32(lease / 2) as u32;
@@ -70,23 +70,23 @@ impl Limit {
         let Sum { bytes, round_trip, queue, most_in_flight } = std::mem::take(&mut self.sum);
         (self.adjusted_at, self.queue) = (now, Duration::from_secs_f64(queue / bytes.max(1.0)));
         (self.in_flight, self.round_trip) = (bytes as u64, Duration::from_secs_f64(round_trip / bytes.max(1.0)));
-        // By Little's law, this part of the bytes in flight would have met just the target.
+        // By Little's law, the bytes in flight times this ratio would have queued for exactly the target.
         let ratio = ((round_trip - queue + bytes * (target + slow_flushes).as_secs_f64()) / round_trip).clamp(0.0, 4.0);
         let is_standing = self.queued_since.is_some_and(|since| now - since >= INTERVAL);
         if self.bytes.is_none_or(|limit| 2 * most_in_flight >= limit) {
             self.used_at = now;
         }
-        // The samples are noisy, so a limit goes only half of the way to that ratio.
+        // The samples are noisy, so an existing limit is scaled only by the square root of the ratio.
         let next = match self.bytes {
             None if is_standing => most_in_flight as f64 * ratio,
             None => return,
-            // A limit that nobody came near caused no queue.
+            // A limit far above the bytes in flight holds nothing back, so the decrease starts from those bytes.
             Some(limit) if ratio < 1.0 => limit.min(2 * most_in_flight) as f64 * ratio.sqrt(),
-            // The ratio is near 1 wherever round trips are long, and catching up has to grow from the least.
+            // With long round trips the ratio is near 1, which is too slow for a limit that starts at its minimum.
             Some(limit) if traffic == Traffic::CatchUp && self.queue < target * 3 / 4 => {
                 limit as f64 * ratio.max(2.0).sqrt()
             }
-            // A lull in a flood shows nothing about how much more would fit. Only a longer one lifts the limit.
+            // A short lull in a flood does not show that more would fit. The limit grows only after a longer lull.
             Some(limit) if now > self.used_at && now - self.used_at < 3 * INTERVAL => limit as f64,
             Some(limit) => limit as f64 * ratio.sqrt(),
         };

@@ -1,8 +1,8 @@
 //! Estimating how much of a round trip was spent in queues.
 //!
-//! A longer round trip does not prove a queue: the network may jitter, a disk may be slow, or other programs may have
-//! the processor. Holding writers back would then shorten nothing. So a delay counts only as far as a busy node accounts
-//! for it, or as far as it exceeds what jitter could.
+//! A long round trip does not prove that there is a queue. The network may jitter, a disk may be slow, or other
+//! programs may have the processor, and making writers wait would shorten none of those delays. So a delay counts as a
+//! queue only as far as a busy node explains the delay, or as far as the delay exceeds plausible jitter.
 
 use std::time::Duration;
 
@@ -11,22 +11,23 @@ use serde::{Deserialize, Serialize};
 
 use super::tuning::{FLUSH_BYTES, INTERVAL, SHARED_TARGET_QUEUE, SHORTEST_BATCH, TARGET_QUEUE};
 
-/// How busy a node is. It is part of each replica's report to its leader.
+/// How busy a node is. Each follower reports its node's load to the leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// The longest that work can have queued in the node.
+    /// An upper bound on how long work has queued in the node.
     busy: Duration,
     /// The delay in the node that fewer writes would not shorten.
     latency: Duration,
-    /// The part of `latency` by which the disk alone would make a queue seem to stand. It never counts as a queue.
+    /// The part of `latency` that exceeds twice the target. It is subtracted from delays, so that a slow disk is not
+    /// mistaken for a queue.
     slow_flushes: Duration,
     /// Whether clients run on the replication thread.
     is_shared: bool,
 }
 
 impl Load {
-    /// The load of a node whose replication thread has had no rest for `awake`, and whose last flush, of `bytes`, took
-    /// `flush`.
+    /// The load of a node whose replication thread has not slept for `awake`, and whose last flush wrote `bytes` and
+    /// took `flush`.
     pub fn new(awake: Duration, flush: Duration, bytes: u64) -> Self {
         let latency = flush.mul_f64(FLUSH_BYTES as f64 / bytes.max(FLUSH_BYTES) as f64);
         // An entry may wait for one flush to end, and then for its own.
@@ -34,14 +35,14 @@ impl Load {
         Self { busy: awake + 2 * (flush - latency), latency: 2 * latency, slow_flushes, is_shared: false }
     }
 
-    /// The same for a thread that has processor time to spare. If it has had no rest, that was for small pieces of work, or
-    /// because other programs kept it waiting.
+    /// Like [`Self::new`], for a thread that uses little processor time. Such a thread stays awake only for small
+    /// tasks, or because other programs have the processor, so `awake` counts as latency.
     pub fn starved(awake: Duration, flush: Duration, bytes: u64) -> Self {
         let disk = Self::new(Duration::ZERO, flush, bytes);
         Self { latency: disk.latency + awake, ..disk }
     }
 
-    /// The same load, on a thread that also runs clients or on one that does not.
+    /// Sets whether the replication thread also runs clients.
     pub fn shared(self, is_shared: bool) -> Self {
         Self { is_shared, ..self }
     }
@@ -50,7 +51,8 @@ impl Load {
         if self.is_shared { SHARED_TARGET_QUEUE } else { TARGET_QUEUE }
     }
 
-    /// The least time between two rounds that somebody waits for. A busy node cannot spare the time for many small ones.
+    /// The least time between two rounds that a client waits for. The time grows with the load, because each round has
+    /// a fixed cost.
     pub fn sync_interval(self) -> Duration {
         self.busy.clamp(SHORTEST_BATCH, self.target_queue() / 2)
     }
@@ -62,22 +64,24 @@ pub(crate) enum Traffic {
     /// Entries that have yet to commit.
     #[default]
     Live,
-    /// Entries that have committed without it, or a snapshot.
+    /// Entries that have committed without this follower, or a snapshot.
     CatchUp,
 }
 
-/// One round trip, from sending an append until the follower's word that it is flushed.
+/// One round trip, from sending an append until the follower reports the append as flushed.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sample {
     pub(super) traffic: Traffic,
     pub(super) sent_at: Time,
-    /// The shard's bytes in flight to that follower, the append's included. All of them arrived within the round trip.
+    /// The shard's bytes in flight to the follower, including this append. All these bytes arrived within the round
+    /// trip.
     pub(super) in_flight: u64,
     pub(super) round_trip: Duration,
     pub(super) queue: Duration,
-    /// The queue that a limit between these two nodes aims for.
+    /// The time in queues that the limit between these two nodes aims for.
     pub(super) target: Duration,
-    /// What the follower's slow disk may have added. A limit may leave as much queue again, or it could hardly grow.
+    /// The delay that the follower's slow disk may have added. It is added to the target, or else the limit could
+    /// hardly grow.
     pub(super) slow_flushes: Duration,
 }
 
@@ -88,12 +92,12 @@ impl Sample {
         Self { traffic, sent_at: now, in_flight, round_trip, queue, target, slow_flushes }
     }
 
-    /// Ends it. `shortest` is the least time that the follower has ever taken to answer.
+    /// Ends the timing. `shortest` is the follower's shortest response time so far.
     pub(crate) fn end(self, now: Time, shortest: Duration, leader: Load, follower: Load) -> Self {
         let round_trip = (now - self.sent_at).max(Duration::from_nanos(1));
         let delay = round_trip.saturating_sub(shortest);
         let target = leader.target_queue().max(follower.target_queue());
-        // Catching up overestimates its queue, and so yields to live entries.
+        // The queue is overestimated for catching up, so that its limit falls before the limit on live entries does.
         let (jitter, margin) = match self.traffic {
             Traffic::Live => (INTERVAL, Duration::ZERO),
             Traffic::CatchUp => (INTERVAL / 4, target / 2),

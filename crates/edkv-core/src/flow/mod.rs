@@ -1,21 +1,16 @@
-//! Flow control: how fast a leader takes writes, and how fast it sends them. There is no I/O here.
+//! Flow control: how fast a leader accepts writes, and how fast the leader sends entries. There is no I/O here.
 //!
-//! A sync waits for every write that its shard took before it. So syncs are quick only while queues are short, and
-//! a write that replication cannot keep up with must wait at its client.
+//! A sync waits for every earlier write in its shard, so syncs are quick only while queues are short. When replication
+//! cannot keep up, writes must therefore wait at their clients. `docs/internals/flow-control.md` has the rules.
 //!
-//! 1. A replication thread keeps a *limit* for each peer, on the bytes that one shard may have in flight. Once in each
-//!    round trip it estimates for how long those bytes queued, and scales the limit so that the next bytes will queue for
-//!    [`TARGET_QUEUE`].
-//! 2. There is no limit until a queue has stood for an [`INTERVAL`]. A hiccup delays no write.
-//! 3. While a shard's uncommitted tail is at the limit of a quorum, its writers wait. In an overload they also wait for
-//!    any other voter that is at least half as fast: see `Pacing`. Otherwise one slow follower delays nobody.
-//! 4. A connection that writes less than the others does not wait: see [`WriteRate`].
-//! 5. Catching up has a limit of its own, which starts at the least, and falls at a shorter queue. But a follower may
-//!    always have half as much again as the tail in flight, so it gains on its leader.
-//! 6. Heartbeats and votes have a connection of their own, and none of this delays them.
-//! 7. A follower whose answers are overdue is sent fewer packets: see `Packets`.
+//! - `load` estimates how much of a round trip was spent in queues.
+//! - `limit` turns those estimates into a limit on the bytes in flight to a peer.
+//! - `pacing` decides which followers writers wait for, besides a quorum.
+//! - `fairness` decides which connections wait.
+//! - `rounds` and `packets` decide when entries are sent.
+//! - `scaler` decides how many threads are in use.
 //!
-//! The base numbers are in [`tuning`]. Several rules use multiples of those, written beside the rule.
+//! [`tuning`] has the base numbers. Several rules use multiples of a base number or of the lease.
 
 mod fairness;
 mod limit;
@@ -41,11 +36,9 @@ pub(crate) use self::pacing::{Bottleneck, Pacing};
 pub(crate) use self::packets::Packets;
 pub use self::rounds::Rounds;
 pub use self::scaler::{Scaler, Utilization};
-#[cfg(doc)]
-use self::tuning::{INTERVAL, TARGET_QUEUE};
 use self::tuning::{MAX_TRANSFERS, PACKET_BYTES};
 
-/// The limits on one replication thread's traffic to each peer. All the thread's shards share them.
+/// The limits on one replication thread's traffic to each peer. The thread's shards share these limits.
 #[derive(Debug, Default)]
 pub struct Limits {
     limits: BTreeMap<(NodeId, Traffic), Limit>,
@@ -53,7 +46,7 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Takes in a round trip to `peer`. No shard ever has more than `most` bytes in flight.
+    /// Records a round trip to `peer`. `most` is the largest limit that could have any effect.
     pub(crate) fn observe(&mut self, peer: NodeId, sample: Sample, most: u64) {
         let limit = self.limits.entry((peer, sample.traffic)).or_default();
         if sample.traffic == Traffic::CatchUp {
@@ -61,7 +54,7 @@ impl Limits {
             limit.observe(sample, u64::MAX);
             limit.bytes = limit.bytes.min(Some(most));
         } else {
-            // Writers that wait for another peer leave this one no queue, so its limit would grow for nothing.
+            // While writers wait for another peer, this peer has no queue. That is no reason to raise the limit.
             let ceiling = limit.bytes.filter(|_| self.pacing.spares(sample.sent_at, peer));
             limit.observe(sample, most);
             limit.bytes = limit.bytes.into_iter().chain(ceiling).min();
@@ -70,13 +63,14 @@ impl Limits {
         }
     }
 
-    /// Trusts less how fast `peer` could catch up before a `silence`. It may be back together with its whole zone.
+    /// Lowers the limit for catching up after `peer` was silent. If a whole zone returns, many followers will catch up
+    /// over the same link.
     pub(crate) fn slow_catch_up(&mut self, peer: NodeId, silence: Range<Time>, lease: Duration) {
         self.limits.entry((peer, Traffic::CatchUp)).and_modify(|limit| limit.decay(silence, lease));
     }
 
-    /// The bytes that one snapshot may have in flight to `peer`. Few shards send one at a time, so their guaranteed share
-    /// is taken from all the thread's shards: together, half as much as the live entries to another peer.
+    /// The bytes that one snapshot may have in flight to `peer`. The thread's snapshots together are guaranteed half of
+    /// the live bytes that all shards have in flight to the busiest peer.
     pub(crate) fn snapshot_bytes(&self, peer: NodeId) -> u64 {
         let live = self.limits.iter().filter(|((_, traffic), _)| *traffic == Traffic::Live).map(|(_, it)| it.in_flight);
         let share = live.max().unwrap_or_default() / 2 / MAX_TRANSFERS as u64;
@@ -89,7 +83,7 @@ impl Limits {
         limit.or((traffic == Traffic::CatchUp).then_some(PACKET_BYTES))
     }
 
-    /// The queue that live entries last met on the way to `peer`.
+    /// The latest estimate of how long live entries queue on the way to `peer`.
     pub(crate) fn queue(&self, peer: NodeId) -> Duration {
         self.limits.get(&(peer, Traffic::Live)).map_or(Duration::ZERO, |limit| limit.queue)
     }

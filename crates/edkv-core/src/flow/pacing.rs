@@ -1,10 +1,11 @@
 //! Which followers heavy writers wait for.
 //!
-//! Writers that wait only for a quorum fill all that the quorum can take. A follower that is no faster then never catches
-//! up, and one that is a little slower falls ever further behind. So in an overload, heavy writers are *paced* to every
-//! voter that is at least half as fast as the quorum. A slower voter is left behind, so one bad disk never sets the speed.
+//! Writers that wait only for a quorum use all of the quorum's capacity. A follower that is no faster than the quorum
+//! then never catches up. So in an overload, heavy writers are *paced* to every voter that is at least half as fast as
+//! the quorum. A slower voter is left behind, so that one bad disk does not set the speed of the shard.
 //!
-//! Paced writers do not show how fast the quorum is, or whether the overload has ended. So one lease in ten is unpaced.
+//! While writers are paced, the leader cannot see how fast the quorum is, or whether the overload has ended. So one
+//! lease in ten is unpaced.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,11 +14,12 @@ use ed_raft::{Config, NodeId, Time};
 
 const LEASES_IN_A_CYCLE: u32 = 10;
 
-/// The pacing of one replication thread. A waiting connection sends nothing to any shard, so no shard could judge alone.
+/// The pacing of one replication thread. The state is not kept for each shard, because a connection that waits for one
+/// shard stops writing to all shards.
 #[derive(Debug, Default)]
 pub(crate) struct Pacing {
     peers: BTreeMap<NodeId, Peer>,
-    /// A lease after a writer last had to wait.
+    /// The thread is overloaded until a lease after a writer last had to wait.
     overloaded_until: Time,
     /// The latest round trip to the quickest peer.
     pub(super) round_trip: Duration,
@@ -32,16 +34,17 @@ pub(crate) enum Bottleneck {
     Follower(NodeId),
 }
 
-/// The bytes are those of about the last lease, in the shards that the peer follows.
+/// One peer's speed and the quorum's speed, as decaying sums of bytes over the shards that the peer follows. The sums
+/// cover about a lease, or four round trips if that is longer.
 #[derive(Debug, Default)]
 struct Peer {
-    /// The bytes that the peer's responses have let through.
+    /// The bytes sent to the peer. Bytes in flight are limited, so this is the rate at which the peer responds.
     sent: f32,
     /// The bytes that committed, leaving out the times when a follower was the bottleneck.
     committed: f32,
     counted_at: Time,
     is_paced_to: bool,
-    /// A heartbeat after a writer last waited for this peer.
+    /// The peer counts as a bottleneck until a heartbeat after a writer last waited for the peer.
     bottleneck_until: Time,
 }
 
@@ -53,7 +56,8 @@ impl Pacing {
         }
     }
 
-    /// Records that a shard has `sent` so many bytes to peer `id` while so many `committed`, and judges the peer again.
+    /// Records the bytes that one shard has `sent` to peer `id` and has `committed` since its last poll. Then decides
+    /// whether writers are paced to the peer.
     pub(crate) fn count(&mut self, now: Time, id: NodeId, sent: u64, committed: u64, config: &Config) {
         let (may_pace, is_held_back) = (self.is_on(now, config), self.bottlenecks(now).count() > 0);
         let peer = self.peers.entry(id).or_default();
@@ -62,7 +66,8 @@ impl Pacing {
         if !is_held_back {
             peer.committed = peer.committed / decay + committed as f32;
         }
-        // Catching up may share a link with the quorum, which was then faster before than both can be now.
+        // The threshold is lower once pacing has begun, because catching up may share a link with the quorum and slow
+        // both.
         let least = peer.committed / if peer.is_paced_to { 4.0 } else { 2.0 };
         peer.is_paced_to = may_pace && peer.sent > least;
     }
@@ -80,7 +85,7 @@ impl Pacing {
         self.peers.get(&id).is_some_and(|peer| peer.is_paced_to)
     }
 
-    /// Whether writers wait for other followers only, so that the way to peer `id` has room to spare.
+    /// Whether writers wait only for other followers, so that the link to peer `id` has spare capacity.
     pub(super) fn spares(&self, now: Time, id: NodeId) -> bool {
         self.bottlenecks(now).count() > 0 && self.bottlenecks(now).all(|other| other != id)
     }

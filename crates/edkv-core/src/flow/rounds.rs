@@ -1,7 +1,7 @@
-//! When a replication thread sends.
+//! When a replication thread sends entries.
 //!
-//! A packet or a flush costs far more than the puts that it carries, so a leader lets writes gather. All a thread's shards
-//! send at the same moments: at the next [`BATCH_INTERVAL`] when nobody is waiting, and sooner when a sync is.
+//! A packet or a flush costs far more than the puts in it, so a leader batches writes. All of a thread's shards send
+//! together, in a *round*: at the next multiple of [`BATCH_INTERVAL`], or sooner if a client is waiting.
 
 use ed_raft::Time;
 
@@ -12,13 +12,13 @@ use crate::replica::Urgency;
 /// The times of one replication thread's rounds.
 #[derive(Debug, Default)]
 pub struct Rounds {
-    /// The latest round that somebody waits for, which may be yet to come.
+    /// The time of the latest round that a client waits for. The time may be in the future.
     awaited_at: Time,
     load: Load,
 }
 
 impl Rounds {
-    /// When to collect from a shard that has become so urgent at `now`.
+    /// When to poll a shard that reached `urgency` at `now`.
     pub fn due(&mut self, urgency: Urgency, now: Time) -> Time {
         match urgency {
             Urgency::Idle => Time::NEVER,
@@ -34,7 +34,7 @@ impl Rounds {
         }
     }
 
-    /// Spaces the rounds that somebody waits for by the thread's `load`.
+    /// Sets the thread's `load`, which determines the time between rounds that a client waits for.
     pub fn pace(&mut self, load: Load) {
         self.load = load;
     }

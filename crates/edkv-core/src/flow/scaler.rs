@@ -19,13 +19,13 @@ pub struct Utilization {
 impl Utilization {
     const MEMORY: Duration = Scaler::REPORT_EVERY.saturating_mul(3);
 
-    /// This after a span, ending `now`, of which `share` was work.
+    /// The utilization after a period that ended at `now`, in which the thread worked for `share` of the time.
     pub fn followed_by(self, share: f32, now: Time) -> Self {
         let kept = (-(now - self.at).div_duration_f32(Self::MEMORY)).exp();
         Self { share: share + (self.share - share) * kept, at: now }
     }
 
-    /// A thread reports only when it has work, so one that is overdue has been idle.
+    /// The utilization at `now`. A thread reports only when it has work, so a missing report means idleness.
     pub fn as_of(self, now: Time) -> f32 {
         if now - self.at > Self::MEMORY { self.followed_by(0.0, now).share } else { self.share }
     }
@@ -35,7 +35,7 @@ impl Utilization {
 pub struct Scaler {
     threads: Vec<Utilization>,
     in_use: usize,
-    /// When the last of those in use may go out of use.
+    /// When the last thread in use may be taken out of use.
     kept_until: Time,
 }
 
@@ -43,12 +43,12 @@ impl Scaler {
     /// How often a thread that has work should [report](Self::report) it.
     pub const REPORT_EVERY: Duration = BATCH_INTERVAL;
 
-    /// For a pool of so many threads, with one in use.
+    /// A scaler for a pool of `threads`, of which one is in use.
     pub fn new(threads: usize) -> Self {
         Self { threads: vec![Utilization::default(); threads], in_use: 1, kept_until: Time::ZERO }
     }
 
-    /// Takes in that `thread` has worked for a `share` of the time since its last report.
+    /// Records that `thread` has worked for `share` of the time since its last report.
     pub fn report(&mut self, thread: usize, share: f32, now: Time) {
         self.threads[thread] = self.threads[thread].followed_by(share, now);
         let needed = self.threads.len().min(1 + (self.utilizations(now).sum::<f32>() / TARGET_UTILIZATION) as usize);
@@ -67,7 +67,7 @@ impl Scaler {
         self.in_use
     }
 
-    /// Of every thread, in use or not.
+    /// The utilization of every thread, in use or not.
     pub fn utilizations(&self, now: Time) -> impl Iterator<Item = f32> {
         self.threads.iter().map(move |thread| thread.as_of(now))
     }

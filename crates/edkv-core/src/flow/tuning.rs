@@ -2,34 +2,35 @@
 
 use std::time::Duration;
 
-/// For how long writes should queue in busy nodes while a flood lasts. It is a quarter of a sync's budget. With less, a
-/// node's threads run dry between round trips, and carry less.
+/// How long writes should queue in busy nodes during a flood. This is about a quarter of a sync's budget. With a
+/// shorter queue, threads go idle between round trips and throughput falls.
 pub const TARGET_QUEUE: Duration = Duration::from_millis(4);
 
 /// The same where one thread runs both clients and replication. There the thread's own priorities keep queues short, and
 /// each round's fixed cost is taken from clients, so rounds are twice as far apart.
 pub const SHARED_TARGET_QUEUE: Duration = TARGET_QUEUE.saturating_mul(2);
 
-/// A queue that ends within this time is a hiccup, which the window absorbs. It is also the delay that is put down to
-/// the network's jitter, and the span over which connections' rates are compared.
+/// A queue that ends within this time is a hiccup, which the window absorbs. Network delays up to this long count as
+/// jitter. Connections' write rates are also averaged over this time.
 pub const INTERVAL: Duration = Duration::from_millis(100);
 
-/// For how long flow control may hold the requests that arrived together, from a client that has asked for no holding.
-/// It is then refused, so that one slow shard delays the connection's other shards no further. Our clients take 50 ms
-/// of silence for a fault.
+/// How long flow control may hold a pipeline's requests if the client has asked for no holding. The write is then
+/// refused, so that one slow shard does not delay the connection's other shards any longer. Our clients treat 50 ms of
+/// silence as a fault.
 pub const LONGEST_THROTTLE: Duration = Duration::from_millis(40);
 
-/// The bytes that are worth a packet. Fewer wait for the next heartbeat, and no limit falls below this.
+/// The fewest bytes that justify a packet. Fewer bytes wait for the next heartbeat. No limit falls below this.
 pub const PACKET_BYTES: u64 = 4 << 10;
 
-/// What is added to a limit in each round trip. So leaders that share a bottleneck converge on equal parts.
+/// The bytes added to a limit in each round trip. The addition makes leaders that share a link converge on equal
+/// shares.
 pub const FAIR_STEP_BYTES: u64 = 256;
 
-/// The time of a flush up to this size is the disk's latency, which no flow control could shorten. The time for any
-/// further bytes is a queue. It is 100 ms of the load that a node is sized for.
+/// The time that a flush of up to this size takes is the disk's latency, which flow control cannot shorten. The time
+/// for further bytes counts as a queue. The size is 100 ms of the load that a node is sized for.
 pub const FLUSH_BYTES: u64 = 4 << 20;
 
-/// Writes that nobody waits for are sent at multiples of this, so that all shards share a packet and a flush.
+/// Writes that no client waits for are sent at multiples of this time, so that all shards share a packet and a flush.
 pub const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The same for a shard whose feed is being read. A change then reaches its consumer at most this much later than a

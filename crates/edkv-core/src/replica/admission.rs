@@ -1,4 +1,4 @@
-//! A leader's part of [flow control](crate::flow): it times round trips, and makes writers wait.
+//! A leader's part of [flow control](crate::flow): timing round trips, limiting what is sent, and making writers wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,25 +11,26 @@ use super::{Now, Shard, Urgency};
 use crate::flow::tuning::PACKET_BYTES;
 use crate::flow::{Bottleneck, Limits, Packets, Sample, Traffic, WriteRate, Writers};
 
-/// A leader's state of flow control, for one term.
+/// A leader's flow control state, for one term.
 #[derive(Debug, Default)]
 pub(super) struct Flow {
     streams: BTreeMap<NodeId, Stream>,
-    /// The round trips that have ended since the last collection: for each follower, at most an append's and a snapshot's.
+    /// The round trips that have ended since the last poll: at most one append and one snapshot chunk for each
+    /// follower.
     samples: Vec<(NodeId, Sample)>,
-    /// The tail at which writers wait.
+    /// The size of the uncommitted tail at which heavy writers wait.
     pub(super) limit: Option<u64>,
     pub(super) credits: Credits,
-    /// What writers have waited for since the last collection.
+    /// What writers have waited for since the last poll.
     waited_for: Option<Bottleneck>,
     /// The longest queue on the way to any follower.
     pub(super) queue: Duration,
     writers: Writers,
-    /// The bytes appended since the last collection.
+    /// The bytes appended since the last poll.
     unsent: u64,
-    /// The size of the tail at the last collection.
+    /// The size of the tail at the last poll.
     tail: u64,
-    /// The bytes that committed in about the last window's age, and when they were counted.
+    /// A decaying sum of the bytes committed over about the window's age, and the time of its last update.
     drained: (f32, Time),
 }
 
@@ -39,9 +40,10 @@ struct Stream {
     /// The append whose round trip is being timed, with its last index.
     timed: Option<(Index, Sample)>,
     packets: Packets,
-    /// [`FollowerState::answered`] as of the last round. A long step in it is the end of an outage.
+    /// [`FollowerState::answered`] at the last round. A large increase marks the end of an outage.
     answered: Time,
-    /// The commit index at the last round that the follower took part in. Short of that, the follower is catching up.
+    /// The commit index at the last round that the follower took part in. A follower that has not been sent this index
+    /// is catching up.
     committed: Index,
 }
 
@@ -79,23 +81,24 @@ impl Shard {
         Ok(outcome)
     }
 
-    /// What a heavy writer must wait for. A shard that takes no writes at all refuses them for its own reason.
+    /// What a heavy writer must wait for. `None` if the shard takes no writes at all, so that the client gets that
+    /// refusal instead.
     pub(super) fn bottleneck(&self, now: Now) -> Option<Bottleneck> {
         let (limit, tail) = (self.flow.limit?, self.replica.tail(now.time)?);
         let bottleneck = (tail.bytes >= limit).then_some(Bottleneck::Quorum);
         bottleneck.or_else(|| self.flow.credits.exhausted(self.flow.unsent)).filter(|_| self.writable(now).is_ok())
     }
 
-    /// Whether writers wait for a follower's response. Credit is given only in a collection.
+    /// Whether writers are waiting for a follower's credit, which only a poll can renew.
     pub(super) fn is_out_of_credit(&self) -> bool {
         self.flow.credits.exhausted(self.flow.unsent).is_some()
     }
 
-    /// Counts a write of so many `bytes`, and has it sent when it should be.
+    /// Counts a write of `bytes`, and schedules the poll that will send the write.
     pub(super) fn note_unsent(&mut self, now: Now, bytes: u64) {
         self.flow.unsent += bytes;
         if self.flow.limit.is_some() {
-            // Writers will soon be waiting for these to commit.
+            // Under a limit, writers will soon be waiting for this write to commit.
             self.schedule(Urgency::Awaited);
         } else if self.urgency < Urgency::Followed && self.is_followed(now) {
             self.schedule(Urgency::Followed);
@@ -104,8 +107,9 @@ impl Shard {
         }
     }
 
-    /// Writes go with the next heartbeat if they are few, or if earlier ones are slow to commit: more packets would then
-    /// only add to a crowded network. But that wait must take only a small part of the window.
+    /// Writes wait for the next heartbeat if they are small, or if earlier writes are slow to commit, since more
+    /// packets would only add to a congested network. But writes do not wait if the wait could use a quarter of the
+    /// window.
     fn urgency_of_unsent(&self, now: Now) -> Urgency {
         let (config, tail) = (self.replica.config(), self.replica.tail(now.time).unwrap_or_default());
         let is_worth_a_packet = self.flow.unsent >= PACKET_BYTES && tail.age < config.heartbeat;
@@ -115,7 +119,7 @@ impl Shard {
         if is_worth_a_packet || would_fill_the_window { Urgency::Writes } else { Urgency::Idle }
     }
 
-    /// How soon a leader should be collected from, after an answer that leaves it with something to do.
+    /// How soon to poll a leader that has more to do after a response.
     pub(super) fn urgency_after_answer(&self) -> Urgency {
         let can_catch_up = |follower: FollowerState| self.traffic_to(&follower) == Traffic::CatchUp;
         if self.is_out_of_credit() || (!self.flow.samples.is_empty() && self.replica.followers().any(can_catch_up)) {
@@ -133,7 +137,8 @@ impl Shard {
         if follower.sent < committed { Traffic::CatchUp } else { Traffic::Live }
     }
 
-    /// Gathers the protocol's messages. As a leader, it sends only within `limits` and the bound on [`Packets`].
+    /// Gathers Raft's messages. A leader sends only as much as `limits` and [`Packets`] allow, and then updates what
+    /// writers wait for.
     pub(super) fn send_within(&mut self, now: Now, limits: &mut Limits) {
         let config = self.replica.config().clone();
         if let Some(bottleneck) = self.flow.waited_for.take() {
@@ -144,7 +149,7 @@ impl Shard {
         self.flow.streams.retain(|&id, _| before.iter().any(|(it, _)| it.id == id));
         let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
         for (follower, traffic) in &before {
-            // With more in flight than writers may add, a follower gains on its leader.
+            // A follower may have more in flight than writers may add, so that a lagging follower catches up.
             let share = tail.max(self.paced_limit(now, follower.id, limits).unwrap_or(0)) * 3 / 2;
             let stream = self.flow.streams.entry(follower.id).or_default();
             let earlier = std::mem::replace(&mut stream.answered, follower.answered);
@@ -158,7 +163,7 @@ impl Shard {
 
         self.replica.poll_messages(now.time, &mut self.output.messages);
         for (after, (before, traffic)) in self.replica.followers().zip(&before) {
-            // Catching up yields to live entries, unless writers are waiting for it.
+            // Catching up has a lower priority than live entries, unless writers are paced to the follower.
             let traffic = self.paced_limit(now, after.id, limits).map_or(*traffic, |_| Traffic::Live);
             let Stream { timed, packets, committed, .. } = self.flow.streams.entry(after.id).or_default();
             self.output
@@ -167,7 +172,7 @@ impl Shard {
             if !packets.is_paused() {
                 *committed = self.replica.committed_meta().last().index;
             }
-            // After a rewind, the answer would be to another append.
+            // After a rewind, the next response would belong to a different append.
             timed.take_if(|(last, _)| *last > before.sent);
             if after.sent > before.sent {
                 timed.get_or_insert((after.sent, Sample::begin(now.time, traffic, after.in_flight_bytes)));
@@ -186,25 +191,26 @@ impl Shard {
         self.update_credits(now, &before, [written, committed], limits);
     }
 
-    /// The tail at which heavy writers wait for the fastest quorum.
+    /// The size of the tail at which heavy writers wait for the fastest quorum.
     fn quorum_limit(&self, now: Now, followers: &[(FollowerState, Traffic)], limits: &Limits) -> Option<u64> {
         let membership = self.replica.membership();
-        // The leader's own disk is one of a quorum, and the voters with the highest limits are the rest.
+        // The fastest quorum is the leader and the voters with the highest limits.
         let live = followers.iter().filter(|(it, traffic)| membership.is_voter(it.id) && *traffic == Traffic::Live);
         let mut highest: SmallVec<[_; 4]> =
             live.map(|(it, _)| limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
         let limit = highest.into_iter().take(membership.voters().count() / 2).next_back()?;
-        // Entries that cannot be in flight would queue in the leader, where no round trip shows the queue.
+        // Entries beyond this bound would queue in the leader, where round trips do not measure the queue.
         let most = self.replica.config().in_flight_bytes;
         if limit == u64::MAX {
             return limits.pacing.is_overloaded(now.time).then_some(most);
         }
-        // A limit grows while only a few shards use it. If all then did at once, their tails would outlast the window.
+        // A limit grows large while few shards use it. If every shard then used it at once, the tails would outlast the
+        // window. So a shard is also limited to what it has lately committed.
         Some(limit.min(most).min(PACKET_BYTES + self.flow.drained.0 as u64))
     }
 
-    /// Ends the timing of an append, if `from` has just said that it is flushed.
+    /// Ends the timing of an append, if `from` has just reported the append as flushed.
     pub(super) fn time_answer(&mut self, now: Now, from: NodeId) {
         let Some(follower) = self.replica.followers().find(|it| it.id == from) else { return };
         let Some(stream) = self.flow.streams.get_mut(&from) else { return };
