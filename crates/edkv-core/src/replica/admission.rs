@@ -200,8 +200,9 @@ impl Shard {
             live.map(|(it, _)| limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
         let limit = highest.into_iter().take(membership.voters().count() / 2).next_back()?;
-        // Entries beyond this bound would queue in the leader, where round trips do not measure the queue.
-        let most = self.replica.config().in_flight_bytes;
+        // Entries beyond `in_flight_bytes` would queue in the leader, where round trips do not measure the queue.
+        // A third of that bound is left for a lagging follower's larger share.
+        let most = self.replica.config().in_flight_bytes / 3 * 2;
         if limit == u64::MAX {
             return limits.pacing.is_overloaded(now.time).then_some(most);
         }

@@ -30,12 +30,10 @@ impl Credits {
 impl Shard {
     /// The backlog at which writers wait for follower `id`, if they are paced to that follower.
     pub(super) fn paced_limit(&self, now: Now, id: NodeId, limits: &Limits) -> Option<u64> {
-        let (limit, config) = (self.flow.limit?, self.replica.config());
-        let is_awaited = self.is_awaiting_home(now, id) && limits.pacing.is_on(now.time, config);
-        // A follower behind the quorum needs slack, so that an unpaced lease does not leave it needing a snapshot.
-        let most = if self.replica.lag(id) == Some(0) { limit } else { config.in_flight_bytes / 3 * 2 };
+        let limit = self.flow.limit?;
+        let is_awaited = self.is_awaiting_home(now, id) && limits.pacing.is_on(now.time, self.replica.config());
         let is_paced_to = (limits.pacing.applies_to(id) || is_awaited) && self.replica.membership().is_voter(id);
-        is_paced_to.then(|| limit.min(most).min(limits.bytes(id, Traffic::Live).unwrap_or(limit)))
+        is_paced_to.then(|| limit.min(limits.bytes(id, Traffic::Live).unwrap_or(limit)))
     }
 
     /// Ends a poll that found the followers as they were `before`, and so many bytes `written` since the last poll.
