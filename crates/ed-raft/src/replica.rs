@@ -82,14 +82,6 @@ impl Replica {
         self.as_leader().into_iter().flat_map(|leader| leader.followers(&self.core))
     }
 
-    /// On a leader, sets whether a follower can be [fit](Self::is_fit), or be sent a snapshot, although only its
-    /// responses to lease probes are prompt. That allows a handover over full links, which may then time out.
-    pub fn tolerate_late_appends(&mut self, is_tolerated: bool) {
-        if let Role::Leader(leader) = &mut self.role {
-            leader.tolerates_late_appends = is_tolerated;
-        }
-    }
-
     /// On a leader, limits the `bytes` in flight to follower `id`, until the next call or the end of the term.
     /// [`Config::in_flight_bytes`] always applies too.
     pub fn limit_in_flight(&mut self, id: NodeId, bytes: Option<u64>) {

@@ -85,8 +85,18 @@ impl Leader {
         let is_verified = progress.disk_state.is_some_and(|disk_state| member.is_verified_by(disk_state));
         is_verified
             && is_close
-            && (progress.is_alive(core, now) || (self.tolerates_late_appends && progress.is_heard(core, now)))
+            && self.is_responsive(core, now, progress)
             && matches!(progress.phase, Phase::Running | Phase::Probation)
+    }
+
+    /// Whether a follower is alive, and responds to appends within half a lease of a quorum. Behind full links every
+    /// response to an append is late, and a handover or a move must not have to wait until the overload ends.
+    fn is_responsive(&self, core: &RaftCore, now: Time, progress: &Progress) -> bool {
+        let half_lease = core.config.lease / 2;
+        let quorum = self.quorum_value(core, now, |it| Some(it.answered_append.sent)).unwrap_or(now);
+        progress.can_take_snapshot(core, now)
+            && progress.answered.is_some_and(|round| now - round.sent < half_lease)
+            && quorum - progress.answered_append.sent < half_lease
     }
 
     pub(super) fn has_fit_majority(&self, core: &RaftCore, now: Time, membership: &Membership) -> bool {

@@ -89,8 +89,6 @@ pub(crate) struct Leader {
     elected_at: Time,
     /// Whether the next round must go to every follower, even without entries.
     round_wanted: bool,
-    /// See [`Replica::tolerate_late_appends`](crate::Replica::tolerate_late_appends).
-    pub(crate) tolerates_late_appends: bool,
     heartbeat_at: Time,
     /// The round of the last heartbeat.
     heartbeat_round: u64,
@@ -114,7 +112,6 @@ impl Leader {
             lease_end: Time::ZERO,
             elected_at: now,
             round_wanted: true,
-            tolerates_late_appends: false,
             heartbeat_at: now.next_multiple_of(core.config.heartbeat),
             heartbeat_round: 0,
             probed_at: Time::ZERO,

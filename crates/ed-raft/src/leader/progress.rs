@@ -100,11 +100,6 @@ impl Progress {
         self.answered_append != RoundId::default() && now - self.answered_append.sent < core.config.lease / 2
     }
 
-    /// Like [`Self::is_alive`], but a response to a lease probe counts too.
-    pub(super) fn is_heard(&self, core: &RaftCore, now: Time) -> bool {
-        self.answered.is_some_and(|round| now - round.sent < core.config.lease / 2)
-    }
-
     /// Whether the follower has responded to an append recently enough to be sent a snapshot. Allows for a slow link.
     pub(super) fn can_take_snapshot(&self, core: &RaftCore, now: Time) -> bool {
         self.answered_append != RoundId::default() && now - self.answered_append.sent < core.config.grace_period() / 2

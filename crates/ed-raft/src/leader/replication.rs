@@ -154,9 +154,7 @@ impl Leader {
 
     pub(crate) fn snapshot_wanted(&self, core: &RaftCore, now: Time) -> Option<NodeId> {
         let wants = |progress: &Progress| progress.needs_snapshot(&core.log) && !progress.is_awaiting_snapshot();
-        let responds =
-            |it: &Progress| it.can_take_snapshot(core, now) || (self.tolerates_late_appends && it.is_heard(core, now));
-        self.followers.iter().find(|(_, it)| wants(it) && responds(it)).map(|(&id, _)| id)
+        self.followers.iter().find(|(_, it)| wants(it) && it.can_take_snapshot(core, now)).map(|(&id, _)| id)
     }
 
     pub(crate) fn begin_snapshot(&mut self, core: &RaftCore, to: NodeId, bytes: u64) -> Option<SnapshotMeta> {

@@ -58,8 +58,6 @@ impl Limits {
             let ceiling = limit.bytes.filter(|_| self.pacing.spares(sample.sent_at, peer));
             limit.observe(sample, most);
             limit.bytes = limit.bytes.into_iter().chain(ceiling).min();
-            let live = self.limits.iter().filter(|((_, traffic), _)| *traffic == Traffic::Live);
-            self.pacing.round_trip = live.map(|(_, limit)| limit.round_trip).min().unwrap_or_default();
         }
     }
 

@@ -8,7 +8,6 @@
 //! lease in ten is unpaced.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use ed_raft::{Config, NodeId, Time};
 
@@ -21,8 +20,6 @@ pub(crate) struct Pacing {
     peers: BTreeMap<NodeId, Peer>,
     /// The thread is overloaded until a lease after a writer last had to wait.
     overloaded_until: Time,
-    /// The latest round trip to the quickest peer.
-    pub(super) round_trip: Duration,
 }
 
 /// What made a writer wait.
@@ -35,7 +32,7 @@ pub(crate) enum Bottleneck {
 }
 
 /// One peer's speed and the quorum's speed, as decaying sums of bytes over the shards that the peer follows. The sums
-/// cover about a lease, or four round trips if that is longer.
+/// cover about a lease.
 #[derive(Debug, Default)]
 struct Peer {
     /// The bytes sent to the peer. Bytes in flight are limited, so this is the rate at which the peer responds.
@@ -59,9 +56,10 @@ impl Pacing {
     /// Records the bytes that one shard has `sent` to peer `id` and has `committed` since its last poll. Then decides
     /// whether writers are paced to the peer.
     pub(crate) fn count(&mut self, now: Time, id: NodeId, sent: u64, committed: u64, config: &Config) {
-        let (may_pace, is_held_back) = (self.is_on(now, config), self.bottlenecks(now).count() > 0);
+        let is_last_lease = now.next_multiple_of(config.lease * LEASES_IN_A_CYCLE) - now <= config.lease;
+        let (may_pace, is_held_back) = (self.is_overloaded(now) && !is_last_lease, self.bottlenecks(now).count() > 0);
         let peer = self.peers.entry(id).or_default();
-        let decay = 1.0 + (now - peer.counted_at).div_duration_f32(config.lease.max(4 * self.round_trip));
+        let decay = 1.0 + (now - peer.counted_at).div_duration_f32(config.lease);
         (peer.sent, peer.counted_at) = (peer.sent / decay + sent as f32, now.max(peer.counted_at));
         if !is_held_back {
             peer.committed = peer.committed / decay + committed as f32;
@@ -74,11 +72,6 @@ impl Pacing {
 
     pub(crate) fn is_overloaded(&self, now: Time) -> bool {
         now < self.overloaded_until
-    }
-
-    /// Whether writers are paced at all: in an overload, except in the last lease of each cycle.
-    pub(crate) fn is_on(&self, now: Time, config: &Config) -> bool {
-        self.is_overloaded(now) && now.next_multiple_of(config.lease * LEASES_IN_A_CYCLE) - now > config.lease
     }
 
     pub(crate) fn applies_to(&self, id: NodeId) -> bool {

@@ -150,7 +150,7 @@ impl Shard {
         let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
         for (follower, traffic) in &before {
             // A follower may have more in flight than writers may add, so that a lagging follower catches up.
-            let share = tail.max(self.paced_limit(now, follower.id, limits).unwrap_or(0)) * 3 / 2;
+            let share = tail.max(self.paced_limit(follower.id, limits).unwrap_or(0)) * 3 / 2;
             let stream = self.flow.streams.entry(follower.id).or_default();
             let earlier = std::mem::replace(&mut stream.answered, follower.answered);
             if earlier > Time::ZERO && follower.answered - earlier > config.lease {
@@ -164,7 +164,7 @@ impl Shard {
         self.replica.poll_messages(now.time, &mut self.output.messages);
         for (after, (before, traffic)) in self.replica.followers().zip(&before) {
             // Catching up has a lower priority than live entries, unless writers are paced to the follower.
-            let traffic = self.paced_limit(now, after.id, limits).map_or(*traffic, |_| Traffic::Live);
+            let traffic = self.paced_limit(after.id, limits).map_or(*traffic, |_| Traffic::Live);
             let Stream { timed, packets, committed, .. } = self.flow.streams.entry(after.id).or_default();
             self.output
                 .messages
@@ -200,8 +200,7 @@ impl Shard {
             live.map(|(it, _)| limits.bytes(it.id, Traffic::Live).unwrap_or(u64::MAX)).collect();
         highest.sort_unstable_by(|a, b| b.cmp(a));
         let limit = highest.into_iter().take(membership.voters().count() / 2).next_back()?;
-        // Entries beyond `in_flight_bytes` would queue in the leader, where round trips do not measure the queue.
-        // A third of that bound is left for a lagging follower's larger share.
+        // Entries beyond this bound would queue in the leader, where round trips do not measure the queue.
         let most = self.replica.config().in_flight_bytes / 3 * 2;
         if limit == u64::MAX {
             return limits.pacing.is_overloaded(now.time).then_some(most);

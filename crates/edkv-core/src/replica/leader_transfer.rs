@@ -9,8 +9,6 @@ use super::{Now, Shard, Urgency};
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
 /// A leader that must leave for a move waits this many leases for the home node, and then accepts any successor.
 const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
-/// Heavy writers wait at most this many leases for a new home, which may be too slow ever to catch up.
-const LEASES_TO_PACE_FOR_HOME: u32 = 300;
 /// A retiring leader waits this many leases for a successor. A replica that has just started cannot vote for one lease,
 /// and may need to catch up.
 const LEASES_TO_FIND_A_SUCCESSOR: u32 = 8;
@@ -30,8 +28,6 @@ pub struct StopStatus {
 #[derive(Default)]
 pub(super) struct LeaderTransfer {
     home: Option<NodeId>,
-    /// After a change of home: until when heavy writers in an overload wait for the new home to catch up.
-    home_awaited_until: Time,
     next_handover: Time,
     /// An index that the home node has not flushed, and a time by which that index had committed.
     home_flush_check: Option<(Index, Time)>,
@@ -65,10 +61,6 @@ impl Shard {
 
     /// Sets the preferred leader.
     pub fn set_home(&mut self, home: NodeId) {
-        if self.leader_transfer.home.is_some_and(|old| old != home) {
-            // The next poll sets the deadline.
-            self.leader_transfer.home_awaited_until = Time::NEVER;
-        }
         // Before a restart, this replica may have lost the lead to a bad disk or link. The fault survives the restart.
         if self.leader_transfer.home.replace(home).is_none()
             && home == self.replica.id()
@@ -77,15 +69,6 @@ impl Shard {
             self.replica.begin_probation();
         }
         self.replica.configure(Config { preferred: home == self.replica.id(), ..self.replica.config().clone() });
-    }
-
-    /// Whether follower `id` is a new home that is up, and could take the lead once it has this shard's entries.
-    pub(super) fn is_awaiting_home(&self, now: Now, id: NodeId) -> bool {
-        let LeaderTransfer { home, home_awaited_until, .. } = self.leader_transfer;
-        home == Some(id)
-            && now.time < home_awaited_until
-            && self.replica.followers().any(|it| it.id == id && now.time - it.answered < self.replica.config().lease)
-            && !self.is_catching_up(now, id)
     }
 
     /// Begins a shutdown: hands over as soon as a successor is fit, and accepts no leadership back. A leader that finds
@@ -182,8 +165,6 @@ impl Shard {
         {
             self.close();
         }
-        let latest = now.time + self.replica.config().lease * LEASES_TO_PACE_FOR_HOME;
-        self.leader_transfer.home_awaited_until = self.leader_transfer.home_awaited_until.min(latest);
         // When the whole cluster is stopping, the followers must receive the release before they exit.
         self.leader_transfer.is_quorum_leaving = self.replica.is_quorum_leaving(now.time);
         let blocks_move = self.leading.is_some() && self.transfer_candidates().is_some();

@@ -3,8 +3,6 @@
 //! A follower that keeps up gives *credit* for the room under its own limit, as a quorum does. A follower with a backlog
 //! beyond that gives one byte for every two that its responses let through, so the backlog shrinks whatever the
 //! bottleneck is. That holds for a snapshot too, so the log that the follower needs afterwards is still in memory.
-//!
-//! A new home gives credit in the same way however slow it is, because a leader transfer needs a successor with no backlog.
 
 use ed_raft::{FollowerState, NodeId};
 use smallvec::SmallVec;
@@ -29,11 +27,10 @@ impl Credits {
 
 impl Shard {
     /// The backlog at which writers wait for follower `id`, if they are paced to that follower.
-    pub(super) fn paced_limit(&self, now: Now, id: NodeId, limits: &Limits) -> Option<u64> {
-        let limit = self.flow.limit?;
-        let is_awaited = self.is_awaiting_home(now, id) && limits.pacing.is_on(now.time, self.replica.config());
-        let is_paced_to = (limits.pacing.applies_to(id) || is_awaited) && self.replica.membership().is_voter(id);
-        is_paced_to.then(|| limit.min(limits.bytes(id, Traffic::Live).unwrap_or(limit)))
+    pub(super) fn paced_limit(&self, id: NodeId, limits: &Limits) -> Option<u64> {
+        let limit =
+            self.flow.limit.filter(|_| limits.pacing.applies_to(id) && self.replica.membership().is_voter(id))?;
+        Some(limit.min(limits.bytes(id, Traffic::Live).unwrap_or(limit)))
     }
 
     /// Ends a poll that found the followers as they were `before`, and so many bytes `written` since the last poll.
@@ -44,15 +41,12 @@ impl Shard {
         [written, committed]: [u64; 2],
         limits: &mut Limits,
     ) {
-        // A new home's responses can wait behind the entries of the shards that the new home already leads.
-        let is_going_home = before.iter().any(|(it, _)| self.is_awaiting_home(now, it.id));
-        self.replica.tolerate_late_appends(is_going_home && limits.pacing.is_overloaded(now.time));
         let old = std::mem::take(&mut self.flow.credits);
         for (after, (before, _)) in self.replica.followers().zip(before) {
             let snapshot_bytes = self.take_snapshot_bytes(after.id);
             let sent = after.in_flight_bytes - before.in_flight_bytes + snapshot_bytes.unwrap_or(0);
             limits.pacing.count(now.time, after.id, sent, committed, self.replica.config());
-            let Some(limit) = self.paced_limit(now, after.id, limits) else { continue };
+            let Some(limit) = self.paced_limit(after.id, limits) else { continue };
             let credit = match after.unsent_bytes.map(|unsent| after.in_flight_bytes + unsent) {
                 Some(backlog) if backlog < limit => (limit - backlog) as i64,
                 // A follower whose snapshot has yet to begin could give no credit.

@@ -206,8 +206,7 @@ impl Shard {
             outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
             outgoing.has_snapshot = true;
         }
-        let share =
-            self.outgoing.as_ref().and_then(|it| self.paced_limit(now, it.source.to, limits)).unwrap_or(0) * 3 / 2;
+        let share = self.outgoing.as_ref().and_then(|it| self.paced_limit(it.source.to, limits)).unwrap_or(0) * 3 / 2;
         let Some(outgoing) = &mut self.outgoing else { return Time::NEVER };
         outgoing.source.chunk_bytes = limits.snapshot_bytes(outgoing.source.to).max(share) / CHUNKS_IN_FLIGHT;
         outgoing.request_chunks(now.time, &mut self.output.chunks)
