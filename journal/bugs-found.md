@@ -984,6 +984,11 @@ Held by `a_leader_whose_followers_were_killed_sends_no_client_to_them` and `a_fo
 
 Flow control keeps one heavy writer's tail short, so the scenario's one connection reached half a window only by luck. Now 64 new connections each send one value at once. The steps, the half-full window that each waits for, and the checks are unchanged.
 
+## Flow: a follower stayed behind in a flood, and large writes passed every limit
+
+[Pacing to the slower follower](pacing-to-the-slower-follower.md) has both causes, and a failure of `edkv home` that is not fixed. No answer was wrong.
+Held by the tests in `floods.rs`, and by `a_connection_with_large_writes_does_not_become_light_by_waiting`.
+
 ## Disk space: a checkpoint counted twice, and a disk with room refused puts
 
 A checkpoint's file is written without waiting for the record that begins it. Behind a slow flush, a space review saw the file's bytes as used and also as still needed, judged that the
