@@ -152,6 +152,18 @@ impl Plan {
         }
     }
 
+    /// Six shards of large values get a new home, whose link is narrower than the other follower's.
+    fn narrower_home() -> Self {
+        let link = |zone, rate| (0, zone, Change::Receiving(megabytes(rate)));
+        let plan = Self::one_leader(0, (8000, 28_000), vec![link(1, 8), link(2, 6), (8000, 2, Change::Home)]);
+        Self { shards: 6, keys: 8, value_bytes: 1 << 20, clients: vec![loud(10); 6], ..plan }
+    }
+
+    fn trickle() -> Self {
+        let plan = Self::one_leader(0, (1000, 11_000), Vec::new());
+        Self { home_zones: 3, shards: 3, value_bytes: 250, clients: quiet(900, 18), ..plan }
+    }
+
     /// Three of the 48 machines that held 1,000 nodes and 1,024 shards, with their part of 1,500,000 puts a second.
     fn crowded(link: Rate, measured: (u64, u64), mut changes: Vec<(u64, usize, Change)>) -> Self {
         changes.extend((0..3).flat_map(|zone| [(0, zone, Change::Sending(link)), (0, zone, Change::Receiving(link))]));
@@ -238,21 +250,8 @@ impl Scenario {
                 let plan = Plan::one_leader(0, (4000, 14_000), [narrow(2000, 4), vec![(4000, 2, Home)]].concat());
                 Plan { shards: 2, keys: 8, value_bytes: 1 << 20, clients: vec![loud(30)], ..plan }
             }
-            Self::NarrowerHome => {
-                let changes = vec![(0, 1, Receiving(megabytes(8))), (0, 2, Receiving(megabytes(6))), (8000, 2, Home)];
-                let plan = Plan::one_leader(0, (8000, 28_000), changes);
-                Plan { shards: 6, keys: 8, value_bytes: 1 << 20, clients: vec![loud(10); 6], ..plan }
-            }
-            Self::Trickle => {
-                let clients = quiet(900, 18);
-                Plan {
-                    home_zones: 3,
-                    shards: 3,
-                    value_bytes: 250,
-                    clients,
-                    ..Plan::one_leader(0, (1000, 11_000), Vec::new())
-                }
-            }
+            Self::NarrowerHome => Plan::narrower_home(),
+            Self::Trickle => Plan::trickle(),
             Self::Calm => {
                 let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
                 Plan { home_zones: 3, value_bytes: 250, clients, ..Plan::one_leader(0, (1000, 2000), Vec::new()) }
