@@ -26,6 +26,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - [Whatever decides does no I/O](deciding-without-io.md) †: so the simulator runs the code that serves.
 - [A sync trusts no clock](a-sync-trusts-no-clock.md) †: puts and gets rest on a lease, and a sync on a majority.
 - [The log holds effects, not commands](effects-not-commands.md) †: the leader has answered before any follower runs anything.
+- [The feed is replicated state](the-feed-is-replicated-state.md): where kept changes live, and how soon a followed shard sends.
 - [One log for all of a node's shards](one-log-for-every-shard.md) †: one flush, however many there are.
 - [Speaking Redis Cluster](speaking-redis.md) †: other people's clients and tests, at the price of replies in order.
 

@@ -1027,3 +1027,22 @@ A crash then cost a whole lease. Now process 1 only supervises: see [running in 
 If a leader's name briefly led to another node, as when pods swap addresses, a client without TLS kept that connection. The node answered `MOVED` with the same name, for as long as calls kept the
 connection busy. Now a `MOVED` that names the connection's own address closes the connection. Nothing was lost. Held by `clients_dial_again_if_the_leaders_name_led_to_another_node`.
 Stock Redis libraries have not been tried in this case. With TLS, the wrong node's certificate is refused.
+
+## Feed: a snapshot with large kept changes never arrived
+
+A snapshot sent each block of the feed whole, whatever size flow control asked for. Four chunks of large entries overflowed the link's queue, a chunk was dropped,
+and the transfer began again for ever. Found by `edkv-sim feed --replay 208`. Blocks are now split. Splitting them to any size then made 50-byte chunks
+where the limit on bytes in flight was tiny (`--replay 4654`), so a part has at least 4 KiB. Held by those seeds, and by
+`at_least_the_setting_is_kept_and_a_gap_is_stale_on_every_replica_alike`.
+
+## Simulator: a refused transaction passed for a put
+
+With sorted sets and values near 1 MiB, a request passed the limit on work. The store changed nothing and said so, but the simulated client looked only for `DISKFULL`,
+and recorded a put (`edkv-sim feed --replay 6173`). The client now takes that error for a refusal too. The checks are unchanged.
+
+## Not fixed: with the feed on, a restarted node does not catch up in `slow-handovers`
+
+`edkv torture slow-handovers --short --feed --replicas 3` failed in its one run, on a machine with a load average near 100. Every promise and both claims about the feed held,
+but the restarted node was not given shard 0 back within 90 s. Without the feed that shard has 256 KiB of state, so a snapshot brings a follower level at once. With the feed it has 16 MiB.
+The likely cause, not confirmed: with flushes of 250 ms a snapshot moves 1 MiB in each flush and the flood 2 MiB, and the flood's writers are not paced, because each put has a new connection.
+If so, 16 MiB of plain keys would fail alike. The scenario is unchanged. Its form with the feed is not among those that CI runs.

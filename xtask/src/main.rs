@@ -117,11 +117,18 @@ fn run(task: Task) -> Result<()> {
 }
 
 fn simulate(from: u64) -> Result<()> {
-    [("raft", 100_000), ("node", 20_000), ("recovery", 20_000), ("sorted-sets", 10_000), ("cluster", 5_000)]
-        .iter()
-        .try_for_each(|(target, seeds)| {
-            cargo(&format!("run --locked --release -p edkv-sim -- {target} --from {from} --seeds {seeds}")).run()
-        })
+    [
+        ("raft", 100_000),
+        ("node", 20_000),
+        ("recovery", 20_000),
+        ("sorted-sets", 10_000),
+        ("feed", 10_000),
+        ("cluster", 5_000),
+    ]
+    .iter()
+    .try_for_each(|(target, seeds)| {
+        cargo(&format!("run --locked --release -p edkv-sim -- {target} --from {from} --seeds {seeds}")).run()
+    })
 }
 
 fn fuzz(mut targets: Vec<String>, seconds: u32) -> Result<()> {

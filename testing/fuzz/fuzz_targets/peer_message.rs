@@ -115,6 +115,7 @@ impl Machine {
         // With no buffer, a follower that misses anything needs a snapshot.
         let config = Config { buffer_bytes: 0, ..Config::default() };
         let mut shard = Shard::recover(Start { shard: 0, node, config, boot }, Some(&recovered), || now).unwrap();
+        shard.configure_feed(edkv_store::FeedSetting { keep: 1 << 10, version: 0 });
         shard.set_home(NodeId(0));
         Self { shard, limits: Limits::default(), log, disk, tmpfs }
     }

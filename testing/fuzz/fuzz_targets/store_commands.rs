@@ -25,7 +25,7 @@ fn add_positions(store: &mut Store) -> Effect {
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let (mut leader, mut follower, mut log) = (Store::new(1), Store::new(2), Vec::new());
+    let (mut leader, mut follower, mut log) = (shard::with_feed(1), shard::with_feed(2), Vec::new());
     let (mut now_ms, first) = (1, add_positions(&mut leader));
     leader.commit(0, &first).unwrap();
     follower.commit(0, &first).unwrap();
@@ -60,9 +60,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         committed.load_chunk(&chunk).unwrap();
     }
     assert_eq!(shard::checked_contents(&mut committed), shard::checked_contents(&mut follower), "undo is exact");
+    assert!(shard::feed(&leader).is_empty(), "the feed shows no speculation");
     for (index, effect) in log {
         leader.commit(index, &effect).unwrap();
         follower.commit(index, &effect).unwrap();
     }
     assert_eq!(shard::checked_contents(&mut leader), shard::checked_contents(&mut follower));
+    assert_eq!(shard::feed(&leader), shard::feed(&follower));
 });

@@ -19,7 +19,7 @@ fn follower() -> Store {
             memory_room: usize::MAX,
             growth: Growth::ANY,
         },
-        Store::new(1),
+        shard::with_feed(1),
     );
     let outcome = store.execute_all(context, &mut Writer::default(), |transaction, out| {
         commands.into_iter().for_each(|args| transaction.run(lookup(args[0]).unwrap(), args, out));

@@ -35,7 +35,7 @@ pub const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The same for a shard whose feed is being read. A change then reaches its consumer at most this much later than a
 /// sync would have returned. It divides [`BATCH_INTERVAL`], so that the two share their rounds.
-pub const FOLLOWED_INTERVAL: Duration = Duration::from_micros(2500);
+pub const FOLLOWED_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Work that comes more often than this could as well be done in batches. So this is the least time between two rounds
 /// that somebody waits for, and a connection that is served more often is no reason for another client thread.

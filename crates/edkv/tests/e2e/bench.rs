@@ -52,6 +52,15 @@ fn a_repair_is_timed_and_the_dead_nodes_shards_are_counted_apart() {
 }
 
 #[test]
+fn every_put_is_followed_to_its_change() {
+    let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --follow --large 5 --rtt 20ms")));
+    let figure = |name| figures[&format!("edkv.{name}")];
+    assert_eq!((figure("wrong"), figure("misses")), (0.0, 0.0));
+    assert_eq!(figure("change_per_s"), figure("put_per_s") + figure("large_put_per_s"));
+    assert!(figure("change_p50_ms") >= 20.0, "a change is shown only once it has crossed zones: {figures:?}");
+}
+
+#[test]
 fn a_flood_is_counted_apart_from_the_client_that_is_timed() {
     let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --flood 5000")));
     assert!((900.0..1100.0).contains(&figures["edkv.put_per_s"]), "{figures:?}");

@@ -259,3 +259,18 @@ fn the_setting_switches_the_feed_on_and_off_also_for_a_node_that_was_down() -> R
     assert!(is_stale(&consumer.read(&cluster, "")?));
     Ok(())
 }
+
+#[test]
+fn a_feed_that_is_set_far_too_large_leaves_memory_for_keys() -> Result<()> {
+    const MAX_MEMORY: u64 = 192 << 20;
+    let cluster = start(Options { max_memory: Some(MAX_MEMORY), ..with_feed(100 << 30, single()) })?;
+    let (mut router, absent) = (Router::new(&cluster), Consumer::at_end(&cluster)?);
+    (0..20).try_for_each(|version| router.save(&Records::large(version)))?;
+    assert!(cluster.node("a0").peak_memory()? <= MAX_MEMORY);
+    assert!(is_stale(&absent.read(&cluster, "")?));
+
+    let mut consumer = Consumer::at_end(&cluster)?;
+    router.save(&Records::small(1000..2000))?;
+    assert_eq!(consumer.catch_up(&cluster)?.len(), 1000);
+    Ok(())
+}

@@ -1,17 +1,43 @@
 //! What the store's fuzzers share.
 
-use edkv_store::{Context, Growth, Scan, Store, lookup};
+use edkv_store::{Context, FeedSetting, Growth, Scan, Store, Work, lookup};
+use edkv_wire::FeedId;
 use edkv_wire::resp::{Reply, Writer};
 
 /// Every key with its expiry, its string, its members and its fields, in an order that does not depend on the hash seed.
 pub type Contents = Vec<(Vec<u8>, Reply, Reply, Reply, Vec<[Vec<u8>; 2]>)>;
 
-/// Reads the whole store, and checks that a snapshot holds the same. The store must have no speculative writes.
+/// An empty store whose feed is on.
+#[allow(dead_code, reason = "not every fuzzer starts with a feed")]
+pub fn with_feed(seed: u64) -> Store {
+    let mut store = Store::new(seed);
+    store.load_chunk(&FeedSetting { keep: 1 << 20, version: 0 }.first_chunk()).unwrap();
+    store
+}
+
+/// The replies that a consumer gets from `0-0` on. Each must be well formed, and the last must reach the feed's end.
+pub fn feed(store: &Store) -> Vec<Reply> {
+    let (mut id, mut replies) = (FeedId::default(), Vec::new());
+    while let Some(changes) = store.feed().after(id).ok().filter(|changes| !changes.is_empty()) {
+        let (count, mut out) = (changes.fitting(5, Work::LIMIT).unwrap_or_else(|part| part), Writer::default());
+        changes.write(count, &mut out);
+        let (reply, len) = Reply::parse(out.as_bytes()).unwrap().unwrap();
+        let last = changes.iter().nth(count - 1).unwrap().0;
+        assert!(len == out.len() && last > id);
+        id = last;
+        replies.push(reply);
+    }
+    assert!(replies.is_empty() || id == store.feed().end());
+    replies
+}
+
+/// Reads the whole store, and checks that a snapshot holds the same keys and the same feed. The store must have no speculative writes.
 pub fn checked_contents(store: &mut Store) -> Contents {
     let (mut snapshot, mut chunk, mut copy) = (store.snapshot(), Vec::new(), Store::new(99));
     while snapshot.next_chunk(&mut chunk) {
         copy.load_chunk(&chunk).expect("a store loads what a store wrote");
     }
+    assert_eq!(feed(store), feed(&copy));
     let original = contents(store);
     assert_eq!(original, contents(&mut copy));
     original
