@@ -844,6 +844,7 @@ With the change above, and 90 to 220 runnable threads on the machine, `kill` wit
 The five promises were kept. Torture writes new keys all the time, so each slow restart makes the next slower, and this run reached 12 million keys. The node was gaining: a shard came home every few seconds until the end,
 and ten shards were still catching up a few seconds before it. That run was not traced. A snapshot has at most four parts of 256 KiB in flight, and a replication thread sends two snapshots at once.
 With round trips of hundreds of milliseconds, that may be the bound.
+Two later runs passed, at load averages of about 60 and 80, with 9 and 6 million keys. In the traced one, every restart was ready within 20 s. They do not explain the failure.
 
 ## Not fixed: a follower on one core falls behind under a pipelined flood
 
@@ -1046,3 +1047,10 @@ and recorded a put (`edkv-sim feed --replay 6173`). The client now takes that er
 but the restarted node was not given shard 0 back within 90 s. Without the feed that shard has 256 KiB of state, so a snapshot brings a follower level at once. With the feed it has 16 MiB.
 The likely cause, not confirmed: with flushes of 250 ms a snapshot moves 1 MiB in each flush and the flood 2 MiB, and the flood's writers are not paced, because each put has a new connection.
 If so, 16 MiB of plain keys would fail alike. The scenario is unchanged. Its form with the feed is not among those that CI runs.
+
+## Raft: a leader whose round trips took just over a lease led for ever
+
+A response grants a lease only within nine tenths of a lease, but prevents a step-down within one and a half. With round trips of 200 or 230 ms to healthy followers, a leader served nothing, had no entry waiting, and kept the lead for all 12 s of the fault.
+Now time without a lease counts as a stall, and writes resumed after 1.7 and 1.8 s. The simulator has no fault that delays one node's packets so evenly.
+
+Found on real processes. Held by `a_leader_whose_round_trips_take_just_over_a_lease_is_replaced`.

@@ -5,7 +5,8 @@
 //!
 //! - **The leader is stalled.** An entry has waited eight leases, either for the leader's own disk, or to commit while
 //!   almost no bytes reached a quorum. One huge entry on a working link is therefore not a stall. If more bytes
-//!   arrive, but far fewer than a follower could send, the tail has eleven leases to commit.
+//!   arrive, but far fewer than a follower could send, the tail has eleven leases to commit. A leader is also
+//!   stalled after eight leases in which every response came too late to grant a lease.
 //! - **A follower would do better.** A follower has passed a [health probe](crate::probe) without the leader, and the
 //!   stall has continued since. When every disk or link is slow, no probe passes.
 //!
@@ -37,6 +38,8 @@ const AMPLE_PROBES: u64 = 32;
 pub(super) struct Stall {
     commit: Wait,
     flush: Wait,
+    /// Since when the leader has had no lease, or `NEVER`. Responses that take just over a lease prevent a step-down.
+    lapsed_at: Time,
     /// Set while the leader is asking for stall reports.
     inquiry: Option<Inquiry>,
     /// Whether the leader refuses writes, so that it can resign without losing any.
@@ -94,7 +97,9 @@ impl Leader {
         let (lease, last) = (core.config.lease, core.log.last().index);
         let commit_wait = self.stall.commit.update(now, lease, core.log.commit(), last);
         let flush_wait = self.stall.flush.update(now, lease, core.disk.flushed(), last).max(core.disk_wait);
-        if commit_wait.max(flush_wait) < lease * LEASES_BEFORE_ASKING {
+        self.stall.lapsed_at = if now < self.lease_end { Time::NEVER } else { self.stall.lapsed_at.min(now) };
+        let lease_wait = now - self.stall.lapsed_at.max(self.elected_at);
+        if commit_wait.max(flush_wait).max(lease_wait) < lease * LEASES_BEFORE_ASKING {
             if self.stall.inquiry.take().is_some() {
                 self.followers.values_mut().for_each(|progress| progress.reported = None);
             }
@@ -114,9 +119,12 @@ impl Leader {
         }
         let is_link_stalled = now - inquiry.moved_at >= lease * LEASES_OF_ASKING && !is_draining;
         let is_disk_alone = now - inquiry.slow_commit_at >= lease * LEASES_OF_ASKING;
+        // A follower whose round trips are as long would have no lease either.
+        let lease_wait = if self.quickest_probe() < lease / 2 { lease_wait } else { Duration::ZERO };
         let mut passes = self.followers.values().filter_map(|progress| progress.reported?.passing);
         let has_better = passes.any(|(since, _)| now - since >= lease * LEASES_SINCE_THE_PROBE);
         let is_too_long = |wait| has_better && wait >= lease * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING);
+        self.stall.is_resigning |= is_too_long(lease_wait);
         self.stall.is_resigning |= is_too_long(flush_wait) && is_disk_alone;
         (self.stall.is_resigning && core.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
     }

@@ -157,3 +157,17 @@ fn put_at_once(cluster: &Cluster, key: &str, values: usize) -> Result<()> {
     assert_eq!(connection.call(&["EXEC"])?.as_array().map(<[_]>::len), Some(values));
     Ok(())
 }
+
+/// Responses arrive too late to grant a lease, but soon enough to prevent a step-down.
+#[test]
+fn a_leader_whose_round_trips_take_just_over_a_lease_is_replaced() -> Result<()> {
+    let cluster = cluster_of(3)?;
+    let before = receipt(&Router::new(&cluster).call(&["ED.SET", KEY, "1"])?)?;
+    let delay =
+        |round_trip| ["b", "c"].map(|zone| cluster.change_network(|it| it.set_round_trip("a", zone, round_trip)));
+    delay(LEASE);
+    wait_until("another node to lead", || Ok(cluster.leader(0).is_some_and(|leader| leader.id() != "a0")))?;
+    delay(Duration::ZERO);
+    wait_until("the lead to go home", || Ok(cluster.node("a0").serving()? == [0]))?;
+    receipt(&Router::new(&cluster).call(&["ED.SYNC", KEY, &before])?).map(drop)
+}
