@@ -203,6 +203,10 @@ impl Role {
         if header.term > core.term() {
             self.become_follower(core, now);
             core.enter_term(header.term);
+            // An early vote has just become a real one.
+            if core.hard.vote.is_some() {
+                core.election.waits_until = now + core.config.lease;
+            }
         }
         header.term == core.term()
     }
