@@ -21,7 +21,7 @@ pub struct Usage {
     pub keys: u64,
     /// On a leader, the entries that are speculative or unflushed, and their undo records.
     pub window: u64,
-    /// In any role, the entries that are not on disk yet.
+    /// In any role, the entries that are not on disk yet. A deleted or superseded replica will flush none.
     pub unflushed: u64,
     /// The entries kept for lagging followers.
     pub retained: u64,
@@ -77,7 +77,7 @@ impl Shard {
         Usage {
             keys,
             window: self.leading.map_or(0, |_| self.replica.log_bytes() - retained + self.store.undo_memory() as u64),
-            unflushed: self.replica.unflushed_bytes(),
+            unflushed: if self.is_halted() { 0 } else { self.replica.unflushed_bytes() },
             retained,
             incoming: self.incoming.as_ref().map_or(0, |it| it.expected_bytes.max(it.store.memory() as u64)),
             replaceable: if self.replica.membership().members().len() > 1 { keys } else { 0 },

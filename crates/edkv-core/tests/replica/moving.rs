@@ -84,3 +84,15 @@ fn a_second_history_stops_serving_and_is_kept() {
     (0..4).for_each(|node| real.turn(node));
     assert!(real.shards[0].serving(real.now).is_err() && !real.shards[0].is_gone());
 }
+
+/// The host pauses every shard while the sum of these bytes is too large, and no flush will be reported for this one.
+#[test]
+fn a_deleted_replica_has_nothing_to_flush() {
+    let mut group = Group::new();
+    group.slow_disks.insert(2, std::time::Duration::from_secs(3600));
+    group.fill(1);
+    assert!(group.shards[2].usage().unflushed > 0);
+    group.set_target(&[0, 1, 3], &[2]);
+    group.set_target(&[0, 1, 3], &[]);
+    assert_eq!((group.shards[2].is_gone(), group.shards[2].usage().unflushed), (true, 0));
+}
