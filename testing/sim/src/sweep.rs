@@ -26,7 +26,7 @@ pub enum Until {
     Failure,
     /// A seed that breaks this rule. Other failures are ignored.
     Breach(Rule),
-    /// Nothing: every seed is run.
+    /// Nothing: every seed is run. Each failure is printed at once, so that an interrupted sweep loses none.
     End,
 }
 
@@ -39,6 +39,9 @@ pub fn sweep(target: Target, seeds: Range<u64>, threads: Option<usize>, until: U
         let unclaimed = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in unclaimed.take_while(|&seed| seed < end.load(Relaxed)) {
             let report = crate::run(target, seed, false);
+            if until == Until::End && !report.violations.is_empty() {
+                eprintln!("{report}");
+            }
             let mut sweep = sweep.lock().expect("no thread panics while it holds the lock");
             sweep.stats.merge(&report.stats);
             let mut broken = report.violations.iter().map(|violation| violation.rule);
