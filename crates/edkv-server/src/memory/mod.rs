@@ -110,6 +110,10 @@ impl Memory {
 
     pub(crate) fn set_limit(&self, max_memory: Option<u64>) {
         self.limit.store(max_memory.unwrap_or(self.default_limit), Relaxed);
+        self.update_ceiling();
+    }
+
+    fn update_ceiling(&self) {
         self.allocator.gauges.ceiling.store(self.shares().ceiling(), Relaxed);
     }
 
@@ -208,7 +212,7 @@ impl Memory {
     fn shares(&self) -> Shares {
         let Gauges { after_release, stranded, .. } = self.allocator.gauges;
         let shares = Shares::of(self.limit()).with_largest_replica(self.largest.0.load(Relaxed));
-        shares.with_stranded(stranded.load(Relaxed), after_release.load(Relaxed))
+        shares.with_snapshots(self.replicas.get()).with_stranded(stranded.load(Relaxed), after_release.load(Relaxed))
     }
 
     #[inline]

@@ -18,6 +18,7 @@ pub(crate) fn monitor_for_ever(memory: &Memory) {
     let mut released_at = Instant::now();
     loop {
         memory.review_accounts();
+        memory.update_ceiling();
         let shares = memory.shares();
         let is_short = (memory.allocator.resident_bytes)() > shares.heap() || shares.fragmented > 0;
         if is_short || released_at.elapsed() >= RELEASE_EVERY {

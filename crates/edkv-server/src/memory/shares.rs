@@ -3,6 +3,9 @@
 use edkv_core::replica::{Budget, Usage};
 
 const MIB: u64 = 1 << 20;
+const MIN_CLIENTS: u64 = 24 * MIB;
+const MIN_LOG: u64 = 4 * MIB;
+const MIN_OVERHEAD: u64 = 32 * MIB;
 
 /// The parts of `max_memory`, in bytes. Every share but `keys` has a minimum that fits the largest request, so below
 /// 192 MiB the shares add up to more than `max_memory`.
@@ -17,7 +20,9 @@ pub(super) struct Shares {
     log: u64,
     /// Half is for the program and fragmentation, and half for the copies of entries that go to peers and the disk.
     overhead: u64,
-    /// The largest replica's size in excess of `copy`. It is taken from the keys' share.
+    /// What the last three shares have lent to a snapshot that does not fit in `copy`.
+    lent: u64,
+    /// The largest replica's size in excess of `copy` and of what can be lent. It is taken from the keys' share.
     oversize: u64,
     /// The program and fragmentation in excess of their half of `overhead`. It is taken from the keys' share too.
     pub(super) fragmented: u64,
@@ -42,9 +47,10 @@ impl Shares {
         Self {
             keys: sixteenths(9, 0),
             copy: sixteenths(1, 8 * MIB),
-            clients: sixteenths(2, 24 * MIB),
-            log: sixteenths(1, 4 * MIB),
-            overhead: sixteenths(3, 32 * MIB),
+            clients: sixteenths(2, MIN_CLIENTS),
+            log: sixteenths(1, MIN_LOG),
+            overhead: sixteenths(3, MIN_OVERHEAD),
+            lent: 0,
             oversize: 0,
             fragmented: 0,
         }
@@ -52,7 +58,22 @@ impl Shares {
 
     #[inline]
     pub(super) fn with_largest_replica(self, bytes: u64) -> Self {
-        Self { oversize: bytes.saturating_sub(self.copy), ..self }
+        Self { oversize: bytes.saturating_sub(self.copy + self.lending().lent), ..self }
+    }
+
+    /// Snapshots are rare, so the room for a large one is borrowed while it arrives, and not kept free.
+    #[inline]
+    pub(super) fn with_snapshots(self, Usage { keys, incoming, .. }: Usage) -> Self {
+        if incoming > 0 && keys + incoming > self.keys_and_copy() { self.lending() } else { self }
+    }
+
+    /// Reduces the shares that hold no keys to a third, or to their minimums.
+    #[inline]
+    fn lending(self) -> Self {
+        let (clients, log) = ((self.clients / 3).max(MIN_CLIENTS), (self.log / 3).max(MIN_LOG));
+        let overhead = (self.overhead / 3).max(MIN_OVERHEAD);
+        let lent = self.clients + self.log + self.overhead - (clients + log + overhead);
+        Self { clients, log, overhead, lent, ..self }
     }
 
     /// New keys can reuse fragmented memory, so fragmentation counts only if memory is still short after a release.
@@ -75,7 +96,7 @@ impl Shares {
     /// The most that the allocator should have handed out.
     #[inline]
     pub(super) fn heap(self) -> u64 {
-        self.keys_and_copy() + self.clients + self.log
+        self.keys_and_copy() + self.lent + self.clients + self.log
     }
 
     /// The limit on keys that the node cannot refuse, such as those of a snapshot or a restore.
@@ -168,7 +189,18 @@ mod tests {
     fn keys_leave_room_for_a_second_copy_of_the_largest_replica() {
         let free =
             |mib| budget(Shares::of(256 * MIB).with_largest_replica(mib * MIB), keys(80), 90).free_for_keys / MIB;
-        assert_eq!([16, 40, 80].map(free), [64, 40, 0]);
+        assert_eq!([50, 75, 115].map(free), [64, 39, 0]);
+    }
+
+    #[test]
+    fn a_single_shard_can_fill_two_fifths_and_its_snapshot_borrows_from_the_other_shares() {
+        let shares = Shares::of(512 * MIB).with_largest_replica(205 * MIB);
+        assert!(budget(shares, keys(205), 210).free_for_keys > 0);
+        let usage = Usage { incoming: 205 * MIB, ..keys(205) };
+        let lending = shares.with_snapshots(usage);
+        let others = lending.for_clients(usage.keys) + lending.log + lending.overhead;
+        assert!(usage.keys + usage.incoming + others <= 512 * MIB && lending.process() == 512 * MIB);
+        assert_eq!(budget(lending, usage, 420).snapshot, None);
     }
 
     #[test]
