@@ -55,7 +55,9 @@ pub(super) struct Reports {
     load: Load,
     data_bytes: u64,
     /// The latest clock reading passed to the replica. Readings may arrive out of order.
-    latest: Now,
+    pub(super) latest: Now,
+    /// The longest lease that this replica may be serving under. A lease outlasts a change to a shorter setting.
+    pub(super) longest_lease: Duration,
     /// At most one for each member.
     heard: Vec<Heard>,
     pub(super) majority_clock: MajorityClock,
@@ -68,6 +70,7 @@ impl Reports {
             load: Load::default(),
             data_bytes: 0,
             latest: now,
+            longest_lease: Duration::ZERO,
             heard: Vec::new(),
             majority_clock: MajorityClock::OWN,
         }
@@ -79,10 +82,14 @@ impl Reports {
         }
     }
 
+    pub(super) fn note_lease(&mut self, lease: Duration, is_leading: bool) {
+        self.longest_lease = if is_leading { self.longest_lease.max(lease) } else { lease };
+    }
+
     /// The bounds on a member's wall clock, and their age.
     pub(super) fn clock_of(&self, member: NodeId) -> Option<(ClockBounds, Duration)> {
         let (bounds, measured) = self.heard.iter().find(|heard| heard.from == member)?.clock?;
-        Some((bounds, self.latest.time - measured))
+        Some((bounds.lasting(self.longest_lease), self.latest.time - measured))
     }
 
     /// This node's load, and the last that `member` reported.
@@ -127,7 +134,7 @@ impl Shard {
     /// Records a message's report. Call this after the protocol has handled the message.
     pub(super) fn on_report(&mut self, now: Now, sender: NodeId, report: Report) {
         let (replica, heard) = (&self.replica, &mut self.reports.heard);
-        let lease = replica.config().lease;
+        let lease = replica.config().lease.max(self.reports.longest_lease);
         let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);
         let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
         // A thread that has waited for the lock may bring older bounds, which would drift before the lease ends.

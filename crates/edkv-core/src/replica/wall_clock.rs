@@ -39,6 +39,13 @@ pub(super) struct MajorityClock {
     widest_ms: u64,
     /// How far the oldest bounds may have drifted, beyond their built-in slack.
     drift_ms: u64,
+    /// The monotonic clock when the bounds were combined.
+    at_ms: u64,
+}
+
+/// A lease assumes that clock rates differ by under a tenth, so each clock is within a sixteenth of the true rate.
+fn drift_in(ms: u64) -> u64 {
+    ms / 16
 }
 
 impl ClockBounds {
@@ -48,12 +55,19 @@ impl ClockBounds {
     const UNKNOWN: Self = Self { low: i64::MIN, high: i64::MIN };
 
     /// The bounds on a clock that read `unix_ms` between `since_ms` and `now`. `None` if that interval exceeds a lease.
-    /// The slack covers rounding, and one lease of the largest allowed drift.
     pub(super) fn measure(unix_ms: u64, since_ms: u64, now: Now, lease: Duration) -> Option<Self> {
-        let lease_ms = lease.as_millis() as u64;
-        let span = now.monotonic_ms().checked_sub(since_ms).filter(|&span| span <= lease_ms)?;
-        let (offset, slack) = (i64::try_from(unix_ms).ok()? - now.monotonic_ms() as i64, 2 + lease_ms as i64 / 8);
-        Some(Self { low: offset - slack, high: offset.saturating_add(span as i64 + slack) })
+        let span = now.monotonic_ms().checked_sub(since_ms).filter(|&span| span <= lease.as_millis() as u64)?;
+        let offset = i64::try_from(unix_ms).ok()? - now.monotonic_ms() as i64;
+        Some(Self { low: offset, high: offset.saturating_add(span as i64) })
+    }
+
+    /// Adds slack for rounding, and for the largest allowed drift during two leases.
+    pub(super) fn lasting(self, lease: Duration) -> Self {
+        self.widened(2 + drift_in(2 * lease.as_millis() as u64))
+    }
+
+    fn widened(self, ms: u64) -> Self {
+        Self { low: self.low.saturating_sub_unsigned(ms), high: self.high.saturating_add_unsigned(ms) }
     }
 
     /// The time within the bounds that is nearest to this node's own clock.
@@ -65,7 +79,7 @@ impl ClockBounds {
 
 impl MajorityClock {
     pub(super) const OWN: Self =
-        Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0, drift_ms: 0 };
+        Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0, drift_ms: 0, at_ms: 0 };
 
     /// `own` says whether this node is a voter. `read` is monotonic in the bounds, so the nth lowest clock is given by
     /// the nth lowest bounds.
@@ -81,14 +95,16 @@ impl MajorityClock {
             earliest: lows.len().checked_sub(majority).and_then(nth).unwrap_or(ClockBounds::UNKNOWN),
             latest: majority.min(lows.len()).checked_sub(1).and_then(nth).unwrap_or(ClockBounds::OWN),
             widest_ms,
-            drift_ms: 0,
+            ..Self::OWN
         }
     }
 
     /// When other clocks overrule this node's, the range is widened by their uncertainty, so that no key expires early.
     fn read(self, now: Now) -> WallTime {
-        let (earliest, latest) = (self.earliest.read(now), self.latest.read(now));
-        let (own, margin) = (now.unix_ms, self.widest_ms + self.drift_ms);
+        // The lease limits how far `now` is after the bounds, but a thread may have read its clock any time before them.
+        let slack = drift_in(self.at_ms.saturating_sub(now.monotonic_ms()));
+        let (earliest, latest) = (self.earliest.widened(slack).read(now), self.latest.widened(slack).read(now));
+        let (own, margin) = (now.unix_ms, self.widest_ms + 2 * slack + self.drift_ms);
         WallTime {
             earliest_ms: match earliest < own {
                 true => earliest.saturating_sub(margin),
@@ -124,16 +140,17 @@ impl Shard {
 
     /// Recomputes the majority clock. Call this after every change of role, membership or reports.
     pub(super) fn review_clocks(&mut self) {
+        self.reports.note_lease(self.replica.config().lease, self.replica.leading().is_some());
         let (membership, me) = (self.replica.membership(), self.replica.id());
         let others = membership.members().iter().filter(|it| it.id != me && membership.is_voter(it.id));
         let known = others.filter_map(|voter| self.reports.clock_of(voter.id));
         let (clocks, oldest) = (known.clone().map(|(bounds, _)| bounds), known.map(|(_, age)| age).max());
-        // A lease assumes that clock rates differ by under a tenth, so each clock is within a sixteenth of the true
-        // rate.
-        let drift_ms = oldest.unwrap_or_default().saturating_sub(self.replica.config().lease).as_millis() as u64 / 16;
+        let drift_ms =
+            drift_in(oldest.unwrap_or_default().saturating_sub(self.reports.longest_lease).as_millis() as u64);
         self.reports.majority_clock = match self.replica.leading() {
             Some(_) => MajorityClock {
                 drift_ms,
+                at_ms: self.reports.latest.monotonic_ms(),
                 ..MajorityClock::of(membership.is_voter(me), clocks, membership.voters().count())
             },
             None => MajorityClock::OWN,

@@ -175,3 +175,30 @@ fn a_count_waits_for_a_mass_expiry_and_puts_do_not() {
     }
     assert!(refusals > 0);
 }
+
+/// The wall time of node 0 at a clock reading that is `ms` from now, if its monotonic clock is a twentieth slow.
+fn assert_exact_after(group: &Group, ms: i64) {
+    let time = ed_raft::Time(group.now.time.0.saturating_add_signed(ms * 1_000_000));
+    let now = edkv_core::replica::Now { time, unix_ms: group.now.unix_ms.saturating_add_signed(ms + ms / 20) };
+    assert!(group.shards[0].is_serving(now));
+    let wall_time = group.shards[0].wall_time(now);
+    assert_eq!((wall_time.earliest_ms, wall_time.latest_ms), (now.unix_ms, now.unix_ms));
+}
+
+#[test]
+fn right_clocks_agree_for_a_thread_that_read_them_long_ago() {
+    let mut group = Group::new();
+    group.pass(Duration::from_secs(3));
+    assert_exact_after(&group, -2000);
+}
+
+#[test]
+fn right_clocks_agree_while_a_longer_lease_than_the_configured_one_runs_out() {
+    let mut group = Group::new();
+    for lease in [3000, 200].map(Duration::from_millis) {
+        let config = ed_raft::Config { lease, ..group.shards[0].replica().config().clone() };
+        group.shards.iter_mut().for_each(|shard| shard.configure(config.clone()));
+        group.pass(Duration::from_millis(200));
+    }
+    assert_exact_after(&group, 2000);
+}

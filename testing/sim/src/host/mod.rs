@@ -11,7 +11,7 @@ use std::fmt::Display;
 pub(crate) use bare::Bare;
 pub(crate) use commands::{call, chunks_of, values_in};
 use ed_raft::{Body, Change, Config, Entry, Message, NodeId, Replica, Time};
-use edkv_core::replica::{Now, Shard, Target};
+use edkv_core::replica::{Now, Shard, Target, WallTime};
 use fastrand::Rng;
 pub(crate) use node::Node;
 
@@ -62,6 +62,10 @@ pub(crate) trait Host: Sized {
     /// Whether the host has deleted its replica. [`Host::replica`] then returns the replica's final state.
     fn has_deleted(&self, _shard: usize) -> bool {
         false
+    }
+    /// The time by which the host would expire keys at `now`, if it would serve then.
+    fn wall_time(&self, _shard: usize, _now: Now) -> Option<WallTime> {
+        None
     }
 
     /// Runs timers, and collects all the output that the inputs have produced.

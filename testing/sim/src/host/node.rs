@@ -13,7 +13,7 @@ use ed_raft::{Boot, Change, Config, Cut, HistoryId, Index, Message, NodeId, Rece
 use edkv_core::flow::{Limits, Load, WriteRate};
 use edkv_core::replica::{
     Awaited, Checkpoint, DiskLimits, DurabilityQuery, DurabilityResult, FlushToken, Now, Output, PeerMessage, Shard,
-    Shortage, SnapshotChunk, Start, Target, Throttled, Wait,
+    Shortage, SnapshotChunk, Start, Target, Throttled, Wait, WallTime,
 };
 use edkv_core::stopping::Stopping;
 use edkv_log::{Batch, Log, Maintenance, Options, Space};
@@ -238,6 +238,11 @@ impl Host for Node {
 
     fn has_deleted(&self, shard: usize) -> bool {
         self.shards[shard].0.is_gone()
+    }
+
+    fn wall_time(&self, shard: usize, now: Now) -> Option<WallTime> {
+        let shard = &self.shards[shard].0;
+        shard.is_serving(now).then(|| shard.wall_time(now))
     }
 
     fn work_control(&mut self, io: &mut Io<Packet>) {

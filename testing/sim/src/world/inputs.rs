@@ -66,6 +66,7 @@ impl<H: Host> World<H> {
         } else {
             self.work(id);
         }
+        self.watch_wall_time(id);
         self.watch(id);
         self.record_replies(id);
         self.send_packets(id);

@@ -4,6 +4,7 @@ use ed_raft::{Index, NodeId, Position, Refusal, Replica, RoleName, Status, Term,
 
 use super::{Event, Fault, Traced, World, trace};
 use crate::Count;
+use crate::check::Rule;
 use crate::host::Host;
 use crate::rng::RngExt;
 
@@ -145,6 +146,19 @@ impl<H: Host> World<H> {
             if let Some(epoch) = self.serving(other, shard) {
                 self.shards[shard].invariants.on_serving(epoch, &mut self.violations);
             }
+        }
+    }
+
+    /// While every clock is right, a leader must use exactly its own. A client would see a small error only if a key
+    /// fell due within it, which takes hundreds of times as many seeds.
+    pub(super) fn watch_wall_time(&mut self, id: NodeId) {
+        let are_clocks_right = !self.scenario.wild_clocks && self.scenario.wrong_wall_clocks.is_empty();
+        let Some(process) = self.machines[id].process.as_ref().filter(|_| are_clocks_right) else { return };
+        let now = self.io.clocks();
+        for time in (0..self.scenario.shards).filter_map(|shard| process.host.wall_time(shard, now)) {
+            self.violations.require([time.earliest_ms, time.latest_ms] == [now.unix_ms; 2], Rule::Expiry, || {
+                format!("n{id} would expire keys by {time:?}, though every clock is at {}", now.unix_ms)
+            });
         }
     }
 
