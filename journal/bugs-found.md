@@ -1054,3 +1054,35 @@ A response grants a lease only within nine tenths of a lease, but prevents a ste
 Now time without a lease counts as a stall, and writes resumed after 1.7 and 1.8 s. The simulator has no fault that delays one node's packets so evenly.
 
 Found on real processes. Held by `a_leader_whose_round_trips_take_just_over_a_lease_is_replaced`.
+
+## Expiry: right clocks could disagree after a change of the lease
+
+A leader keeps bounds on its followers' wall clocks, relative to its own monotonic clock. Their slack covered the drift of two *configured* leases. But a leader serves under an earlier, longer lease until that
+ends, and a thread may have read its clock long before the bounds were measured. A monotonic clock that is 5% off then overruled three right wall clocks. A key could be read up to 80 ms after its deadline, or be given
+a deadline 11 ms early. Now the slack follows the longest lease of the term, and grows with a thread's lateness.
+
+One sweep had reported `history`, and its seed was not kept. About 250,000 `node` seeds did not repeat that, since a key must fall due within those milliseconds. A check of the leader's time itself failed in
+14 of the first 6,100 seeds, and is now part of the rule `expiry`. `--keep-going` now prints each failure when it is found.
+Held by `right_clocks_agree_for_a_thread_that_read_them_long_ago` and `right_clocks_agree_while_a_longer_lease_than_the_configured_one_runs_out`.
+
+## Raft: a leader campaigned against its own successor
+
+A replica that votes starts no campaign for a lease, but an early vote did not count. With flushes of 115 ms, the old leader timed out before its successor had flushed its vote, and each handover became a duel of
+up to nine terms. One of those terms ended cut, though no put was lost. Other elections among such slow disks can still take several terms.
+
+Found by `edkv-sim node`, under `planned`, in one seed of 100,000. Held by `the_old_leader_waits_for_its_successors_disk`.
+
+## Disk space: a deleted replica's last entries counted as unflushed
+
+A deleted or superseded replica ignores flushes, so its last entries used the node's credit for writes until the replica was removed. On a nearly full disk, that paused the other shards. The server soon removes a deleted
+replica, but the simulator keeps it, so there the pause lasted for ever.
+
+Found by `edkv-sim node`, under `progress`, in one seed of 100,000. Held by `a_deleted_replica_has_nothing_to_flush`.
+
+## Not fixed: rare seeds in which the rule for stalls misjudges
+
+No answer was wrong in these. The seeds have shifted since.
+
+- **`needless-election`**, in one `node` seed of 100,000 and two `raft` seeds of 115,000. Every disk wrote equally slowly. A health probe flushes only a few bytes, so it passes on a follower whose disk is idle for a moment.
+- **`planned`**, in one `raft` seed of 115,000. The leader's link needed about 15 leases for a window, beside a fast follower. The leader resigned after 12, and lost three puts. The trial allows 16 leases to drain, and the rule 11.
+- **`progress`**, in one `node` seed. A paused process got its `SIGTERM` only after the simulator had waited for all stops to end. That stop took its full 10 s, which is all that the rule allows for recovery. Why it took so long is not traced.
