@@ -1065,6 +1065,13 @@ One sweep had reported `history`, and its seed was not kept. About 250,000 `node
 14 of the first 6,100 seeds, and is now part of the rule `expiry`. `--keep-going` now prints each failure when it is found.
 Held by `right_clocks_agree_for_a_thread_that_read_them_long_ago` and `right_clocks_agree_while_a_longer_lease_than_the_configured_one_runs_out`.
 
+## Expiry: a late message could spoil the bounds on a clock
+
+That check found two more cases in 10,000 seeds, with no change of the lease. A message that was a second late echoed the clock of the receiver's earlier process, which happened to look recent, so keys would have
+expired a second late. And a follower echoed an overtaken message, so its response renewed the lease but not the bounds. Now a replica ignores a report of an earlier term, or one that its leader has since replaced.
+
+Held by `a_report_of_an_earlier_term_is_ignored` and `old_messages_do_not_stop_a_leader_from_measuring_clocks`.
+
 ## Raft: a leader campaigned against its own successor
 
 A replica that votes starts no campaign for a lease, but an early vote did not count. With flushes of 115 ms, the old leader timed out before its successor had flushed its vote, and each handover became a duel of

@@ -278,8 +278,9 @@ impl Shard {
         {
             self.drop_excess_entries(&mut message);
             self.limit_backlog(&mut message);
+            let term = message.header.term;
             self.replica.step(now.time, message);
-            report.into_iter().for_each(|report| self.on_report(now, from, report));
+            report.into_iter().for_each(|report| self.on_report(now, from, term, report));
             self.time_answer(now, from);
         }
     }

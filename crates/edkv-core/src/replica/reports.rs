@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ed_raft::{Message, NodeId, Time};
+use ed_raft::{Message, NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
 
 use super::wall_clock::{ClockBounds, MajorityClock};
@@ -44,6 +44,7 @@ pub struct Report {
 /// The last report from another replica.
 struct Heard {
     from: NodeId,
+    term: Term,
     at: Time,
     /// The last bounds on that node's wall clock, and when they were measured.
     clock: Option<(ClockBounds, Time)>,
@@ -132,8 +133,15 @@ impl Shard {
     }
 
     /// Records a message's report. Call this after the protocol has handled the message.
-    pub(super) fn on_report(&mut self, now: Now, sender: NodeId, report: Report) {
+    pub(super) fn on_report(&mut self, now: Now, sender: NodeId, term: Term, report: Report) {
         let (replica, heard) = (&self.replica, &mut self.reports.heard);
+        // A report of an earlier term may echo the clock of an earlier process. And to echo an overtaken report would
+        // renew the leader's lease, but not its bounds on this clock. A leader has one clock for its whole term.
+        let is_following = replica.leader() == Some(sender);
+        let is_newer = |it: &Heard| (it.from, it.term) == (sender, term) && it.report.sent_ms > report.sent_ms;
+        if term < replica.term() || (is_following && heard.iter().any(is_newer)) {
+            return;
+        }
         let lease = replica.config().lease.max(self.reports.longest_lease);
         let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);
         let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
@@ -141,9 +149,8 @@ impl Shard {
         let clock = earlier.into_iter().chain(measured.map(|bounds| (bounds, now.time))).max_by_key(|&(_, at)| at);
 
         // A follower gets reports only from its leader, so its reports from other members are stale.
-        let is_following = replica.leader() == Some(sender);
         heard
             .retain(|it| replica.membership().member(it.from).is_some() && !(is_following && now.time - it.at > lease));
-        heard.push(Heard { from: sender, at: now.time, clock, report });
+        heard.push(Heard { from: sender, term, at: now.time, clock, report });
     }
 }

@@ -202,3 +202,46 @@ fn right_clocks_agree_while_a_longer_lease_than_the_configured_one_runs_out() {
     }
     assert_exact_after(&group, 2000);
 }
+
+impl Group {
+    /// Messages of node 0 that the network has delayed.
+    fn delayed_probes(&mut self) -> Vec<(NodeId, edkv_core::replica::PeerMessage)> {
+        self.now.time = self.now.time + Duration::from_millis(100);
+        self.now.unix_ms += 100;
+        let probes = self.shards[0].send_lease_probes(self.now);
+        assert!(!probes.is_empty());
+        probes
+    }
+}
+
+#[test]
+fn old_messages_do_not_stop_a_leader_from_measuring_clocks() {
+    let mut group = Group::new();
+    group.call(0, "SET key 1 EX 3600");
+    let old = group.delayed_probes();
+    group.wait();
+    group.skews.extend([(1, TWO_HOURS), (2, TWO_HOURS)]);
+    for _ in 0..100 {
+        group.now.time = group.now.time + Duration::from_millis(1);
+        group.turn(0);
+        for (to, message) in old.clone() {
+            let now = group.clocks_of(to.0);
+            group.shards[to.0 as usize].receive(now, NodeId(0), message);
+        }
+        (1..3).for_each(|node| group.turn(node));
+    }
+    assert!(group.shards[0].wall_time(group.now).earliest_ms > group.now.unix_ms + 3_600_000);
+}
+
+/// Such a report may echo the clock of an earlier process, which would give false bounds.
+#[test]
+fn a_report_of_an_earlier_term_is_ignored() {
+    let mut group = Group::new();
+    let old = group.delayed_probes();
+    let leader = group.fail_over();
+    group.pass(Duration::from_millis(50));
+    let (_, message) = old.into_iter().find(|(to, _)| to.0 == leader).unwrap();
+    let (now, shard) = (group.now, &mut group.shards[leader as usize]);
+    shard.receive(now, NodeId(0), message);
+    assert!(shard.shortages(now).all(|(from, _, age)| from != NodeId(0) || !age.is_zero()));
+}
