@@ -24,7 +24,8 @@ the node, and allow nothing on top. Six of the first nine failed, for these reas
 - **Keep room for it.** Chosen. With nine or more equal shards on a node it costs nothing. With six it costs 5% of the keys' share, and with one 44%.
 
 That cost proved too high: one shard got `OOM` at 142 values of 1 MiB under a `max_memory` of 512 MiB, which had held 200 before. So the room is now borrowed while a snapshot arrives. The shares
-that hold no keys lend two thirds of themselves, and a large value is charged for 64 KiB of rounding instead of an eighth. Lending a half gave 185 values. The price is less slack during such a
+that hold no keys lend two thirds of themselves, and a value of 1 MiB or more is charged a twelfth extra instead of an eighth. Lending a half gave 185 values. Charging only 64 KiB extra, and
+lending for replicas of any size, took a slow follower with values of 4 MiB to 259 MiB of 256. The price is less slack during such a
 snapshot: connections may be evicted, and the program keeps only a sixteenth. The table below is from before this change.
 
 A node whose keys cannot fit at all now stays behind and says so, where it used to grow. We prefer that to a process that the kernel kills at every start.

@@ -11,10 +11,10 @@ use crate::types::{Collection, Value};
 pub(crate) const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 
 /// The heap bytes of an `Arc` that holds `bytes`, with an eighth added for the allocator's rounding and fragmentation.
-/// A large block shares its pages with no other, and is rounded by at most 64 KiB.
+/// A large block shares its pages with no other, so a twelfth is enough for it.
 pub(crate) const fn allocation(bytes: usize) -> usize {
     let bytes = COUNTS_BYTES + bytes;
-    bytes + if bytes < 512 << 10 { bytes / 8 } else { 64 << 10 }
+    bytes + if bytes < 1 << 20 { bytes / 8 } else { bytes / 12 }
 }
 
 /// The expiry of something that never expires, where times are compared.

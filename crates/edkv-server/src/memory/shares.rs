@@ -22,6 +22,8 @@ pub(super) struct Shares {
     overhead: u64,
     /// What the last three shares have lent to a snapshot that does not fit in `copy`.
     lent: u64,
+    /// Whether some replica is larger than `copy`.
+    may_lend: bool,
     /// The largest replica's size in excess of `copy` and of what can be lent. It is taken from the keys' share.
     oversize: u64,
     /// The program and fragmentation in excess of their half of `overhead`. It is taken from the keys' share too.
@@ -51,6 +53,7 @@ impl Shares {
             log: sixteenths(1, MIN_LOG),
             overhead: sixteenths(3, MIN_OVERHEAD),
             lent: 0,
+            may_lend: false,
             oversize: 0,
             fragmented: 0,
         }
@@ -58,13 +61,13 @@ impl Shares {
 
     #[inline]
     pub(super) fn with_largest_replica(self, bytes: u64) -> Self {
-        Self { oversize: bytes.saturating_sub(self.copy + self.lending().lent), ..self }
+        Self { oversize: bytes.saturating_sub(self.copy + self.lending().lent), may_lend: bytes > self.copy, ..self }
     }
 
     /// Snapshots are rare, so the room for a large one is borrowed while it arrives, and not kept free.
     #[inline]
     pub(super) fn with_snapshots(self, Usage { keys, incoming, .. }: Usage) -> Self {
-        if incoming > 0 && keys + incoming > self.keys_and_copy() { self.lending() } else { self }
+        if self.may_lend && incoming > 0 && keys + incoming > self.keys_and_copy() { self.lending() } else { self }
     }
 
     /// Reduces the shares that hold no keys to a third, or to their minimums.

@@ -140,18 +140,18 @@ fn the_largest_values_and_a_slow_follower() -> Result<()> {
 }
 
 /// `c0` misses an overwrite of every key, so it needs a snapshot of every shard.
-fn catch_up_by_snapshots(shards: u32) -> Result<()> {
+fn catch_up_by_snapshots(shards: u32, bytes: usize) -> Result<()> {
     let cluster = start(limited(shards, led_by_a0()))?;
-    let (node, keys) = (cluster.node("c0"), fill(&cluster, AWKWARD_BYTES)?);
+    let (node, keys) = (cluster.node("c0"), fill(&cluster, bytes)?);
     cluster.wait_ready()?;
     node.kill();
-    overwrite(&cluster, &keys, &"y".repeat(AWKWARD_BYTES))?;
+    overwrite(&cluster, &keys, &"y".repeat(bytes))?;
     let missed = cluster.node("a0").status()?.replicas;
     node.start()?;
     let has_installed = |(now, then): (&ReplicaStatus, &ReplicaStatus)| now.commit_index >= then.commit_index;
     let has_all =
         || Ok(node.status()?.replicas.iter().zip(&missed).filter(|&pair| has_installed(pair)).count() == missed.len());
-    under_writes(&cluster, 1, &keys, AWKWARD_BYTES, || wait_until("every snapshot", has_all))?;
+    under_writes(&cluster, 1, &keys, bytes, || wait_until("every snapshot", has_all))?;
     cluster.wait_ready()?;
     assert_bounded(&cluster)
 }
@@ -159,19 +159,25 @@ fn catch_up_by_snapshots(shards: u32) -> Result<()> {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_snapshot_of_the_only_shard() -> Result<()> {
-    catch_up_by_snapshots(1)
+    catch_up_by_snapshots(1, AWKWARD_BYTES)
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_snapshot_of_the_largest_values() -> Result<()> {
+    catch_up_by_snapshots(1, MAX_VALUE_BYTES)
 }
 
 #[test]
 #[ignore = "cargo xtask slow"]
 fn snapshots_of_a_few_shards_at_once() -> Result<()> {
-    catch_up_by_snapshots(6)
+    catch_up_by_snapshots(6, AWKWARD_BYTES)
 }
 
 #[test]
 #[ignore = "cargo xtask slow"]
 fn snapshots_of_many_shards_at_once() -> Result<()> {
-    catch_up_by_snapshots(64)
+    catch_up_by_snapshots(64, AWKWARD_BYTES)
 }
 
 #[test]
