@@ -139,6 +139,34 @@ fn the_largest_values_and_a_slow_follower() -> Result<()> {
     assert_bounded(&cluster)
 }
 
+/// Gives a thousand members of `key` new scores, and returns whether there was memory for that.
+fn move_members(router: &mut Router, key: &str, batch: usize) -> Result<bool> {
+    let pairs = (0..1000).flat_map(|member| [fastrand::u32(..).to_string(), format!("driver:{batch}:{member}")]);
+    let words: Vec<_> = ["ED.ZADD", key, "PX", "3600000"].map(str::to_owned).into_iter().chain(pairs).collect();
+    is_taken(router.call(&words.iter().map(String::as_str).collect::<Vec<_>>())?)
+}
+
+/// A snapshot keeps the old version of every member that moves while the snapshot is read.
+#[test]
+#[ignore = "cargo xtask slow"]
+fn one_sorted_set_that_moves_during_checkpoints_and_a_snapshot() -> Result<()> {
+    let cluster = start(limited(1, led_by_a0()))?;
+    let (node, mut router, mut batches) = (cluster.node("c0"), Router::new(&cluster), 0);
+    while move_members(&mut router, "{c}city", batches)? {
+        batches += 1;
+        assert_bounded(&cluster)?;
+    }
+    assert!(!is_taken(router.call(&["COPY", "{c}city", "{c}copy"])?)?, "a copy counts in full");
+    node.kill();
+    node.wipe_disk()?;
+    node.start()?;
+    for batch in (0..batches).cycle().take(4 * batches) {
+        assert!(move_members(&mut router, "{c}city", batch)?, "a move needs no more memory");
+    }
+    cluster.wait_ready()?;
+    assert_bounded(&cluster)
+}
+
 /// `c0` misses an overwrite of every key, so it needs a snapshot of every shard.
 fn catch_up_by_snapshots(shards: u32, bytes: usize) -> Result<()> {
     let cluster = start(limited(shards, led_by_a0()))?;

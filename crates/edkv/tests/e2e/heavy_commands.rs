@@ -67,6 +67,37 @@ fn commands_that_would_take_long_are_refused_and_cut_no_shard() -> Result<()> {
     router.sync_from(&marks)
 }
 
+#[test]
+fn a_large_sorted_set_is_copied_sent_expired_and_deleted_and_cuts_no_shard() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (mut router, set, copy) = (Router::new(&cluster), key("set"), key("copy"));
+    let marks = router.mark_all()?;
+    let add = |router: &mut Router, head: &[&str], members: std::ops::Range<usize>| {
+        members.step_by(2000).try_for_each(|first| {
+            let words = command(head, (first..first + 2000).flat_map(|it| [it.to_string(), it.to_string()]));
+            router.call(&words.iter().map(String::as_str).collect::<Vec<_>>()).map(drop)
+        })
+    };
+    add(&mut router, &["ZADD", &set], 0..200_000)?;
+    for words in [&["ZRANGE", &set, "0", "-1"][..], &["ZUNIONSTORE", &copy, "1", &set], &["ZPOPMIN", &set, "199999"]] {
+        assert_too_much_work(&router.call(words)?, words[0]);
+    }
+    assert_eq!(router.call(&["COPY", &set, &copy])?, Reply::Int(1));
+    let follower = cluster.node("c0");
+    follower.kill();
+    follower.wipe_disk()?;
+    follower.start()?;
+    add(&mut router, &["ED.ZADD", &set, "PX", "2000"], 0..100_000)?;
+    wait_until("half of the set to expire", || Ok(router.call(&["ZCARD", &set])? == Reply::Int(100_000)))?;
+    assert_eq!(router.call(&["DEL", &set])?, Reply::Int(1));
+    cluster.wait_ready()?;
+    router.sync_from(&marks)?;
+
+    cluster.node("a0").kill();
+    assert_eq!(router.call(&["ZCARD", &copy])?, Reply::Int(200_000));
+    Ok(())
+}
+
 /// Sends `count` commands in one write. Each does nearly the most work allowed, and has a short reply.
 fn send_heavy_pipeline(client: &mut Connection, count: usize) -> Result<()> {
     client.send_raw(format!("HSCAN {} 0 MATCH *{}b\r\n", key("hash"), "a".repeat(50)).repeat(count).as_bytes())
