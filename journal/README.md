@@ -47,6 +47,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 
 - [An undo log or an overlay](undo-log-or-overlay.md): the two were as fast, and the undo log is simpler.
 - [The layout of a shard's table](the-layout-of-a-shards-table.md): a tree of small arrays, which grows without a stall and is copied at once.
+- [The layout of a sorted set](sorted-set-layout.md): a B+ tree searched as a quadtree, edited in place, and undone by the inverse change.
 - [Writing new segments over old ones](writing-new-segments-over-old-ones.md): a flush is cheaper if no file grows.
 - [Pacing checkpoints](pacing-checkpoints.md): evenly, so that shards do not all write theirs together.
 - [One budget for memory](one-budget-for-memory.md): `max_memory` bounds the process, by shares that the allocator and the kernel check.
@@ -137,6 +138,7 @@ Each page begins where the one before fell short.
 
 - [Putting milliseconds between processes on one machine](delay-between-zones.md): a relay, which needs no privilege.
 - [Sending a request at the right microsecond](pacing-the-load.md): a kernel timer, since an event loop's own is a millisecond late.
+- [Checking every search](checking-every-search.md): the dispatch benchmark records its answers, and checks them after the run.
 - [Feeding ten times the load](feeding-ten-times-the-load.md): three million requests a second, with no task for each.
 - [The core that the disk interrupts](the-core-that-the-disk-interrupts.md): the load keeps off it, and the floor polls.
 - [How much is the machine](how-much-is-the-machine.md): the same code on a busy host and a quiet one, and a gain that we had overstated.
