@@ -88,7 +88,7 @@ pub struct Clients {
     #[arg(long, value_name = "RATE", conflicts_with_all = ["hot", "begin_at"])]
     pub flood: Option<u32>,
     /// Follow every shard's change feed, and time and check each change. With --start, this sets feed.keep
-    #[arg(long, conflicts_with = "flood")]
+    #[arg(long, conflicts_with_all = ["flood", "dispatch"])]
     pub follow: bool,
     /// In a run with a flood, which half of the keys gets all of this client's traffic.
     #[arg(skip)]
