@@ -45,3 +45,10 @@ The first guess was 2.5 ms, on the view that syncs already cause rounds that oft
 With the feed off, a commit compares each effect's length with a constant, and nothing is logged, sent or kept. That cost was not measured by itself.
 
 With the feed on, a shard with few keys is no longer small. That exposed [two faults in catching up](bugs-found.md#feed-a-snapshot-with-large-kept-changes-never-arrived).
+
+## What was run
+
+- `edkv-sim feed`, seeds 0 to 17,999, after the fixes on that page: no failure. The last 12,000 read ten million changes. Each of the four `feed-` mutants is caught within five seeds.
+- `edkv torture --short --feed --replicas 3`, the 28 scenarios of that day: 27 passed, and `slow-handovers` did not. Four also passed with five replicas and 10,000 puts a second. None ran at the full load.
+  With the mutant `feed-shows-speculation` as its `--server`, `divergent-tail` breaks both claims about the feed.
+- The three `store_` fuzzers and `peer_message`, 90 s each on a busy machine: no failure.
