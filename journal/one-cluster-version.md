@@ -61,3 +61,10 @@ We chose the `cfg`. Serde then generates no decoder for the variant, and the com
 
 Its weakness is that both builds share their source, so an accidental change to an *old* format changes both, and the upgrade test still passes. The samples in
 `crates/edkv/tests/samples` catch that, and `EDKV_PREVIOUS` runs the same tests against any real program.
+
+Within half an hour the samples caught a change to the feed's snapshots. Version 2 was unreleased, so its samples were written again.
+
+## Two commits under load
+
+`edkv torture upgrade --replicas 3 --puts 40000 --charges 1000 --previous OLD` passed, with no put lost of 2.3 million, and no sync failed. `OLD` was `cargo xtask previous` at
+`9639e0a9`, and the new build was `42ef35b1`. Both were development builds, on eight cores of a shared machine. The scenario has not been run at the full load.

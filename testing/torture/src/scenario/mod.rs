@@ -185,7 +185,8 @@ impl Scenario {
         (self.arrange)(&mut setup);
         if self.needs_previous {
             let previous = setup.previous.clone().context("this needs the build that `cargo xtask previous` makes")?;
-            setup.cluster.previous = Some(previous);
+            // The previous build has no feed.
+            (setup.cluster.previous, setup.cluster.feed) = (Some(previous), Default::default());
         }
         let cluster = Cluster::start(setup.cluster.clone())?;
         cluster.wait_ready()?;
