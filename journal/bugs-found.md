@@ -1093,3 +1093,9 @@ No answer was wrong in these. The seeds have shifted since.
 - **`needless-election`**, in one `node` seed of 100,000 and two `raft` seeds of 115,000. Every disk wrote equally slowly. A health probe flushes only a few bytes, so it passes on a follower whose disk is idle for a moment.
 - **`planned`**, in one `raft` seed of 115,000. The leader's link needed about 15 leases for a window, beside a fast follower. The leader resigned after 12, and lost three puts. The trial allows 16 leases to drain, and the rule 11.
 - **`progress`**, in one `node` seed. A paused process got its `SIGTERM` only after the simulator had waited for all stops to end. That stop took its full 10 s, which is all that the rule allows for recovery. Why it took so long is not traced.
+
+## Not fixed: two failures after the sweep's fixes
+
+- **The full form of `greedy`** (3 replicas, a release build shortly before `9bf0ab6e`, a shared machine) failed "While memory is full, only puts are refused": 28,690 of 9,061,501 calls. The one that it printed was a put that
+  waited 5 s and got "the window is full" instead of `OOM`. The promises were kept, no election was held, and the peak was 2,446 MiB of 4,096. Not traced.
+- **`node` seed 37,776 at `9bf0ab6e`, `planned`.** A rolling restart with flushes of 80 ms cut an epoch, though no put was lost. Not traced. It resembles the duel of slow disks above, which is therefore not wholly fixed.
