@@ -1086,6 +1086,21 @@ replica, but the simulator keeps it, so there the pause lasted for ever.
 
 Found by `edkv-sim node`, under `progress`, in one seed of 100,000. Held by `a_deleted_replica_has_nothing_to_flush`.
 
+## Import: exit code 0 for a source that was not the whole truth
+
+The import compared edkv with whatever the source answered, and checked only for restarts and moved slots. Each of these runs said "verified and durable", and exited with 0:
+
+- After a `FLUSHALL` of the source in mid-run, `--delete` deleted all 3,003 keys from edkv, which by then held the only copy.
+- A replica that had lost its master was accepted as a source, so `--replace` would write old values over newer ones.
+- A writer that had not been stopped wrote after the last reading of its keys, and edkv lacked those writes.
+- Another edkv was accepted as a source, and the members of its sorted sets lost their expiries.
+- A source key with the name of a temporary key was copied, counted as verified, and then deleted.
+
+A master's state now includes its role and its counts of flushes, and is checked before each batch of deletes and at the end. The end also compares the master's count of writes.
+
+Found by reading. Held by `a_source_that_is_flushed_fails_the_import_and_deletes_nothing`, `a_replica_is_refused_since_it_may_be_behind`, `a_writer_that_was_not_stopped_fails_the_import`,
+`edkv_is_refused_as_a_source` and `every_key_that_cannot_be_taken_is_named_and_the_rest_are_copied`.
+
 ## Not fixed: rare seeds in which the rule for stalls misjudges
 
 No answer was wrong in these. The seeds have shifted since.

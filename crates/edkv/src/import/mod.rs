@@ -102,6 +102,8 @@ struct Summary {
     extra: u64,
     /// The reason for each database and key.
     skipped: BTreeMap<(u32, Vec<u8>), String>,
+    /// The masters that took writes during the import.
+    written_masters: Vec<String>,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
@@ -110,7 +112,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         let source = prepared.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), "Nothing changed."))?;
         let advice = "The import is incomplete. Remove the cause, and run the same command again.";
         let summary = import(&source, &Target::new(client), &args.policy).await;
-        Ok(summary.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), advice))?.report(&args.policy))
+        let summary = summary.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), advice))?;
+        Ok(summary.report(&args.policy, source.chosen_db.is_none() && args.policy.pattern() == b"*"))
     })
 }
 
@@ -166,6 +169,7 @@ async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Sum
         let why = "edkv has only one database; --db chooses the one to copy";
         summary.skipped.extend(other_databases(source, policy).await?.into_iter().map(|key| (key, why.to_owned())));
     }
+    summary.written_masters = source.check_masters().await?;
     Ok(summary)
 }
 
@@ -205,8 +209,9 @@ fn describe(findings: &BTreeMap<u32, Findings>) -> String {
 }
 
 impl Summary {
-    fn report(self, policy: &Policy) -> Report {
-        let Self { passes, written, verified, extra, skipped } = self;
+    /// `covers_source` says whether the import was of every key. If not, the source's writes may be to other keys.
+    fn report(self, policy: &Policy, covers_source: bool) -> Report {
+        let Self { passes, written, verified, extra, skipped, written_masters } = self;
         let mut advice = format!("{verified} keys are verified and durable.");
         if policy.delete {
             advice += &format!(" Deleted {extra} keys that the source lacks.");
@@ -216,14 +221,23 @@ impl Summary {
         if !skipped.is_empty() {
             advice += &format!("\nerror: {} keys were not taken. Standard output names them.", skipped.len());
         }
+        if !written_masters.is_empty() {
+            advice += &format!(
+                "\n{}: the source was written to during the import (at {}), and edkv may lack those writes. Stop the \
+                 writers, and run the import again.",
+                if covers_source { "error" } else { "warning" },
+                written_masters.join(", ")
+            );
+        }
         let skipped = skipped.iter().map(|((db, key), why)| (db, quote(key), why));
         let text: String = skipped.clone().map(|(db, key, why)| format!("{db}\t{key}\t{why}\n")).collect();
         let skipped: Vec<_> = skipped.map(|(db, key, why)| json!({ "db": db, "key": key, "reason": why })).collect();
-        let exit = if skipped.is_empty() { Exit::Done } else { Exit::Failed };
+        let is_whole = skipped.is_empty() && (written_masters.is_empty() || !covers_source);
+        let exit = if is_whole { Exit::Done } else { Exit::Failed };
         let (deleted, extra) = if policy.delete { (extra, 0) } else { (0, extra) };
         let json = json!({
             "passes": passes, "written": written, "verified": verified, "deleted": deleted, "only_in_edkv": extra,
-            "not_taken": skipped,
+            "not_taken": skipped, "written_during_import": written_masters,
         });
         Report { exit, text: text.into_bytes(), advice, json }
     }

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use super::pipeline::Pipeline;
 use super::source::{Master, Source};
-use super::target::{TEMPORARY_KEYS, Target};
+use super::target::{TEMPORARY_KEYS, Target, looks_temporary};
 use super::value::{Server, Type, Value, check_size, integer};
 use super::{Fault, MAX_CLOCK_SKEW_MS, Policy, unix_ms};
 
@@ -105,6 +105,9 @@ impl Pass<'_> {
 
     async fn copy_key(&self, from: &Pipeline, key: &[u8], memory: &Semaphore) -> Result<Outcome, Fault> {
         check_size("the key", key.len(), MAX_KEY_BYTES)?;
+        if looks_temporary(key) {
+            return Err(Fault::Skipped("the import uses such names for its temporary keys".to_owned()));
+        }
         let Some(of_type) = Type::of(from, key).await? else { return Ok(Outcome::Gone) };
         let size = from.size(key, of_type).await?.min(BYTES_IN_FLIGHT);
         let _reserved = memory.acquire_many(size as u32).await.context("the semaphore is never closed")?;
@@ -132,39 +135,42 @@ impl Pass<'_> {
 
     /// Deletes abandoned temporary keys, and then counts or deletes the keys that the source lacks.
     async fn sweep(&self, shard: u32, masters: &[Pipeline]) -> Result<(), Fault> {
-        let delete = async |key: &[u8]| self.target.call("DEL", key, &[]).await.map(drop);
-        self.for_each_key(shard, TEMPORARY_KEYS, delete).await?;
+        self.for_each_step(shard, TEMPORARY_KEYS, async |keys| self.target.delete(&keys).await).await?;
         // A scan repeats keys after a change of leader.
-        let extra = RefCell::new(BTreeSet::new());
-        let check = async |key: &[u8]| {
-            let master = &masters[self.source.owner_of(key)];
-            let exists = match master.call("EXISTS", key, &[]).await {
-                // The user may not read the key, so the key is not this import's concern.
-                Err(Fault::Skipped(_)) => true,
-                reply => integer(&reply?)? > 0,
-            };
-            if !exists && extra.borrow_mut().insert(key.to_vec()) && self.policy.delete {
-                delete(key).await?;
+        let mut extra = BTreeSet::new();
+        let if_absent = async |key: Vec<u8>| match masters[self.source.owner_of(&key)].call("EXISTS", &key, &[]).await {
+            // The user may not read the key, so the key is not this import's concern.
+            Err(Fault::Skipped(_)) => Ok::<_, Fault>(None),
+            reply => Ok((integer(&reply?)? == 0).then_some(key)),
+        };
+        let check = async |keys: Vec<Vec<u8>>| {
+            let absent: Vec<_> = try_join_all(keys.into_iter().map(&if_absent)).await?.into_iter().flatten().collect();
+            if self.policy.delete && !absent.is_empty() {
+                // After a flush of the source, edkv would hold the only copy of these keys.
+                self.source.check_masters().await?;
+                self.target.delete(&absent).await?;
             }
+            extra.extend(absent);
             Ok(())
         };
-        self.for_each_key(shard, self.policy.pattern(), check).await?;
-        self.findings(shard, |findings| findings.extra = extra.borrow().len() as u64);
+        self.for_each_step(shard, self.policy.pattern(), check).await?;
+        self.findings(shard, |findings| findings.extra = extra.len() as u64);
         Ok(())
     }
 
-    async fn for_each_key(
+    /// Scans edkv's `shard`, and gives the keys of each step to `visit`.
+    async fn for_each_step(
         &self,
         shard: u32,
         pattern: &[u8],
-        visit: impl AsyncFn(&[u8]) -> Result<(), Fault>,
+        mut visit: impl AsyncFnMut(Vec<Vec<u8>>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         let mut cursor = Some(b"0".to_vec());
         while let Some(at) = cursor {
             let keys;
             (cursor, keys) = self.target.scan(shard, &at, pattern).await?;
             self.source.limit.pay_for_keys(keys.len()).await;
-            try_join_all(keys.iter().map(|key| visit(key))).await?;
+            visit(keys).await?;
         }
         Ok(())
     }

@@ -1,7 +1,8 @@
 //! The Redis or Valkey to copy from: how to reach it, and which masters hold its keys.
 //!
-//! A `SCAN` of each master finds every key only if no master restarts and no slot moves meanwhile. So every new
-//! connection checks that its master is still as it was at the start, and a broken connection ends the import.
+//! A `SCAN` of each master finds every key only if no master restarts, fails over or is flushed, and no slot moves,
+//! meanwhile. So every new connection checks that its master is still as it was at the start, and a broken connection
+//! ends the import.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -10,12 +11,16 @@ use anyhow::{Context, Result, anyhow, ensure};
 use edkv_client::{Authorities, Connection, Connector, Credentials, Password, Reply};
 use edkv_secure::Identity;
 use edkv_wire::{SLOTS, slot};
+use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
 use super::pipeline::{Pipeline, RateLimit, SILENCE_LIMIT};
 use super::value::time_ms;
 use crate::remote::address;
 use crate::secrets::passwords;
+
+/// The commands that replace all the keys of a database at once.
+const FLUSHES: [&str; 3] = ["flushall", "flushdb", "swapdb"];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The source")]
@@ -55,8 +60,10 @@ pub(super) struct Source {
 
 pub(super) struct Master {
     pub(super) address: String,
-    /// The run id, and in a cluster the configuration epoch and the slots.
+    /// The run id, the counts of [`FLUSHES`], and in a cluster the configuration epoch and the slots.
     state: String,
+    /// The master's count of writes since its last save. Expiries do not count.
+    unsaved_writes: u64,
     /// The number of keys in each database that is not empty.
     pub(super) databases: BTreeMap<u32, u64>,
     /// How far the master's clock is ahead of this machine's.
@@ -107,12 +114,10 @@ impl Source {
         self.owners[usize::from(slot(key))]
     }
 
-    /// Connects to one database of `master`. Fails if the master has restarted, or its slots have changed.
+    /// Connects to one database of `master`. Fails if the master's state has changed.
     pub(super) async fn open(&self, master: &Master, db: u32) -> Result<Pipeline> {
         let prepare = async |connection: &mut Connection| {
-            let info = ask_text(connection, &["INFO"]).await?;
-            let is_same = state_of(connection, &info).await? == master.state;
-            ensure!(is_same, "it has restarted or failed over, or its slots have moved, since the import began");
+            master.check_state(connection).await?;
             if db != 0 {
                 ask(connection, &["SELECT", &db.to_string()]).await?;
             }
@@ -124,7 +129,30 @@ impl Source {
 
     /// Connects to every master, in the order of `masters`.
     pub(super) async fn open_all(&self) -> Result<Vec<Pipeline>> {
-        futures_util::future::try_join_all(self.masters.iter().map(|master| self.open(master, self.db()))).await
+        try_join_all(self.masters.iter().map(|master| self.open(master, self.db()))).await
+    }
+
+    /// Fails if any master's state has changed. Otherwise returns the addresses of the masters that are known to have
+    /// taken writes since the import began. A save resets a master's count, and so hides the writes before the save.
+    pub(super) async fn check_masters(&self) -> Result<Vec<String>> {
+        let check = async |master: &Master| {
+            let (_, info) = self.login.visit(&master.address, async |it| master.check_state(it).await).await?;
+            let was_written = ![0, master.unsaved_writes].contains(&unsaved_writes(&info));
+            anyhow::Ok(was_written.then(|| master.address.clone()))
+        };
+        Ok(try_join_all(self.masters.iter().map(check)).await?.into_iter().flatten().collect())
+    }
+}
+
+impl Master {
+    /// Fails unless the master's state is as it was at the start. Returns the master's `INFO`.
+    async fn check_state(&self, connection: &mut Connection) -> Result<String> {
+        let info = ask_text(connection, &["INFO", "all"]).await?;
+        ensure!(
+            state_of(connection, &info).await? == self.state,
+            "it has restarted, failed over or been flushed, or its slots have moved, since the import began"
+        );
+        Ok(info)
     }
 }
 
@@ -167,7 +195,12 @@ impl Login {
 
 /// Returns the masters' addresses, and the owner of each slot.
 async fn find_masters(connection: &mut Connection, seed: &str) -> Result<(Vec<String>, Vec<usize>)> {
-    if !is_cluster(&ask_text(connection, &["INFO"]).await?) {
+    let info = ask_text(connection, &["INFO"]).await?;
+    ensure!(
+        field(&info, "edkv_version").is_none(),
+        "it is edkv, and an import would drop its members' expiries; use `edkv backup` and `edkv init --from`"
+    );
+    if !is_cluster(&info) {
         return Ok((vec![seed.to_owned()], vec![0; SLOTS.into()]));
     }
     let (mut addresses, mut owners) = (Vec::new(), vec![None; SLOTS.into()]);
@@ -195,7 +228,7 @@ fn slot_range(row: &Reply, seed: &str) -> Option<(std::ops::RangeInclusive<usize
 }
 
 async fn describe(connection: &mut Connection, address: &str) -> Result<Master> {
-    let info = ask_text(connection, &["INFO"]).await?;
+    let info = ask_text(connection, &["INFO", "all"]).await?;
     let database = |line: &str| {
         let (db, rest) = line.strip_prefix("db")?.split_once(":keys=")?;
         Some((db.parse().ok()?, rest.split(',').next()?.parse().ok()?))
@@ -209,29 +242,39 @@ async fn describe(connection: &mut Connection, address: &str) -> Result<Master> 
         address: address.to_owned(),
         features: Features { expire_time: has("PEXPIRETIME").await?, field_expiries: has("HPTTL").await? },
         state: state_of(connection, &info).await?,
+        unsaved_writes: unsaved_writes(&info),
         databases: info.lines().filter_map(database).collect(),
         clock_offset_ms: time_ms(&ask(connection, &["TIME"]).await?)? - super::unix_ms(),
     })
 }
 
 async fn state_of(connection: &mut Connection, info: &str) -> Result<String> {
-    let run_id = info.lines().find(|line| line.starts_with("run_id:")).unwrap_or_default();
+    ensure!(field(info, "role") != Some("slave"), "it is a replica, and may be behind; import from its master");
+    let calls = |command| field(info, &format!("cmdstat_{command}")).and_then(|counts| counts.split(',').next());
+    let run = format!("{:?} {:?}", field(info, "run_id"), FLUSHES.map(calls));
     if !is_cluster(info) {
-        return Ok(run_id.to_owned());
+        return Ok(run);
     }
     let nodes = ask_text(connection, &["CLUSTER", "NODES"]).await?;
     let rows = nodes.lines().map(|line| line.split(' ').collect::<Vec<_>>());
     let own = rows.into_iter().find(|row| row.get(2).is_some_and(|flags| flags.contains("myself")));
-    let Some([_, _, flags, _, _, _, epoch, _, slots @ ..]) = own.as_deref() else {
+    let Some([_, _, _, _, _, _, epoch, _, slots @ ..]) = own.as_deref() else {
         return Err(anyhow!("CLUSTER NODES got a malformed reply"));
     };
-    ensure!(flags.contains("master"), "it is no longer a master");
     ensure!(!slots.iter().any(|slot| slot.starts_with('[')), "its slots are being moved; wait until that has ended");
-    Ok(format!("{run_id} {epoch} {}", slots.join(" ")))
+    Ok(format!("{run} {epoch} {}", slots.join(" ")))
 }
 
 fn is_cluster(info: &str) -> bool {
-    info.lines().any(|line| line == "cluster_enabled:1")
+    field(info, "cluster_enabled") == Some("1")
+}
+
+fn unsaved_writes(info: &str) -> u64 {
+    field(info, "rdb_changes_since_last_save").and_then(|count| count.parse().ok()).unwrap_or(0)
+}
+
+fn field<'a>(info: &'a str, name: &str) -> Option<&'a str> {
+    info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))
 }
 
 async fn ask(connection: &mut Connection, command: &[&str]) -> Result<Reply> {

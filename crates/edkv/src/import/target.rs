@@ -6,6 +6,7 @@
 use anyhow::anyhow;
 use edkv_client::{Client, Error, Reply};
 use edkv_wire::{SLOTS, slot};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Fault;
@@ -13,10 +14,17 @@ use super::value::{Collection, Contents, Elements, ScanStep, Server, Value, inte
 
 /// Matches every temporary key.
 pub(super) const TEMPORARY_KEYS: &[u8] = b"{[0-9]*}edkv-import-in-progress:*";
+/// What follows the tag's number in every temporary key.
+const TEMPORARY_MARK: &str = "}edkv-import-in-progress:";
 /// The most elements and bytes in one write. Such a write is not a heavy command, so it delays no other client.
 const CHUNK: (usize, usize) = (128, 256 << 10);
 /// How many writes to one collection are in flight.
 const CHUNKS_IN_FLIGHT: usize = 8;
+
+/// Whether [`TEMPORARY_KEYS`] might match `key`, so that an import would delete the key.
+pub(super) fn looks_temporary(key: &[u8]) -> bool {
+    key.starts_with(b"{") && key.windows(TEMPORARY_MARK.len()).any(|part| part == TEMPORARY_MARK.as_bytes())
+}
 
 pub(super) struct Target {
     pub(super) client: Client,
@@ -51,7 +59,7 @@ impl Target {
             Contents::Collection(collection, elements) => {
                 // No name is used twice, so a late write of an abandoned attempt can spoil no later attempt.
                 let tag = self.tags[usize::from(slot(key))];
-                let temporary = format!("{{{tag}}}edkv-import-in-progress:{:032x}", fastrand::u128(..)).into_bytes();
+                let temporary = format!("{{{tag}{TEMPORARY_MARK}{:032x}", fastrand::u128(..)).into_bytes();
                 let mark = self.client.mark(key).await?;
                 self.build(&temporary, *collection, elements).await?;
                 if let Some(time) = &expires_at {
@@ -87,6 +95,10 @@ impl Target {
         }
         // A failover lost a chunk, or a concurrent import took the temporary key for an abandoned one.
         Err(Fault::Interrupted("a collection was incomplete".to_owned()))
+    }
+
+    pub(super) async fn delete(&self, keys: &[Vec<u8>]) -> Result<(), Fault> {
+        try_join_all(keys.iter().map(|key| self.call("DEL", key, &[]))).await.map(drop)
     }
 
     /// One step of a scan of `shard`.

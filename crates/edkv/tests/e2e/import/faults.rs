@@ -169,6 +169,70 @@ fn a_source_that_restarts_empty_fails_the_import_and_deletes_nothing() -> Result
     Ok(())
 }
 
+/// Starts an import that reads 100 keys a second, and returns once the source has been sent `command`.
+fn start_slowly(cluster: &Cluster, redis: &Redis, flags: &[&str], command: &str) -> Result<Import> {
+    redis.servers[0].call(&["CONFIG", "RESETSTAT"])?;
+    let import = Import::start(cluster, redis, &[flags, &["--keys-per-second", "100"]].concat())?;
+    let line = format!("cmdstat_{command}:");
+    wait_until(command, || Ok(redis.servers[0].text(&["INFO", "commandstats"])?.contains(&line)))?;
+    Ok(import)
+}
+
+/// `EXISTS` is sent only in the search for keys to delete.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_source_that_is_flushed_fails_the_import_and_deletes_nothing() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    for (during, flush) in [("exists", &["FLUSHALL"][..]), ("scan", &["FLUSHDB"]), ("scan", &["SWAPDB", "0", "1"])] {
+        redis.populate(100)?;
+        Import::start(&cluster, &redis, &["--replace"])?.expect(0)?;
+        let import = start_slowly(&cluster, &redis, &["--delete", "--db", "0"], during)?;
+        redis.servers[0].call(flush)?;
+        import.expect(1)?.says("been flushed");
+        assert_eq!(key_count(&cluster)?, 300);
+    }
+    Ok(())
+}
+
+/// The write comes after the last reading of every key.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_writer_that_was_not_stopped_fails_the_import() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::single(&cluster, VALKEY, &[])?;
+    redis.populate(100)?;
+    redis.call(&["SET", "expires meanwhile", "x", "PX", "1500"])?;
+    // Neither an expiry nor a save is a write.
+    let import = start_slowly(&cluster, &redis, &["--delete"], "scan")?;
+    redis.servers[0].call(&["SAVE"])?;
+    import.expect(0)?;
+
+    for (flags, code) in [(&["--replace", "--delete"][..], 1), (&["--match", "*:*"], 0)] {
+        let import = start_slowly(&cluster, &redis, flags, "exists")?;
+        redis.call(&["INCR", "late"])?;
+        import.expect(code)?.says("was written to during the import");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_replica_is_refused_since_it_may_be_behind() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    redis.populate(100)?;
+    let import = start_slowly(&cluster, &redis, &[], "scan")?;
+    redis.servers[0].call(&["REPLICAOF", &redis.servers[0].address.ip().to_string(), "9099"])?;
+    import.expect(1)?.says("it is a replica");
+
+    let mut router = Router::new(&cluster);
+    router.call(&["SET", "string:1", "newer"])?;
+    Import::start(&cluster, &redis, &["--replace"])?.expect(1)?.says("it is a replica");
+    assert_eq!(router.call(&["GET", "string:1"])?, bulk("newer"));
+    Ok(())
+}
+
 #[test]
 #[ignore = "cargo xtask compat"]
 fn full_memory_stops_the_import_until_there_is_room() -> Result<()> {

@@ -13,7 +13,7 @@ use edkv_wire::resp::Reply;
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use self::redis::{REDIS, Redis, VALKEY};
-use crate::support::{Process, Router, bulk, single, small, start};
+use crate::support::{Process, Router, address, bulk, single, small, start};
 
 /// An import that is running. Its output goes to files, so that no pipe can fill.
 struct Import {
@@ -149,7 +149,8 @@ fn every_key_that_cannot_be_taken_is_named_and_the_rest_are_copied() -> Result<(
     let (long_key, long_value) = (vec![b'k'; MAX_KEY_BYTES + 1], vec![0; MAX_VALUE_BYTES + 1]);
     redis.populate(10)?;
     redis.grow("HSET", "field expiry", 3000)?;
-    let unfit: [&[&[u8]]; 8] = [
+    let unfit: [&[&[u8]]; 9] = [
+        &[b"SET", b"{1}edkv-import-in-progress:", b"x"],
         &[b"RPUSH", b"list \xff\"\t", b"x"],
         &[b"SADD", b"set", b"x"],
         &[b"XADD", b"stream", b"*", b"x", b"y"],
@@ -167,6 +168,7 @@ fn every_key_that_cannot_be_taken_is_named_and_the_rest_are_copied() -> Result<(
     Import::start(&cluster, &redis, &[])?.expect(1)?.names(&[
         ("0\t\"list \\xff\\\"\\t\"", "no type list"),
         ("0\t\"set\"", "no type set"),
+        ("0\t\"{1}edkv-import", "temporary keys"),
         ("0\t\"stream\"", "no type stream"),
         ("0\t\"kkkk", "the key has 65537 bytes"),
         ("0\t\"string\"", "the string has 4194305 bytes"),
@@ -282,5 +284,14 @@ fn the_rate_limits_hold() -> Result<()> {
         Import::start(&cluster, &redis, &limit)?.expect(0)?;
         assert!(began.elapsed() > Duration::from_millis(1800), "{limit:?} was exceeded");
     }
+    Ok(())
+}
+
+/// No Redis command shows the expiry of a sorted set's member, so the copy would keep the member for ever.
+#[test]
+fn edkv_is_refused_as_a_source() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    Router::new(&source).call(&["ED.ZADD", "drivers", "PX", "600000", "1", "ann"])?;
+    Import::spawn(&mut Import::command(&cluster, &address(&source, "a0"), &[])?)?.expect(1)?.says("edkv backup");
     Ok(())
 }
