@@ -18,7 +18,7 @@ type Case = (&'static str, fn(usize) -> Commands);
 const FULL: usize = 850_000;
 const HASH_SIZES: [usize; 4] = [50_000, 100_000, 110_000, 120_000];
 
-const CASES: [Case; 29] = [
+const CASES: [Case; 30] = [
     ("MGET", |n| one("MGET", n, |i| format!("key:{i}"))),
     ("MSET", |n| one("MSET", n, |i| format!("key:{i} value"))),
     ("DEL", |n| one("DEL", n, |i| format!("key:{i}"))),
@@ -34,6 +34,7 @@ const CASES: [Case; 29] = [
     ("MULTI of HSET, huge hash", |n| many(n, |i| format!("HSET huge field:{i} value"))),
     ("MULTI of HSET, packed hash", |n| many(n, |_| "HSET packed field:126 value".into())),
     ("MULTI of APPEND to 1 MB", |n| many(n, |_| "APPEND long x".into())),
+    ("MULTI of BITCOUNT of 1 MB", |n| many(n, |_| "BITCOUNT long".into())),
     ("MULTI of INCRBYFLOAT", |n| many(n, |_| format!("INCRBYFLOAT float {}.{}", "9".repeat(290), "9".repeat(100)))),
     ("HSCAN, near misses", |n| many(n, |_| format!("HSCAN names 0 MATCH *{}b", "a".repeat(100)))),
     ("ZADD, huge set", |n| one("ZADD city", n, |i| format!("{} driver:{i}", geohash(i + 1)))),

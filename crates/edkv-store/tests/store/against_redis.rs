@@ -34,6 +34,7 @@ fn grammar(command: &str) -> &'static [&'static str] {
         "copy" => &[KEYS, "REPLACE nonsense"],
         "mset" | "msetnx" => &[VALUES, KEYS, VALUES],
         "getrange" | "substr" | "getbit" | "setbit" => &[NUMBERS, NUMBERS],
+        "bitcount" => &[NUMBERS, NUMBERS, "BIT byte nonsense", "BIT"],
         "setrange" => &[NUMBERS, VALUES],
         "hdel" | "hmget" => &[FIELDS, FIELDS],
         "hscan" => &["0", "MATCH", "* [f-g] ? x"],
@@ -116,6 +117,7 @@ fn replies_are_those_of_redis() {
             let (set, hset) = (format!("SET n {start}"), format!("HSET m f {start}"));
             pair.compare_lines(&[&set, &format!("INCRBY n {by}"), &set, &format!("DECRBY n {by}")]);
             pair.compare_lines(&[&hset, &format!("HINCRBY m f {by}"), &format!("GETRANGE n {start} {by}")]);
+            pair.compare_lines(&[&format!("BITCOUNT n {start} {by}"), &format!("BITCOUNT n {start} {by} BIT")]);
         }
     }
     pair.compare_lines(&["INCRBYFLOAT x 0.1", "INCRBYFLOAT x 0.2", "INCRBYFLOAT x -0.3", "INCRBYFLOAT x 1e18"]);

@@ -2,6 +2,7 @@
 
 mod against_redis;
 mod against_valkey;
+mod bitmaps;
 mod feed;
 mod leader;
 mod limits;

@@ -67,6 +67,7 @@ fn every_kind_of_heavy_command_or_transaction_is_refused_whole() {
     }
     for (line, times) in [
         ("GET long", 100),
+        ("BITCOUNT long", 100),
         ("GET missing", 100_000),
         ("INCR counter", 20_000),
         ("INCRBYFLOAT float 1.5", 5000),

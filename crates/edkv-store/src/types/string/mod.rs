@@ -13,6 +13,7 @@ pub(crate) const COMMANDS: &[Spec] = &[
     write("set", -3, commands::set),
     read("get", 2, commands::get),
     write("append", 3, ranges::append),
+    read("bitcount", -2, ranges::bitcount),
     write("decr", 2, counters::decr),
     write("decrby", 3, counters::decrby),
     write("delifeq", 3, commands::delifeq),

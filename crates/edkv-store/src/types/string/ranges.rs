@@ -1,7 +1,9 @@
 //! Reading and writing parts of a string. A write logs the whole new string.
 
+use std::ops::Range;
+
 use super::string;
-use crate::commands::arguments::integer;
+use crate::commands::arguments::{Keyword, integer, keyword};
 use crate::commands::{Call, Error, Result};
 use crate::effect::Change;
 use crate::transaction::check_sizes;
@@ -15,11 +17,16 @@ pub(super) fn strlen(call: Call) -> Result {
 pub(super) fn getrange(call: Call) -> Result {
     let (first, last) = (integer(call.args[1])?, integer(call.args[2])?);
     let value = string(call.transaction, call.args[0])?.0.unwrap_or_default();
-    let from_start = |offset: i64| (if offset < 0 { offset + value.len() as i64 } else { offset }).max(0) as usize;
-    let range = from_start(first)..value.len().min(from_start(last) + 1);
-    let is_backwards = last < first && first < 0;
-    call.out.bulk(value.get(range).filter(|_| !is_backwards).unwrap_or_default());
+    call.out.bulk(&value[clamped_range(first, last, value.len())]);
     Ok(())
+}
+
+/// The part of `0..len` that Redis's inclusive offsets select. A negative offset counts from the end.
+fn clamped_range(first: i64, last: i64, len: usize) -> Range<usize> {
+    let from_start = |offset: i64| (if offset < 0 { offset + len as i64 } else { offset }).max(0) as usize;
+    let range = from_start(first)..len.min(from_start(last) + 1);
+    let is_backwards = last < first && first < 0;
+    if is_backwards || range.is_empty() { 0..0 } else { range }
 }
 
 pub(super) fn append(mut call: Call) -> Result {
@@ -62,6 +69,47 @@ pub(super) fn setbit(mut call: Call) -> Result {
     }
     call.out.int((old.unwrap_or(0) & mask != 0).into());
     Ok(())
+}
+
+pub(super) fn bitcount(call: Call) -> Result {
+    // As in Redis 7.0, a missing key counts 0 even if the range is malformed.
+    let Some(value) = string(call.transaction, call.args[0])?.0 else {
+        call.out.int(0);
+        return Ok(());
+    };
+    let bits = bit_range(&call.args[1..], value.len())?;
+    let bytes = &value[bits.start / 8..bits.end.div_ceil(8)];
+    let before = bytes.first().map_or(0, |byte| byte & !(0xff >> (bits.start % 8)));
+    let after = bytes.last().map_or(0, |byte| byte & !(0xff << (bits.end.next_multiple_of(8) - bits.end)));
+    let count = count_ones(bytes) - count_ones(&[before, after]);
+    // The reply is short, so the transaction does not charge for these bytes itself.
+    call.transaction.pay(bits.len().div_ceil(8))?;
+    call.out.int(count);
+    Ok(())
+}
+
+/// The bits that `[first last [BYTE | BIT]]` selects in a string of `len` bytes.
+fn bit_range(args: &[&[u8]], len: usize) -> Result<Range<usize>> {
+    let (first, last) = match args {
+        [] => return Ok(0..8 * len),
+        [first, last] | [first, last, _] => (integer(first)?, integer(last)?),
+        _ => return Err(Error::SYNTAX),
+    };
+    let bits_per_unit = match args.get(2).map(|unit| keyword(unit)).as_ref().map(Keyword::as_str) {
+        None | Some("byte") => 8,
+        Some("bit") => 1,
+        // Redis answers a backwards range before it reads the unit.
+        Some(_) if last < first && first < 0 => return Ok(0..0),
+        Some(_) => return Err(Error::SYNTAX),
+    };
+    let units = clamped_range(first, last, 8 * len / bits_per_unit);
+    Ok(units.start * bits_per_unit..units.end * bits_per_unit)
+}
+
+fn count_ones(bytes: &[u8]) -> i64 {
+    let (words, rest) = bytes.as_chunks();
+    let words = words.iter().map(|&word| u64::from_ne_bytes(word).count_ones());
+    words.chain(rest.iter().map(|byte| byte.count_ones())).map(i64::from).sum()
 }
 
 /// The offset of the byte that holds a bit, and the bit's mask.
