@@ -212,7 +212,7 @@ shard on no known node, which is saved before it is used. A second leader in a l
 since frames have checksums. Now all are dropped, along with entries and snapshots that no log can hold, and answers to rounds that were never sent.
 
 Found by the fuzzers `peer_letter` and `peer_frame`, within two minutes of acting on what they decode. Held by
-`crates/edkv-core/tests/replica/impossible.rs` and `news_that_would_leave_a_shard_on_an_unknown_node_is_refused`.
+`crates/edkv-core/tests/replica/impossible.rs` and `an_update_that_would_leave_a_shard_on_an_unknown_node_is_refused`.
 
 ## Benchmark: a wrong value in the preload was overwritten in silence
 
@@ -905,7 +905,7 @@ Seeds 0 to 7 take 2.4 to 6.2 s at that commit without the larger reports, and 2.
 
 The seeds are those of builds between `7357b10` and `836008f`, and have shifted since. No answer was wrong in any of them.
 
-- **`node` seed 13,530, `outage`.** Two of five replicas had crawling links, and the second won the election after the first: 18 leases without a write. [That case is known](simulating-half-broken-machines.md#what-still-fails).
+- **`node` seed 13,530, `outage`.** Two of five replicas had crawling links, and the second won the election after the first: 18 leases without a write. [That case is known](simulating-half-broken-machines.md#two-crawling-links-of-five).
 - **`node` seeds 15,145, 21,167, 21,689 and 22,582, `outage`.** The leader's disk crawled, and it resigned only two of its three shards. That looks like the bug that
   `a_leader_whose_writes_wait_for_other_shards_flushes_resigns_but_not_one_whose_disk_is_only_full` now holds. These seeds were not run again.
 - **`node` seed 23,154, `no-panic`.** A node took its witness for a sign of lost data, and the simulator's check of that verdict disagreed. Not traced.

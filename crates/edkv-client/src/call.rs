@@ -47,7 +47,7 @@ pub(crate) enum Shape {
     /// A receipt alone.
     Receipt,
     /// `DURABLE`, or the error `LOST`, which is a normal result for `ED.FATE`.
-    Verdict,
+    Fate,
     /// Any reply, without a receipt.
     Any,
 }
@@ -68,14 +68,14 @@ impl Shape {
         let start = tokens.clone();
         let (reply, receipt) = match (self, tokens.token()?) {
             (_, Token::Error(text)) => match ErrorReply::parse(text) {
-                lost @ ErrorReply::Lost(_) if self == Self::Verdict => (Reply::Error(lost), None),
+                lost @ ErrorReply::Lost(_) if self == Self::Fate => (Reply::Error(lost), None),
                 error => return Ok(Err(error)),
             },
             (Self::Any, _) => {
                 *tokens = start;
                 (whole_reply(tokens)?, None)
             }
-            (Self::Verdict, Token::Simple(b"DURABLE")) => (Reply::Nil, None),
+            (Self::Fate, Token::Simple(b"DURABLE")) => (Reply::Nil, None),
             (Self::Receipt, token) => (Reply::Nil, Some(receipt(token)?)),
             (Self::Stored, Token::Array(2)) if tokens.token()? == Token::Simple(b"OK") => {
                 (Reply::Nil, Some(receipt(tokens.token()?)?))

@@ -29,7 +29,7 @@ struct Shared {
     /// For each shard, a key that hashes to the shard.
     shard_keys: Box<[OnceLock<String>]>,
     /// The `TIMEOUT` argument of a sync or fate. Kept below `reply_timeout`, so that a healthy node never seems silent.
-    verdict_timeout_ms: String,
+    sync_timeout_ms: String,
     seeds: Vec<String>,
     options: Options,
 }
@@ -76,7 +76,7 @@ impl Client {
     fn with_map(map: Map, seeds: Vec<String>, options: Options, max_waiting_links: usize) -> Self {
         let shared = Shared {
             shard_keys: vec![OnceLock::new(); map.shard_count()].into(),
-            verdict_timeout_ms: options.timeout.min(options.reply_timeout / 2).as_millis().max(1).to_string(),
+            sync_timeout_ms: options.timeout.min(options.reply_timeout / 2).as_millis().max(1).to_string(),
             router: Arc::new(Mutex::new(Router::new(map, options.clone(), max_waiting_links))),
             seeds: seeds.clone(),
             options,
@@ -143,13 +143,13 @@ impl Client {
 
     /// Syncs `key`'s shard from the start of its history, and so fails if the shard has ever had a cut.
     pub fn sync_whole_history(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
-        let args = [b"ED.SYNC", key.as_ref(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
+        let args = [b"ED.SYNC", key.as_ref(), b"TIMEOUT", self.0.sync_timeout_ms.as_bytes()];
         self.start(Request::new(&args, Shape::Receipt, Access::Shard).waiting(true), None, Response::receipt_only)
     }
 
     /// Returns whether one receipt is durable or lost. Waits while the receipt is still speculative.
     pub fn fate(&self, receipt: Receipt) -> Pending<Response<Fate>> {
-        self.ask_about(receipt, b"ED.FATE", Shape::Verdict, Response::fate)
+        self.ask_about(receipt, b"ED.FATE", Shape::Fate, Response::fate)
     }
 
     /// Sends any other command whose first argument is a key, such as `INCRBY`. The command is treated as a write. It
@@ -189,7 +189,7 @@ impl Client {
             return Pending::failed(Error::no_such_shard(receipt.shard));
         };
         let text = receipt.text();
-        let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.verdict_timeout_ms.as_bytes()];
+        let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.sync_timeout_ms.as_bytes()];
         self.start(Request::new(&args, shape, Access::Shard).waiting(true), None, convert)
     }
 

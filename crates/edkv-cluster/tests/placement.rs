@@ -188,7 +188,7 @@ fn assert_is_even(placement: &Placement, seed: u64) {
 }
 
 #[test]
-fn a_founding_placement_needs_no_move() {
+fn an_initial_placement_needs_no_move() {
     for file in shapes() {
         assert_eq!(Placement::initial(&file).advance(|_, _| true), None);
     }
@@ -254,7 +254,7 @@ fn a_removed_nodes_number_and_id_are_never_used_again() {
 }
 
 #[test]
-fn news_that_would_leave_a_shard_on_an_unknown_node_is_refused() {
+fn an_update_that_would_leave_a_shard_on_an_unknown_node_is_refused() {
     let known = Placement::initial(&cluster(4, 3, &[1, 1, 1], &[]));
     let mut impossible = Placement { version: 1, ..known.clone() };
     (impossible.shards[0].replicas, impossible.shards[0].revision) = (vec![7], 1);

@@ -9,7 +9,7 @@ use crate::transaction::Undo;
 
 /// Freeing more than this many bytes of collections may take a millisecond.
 const LARGE_BYTES: usize = 1 << 20;
-/// The same for blocks of the feed.
+/// Freeing more than this many blocks of the feed may take a millisecond.
 const MANY_BLOCKS: usize = 1024;
 
 /// Memory that the store no longer needs. Drop it after releasing the shard's lock.

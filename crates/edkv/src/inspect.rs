@@ -42,7 +42,7 @@ fn describe(found: &Inspection) -> String {
     let id = found.node.as_ref().map(|id| format!("{id}, which is ")).unwrap_or_default();
     let log = HumanBytes(files.groups.iter().map(|group| group.record_bytes).sum());
     let checkpoints = HumanBytes(files.groups.iter().filter_map(|group| group.checkpoint_bytes).sum());
-    let header = ["SHARD", "HISTORY", "EPOCH", "CUTS", "DURABLE", "LAST ENTRY", "KEYS", "VOTERS", "STANDING"];
+    let header = ["SHARD", "HISTORY", "EPOCH", "CUTS", "DURABLE", "LAST ENTRY", "KEYS", "VOTERS", "DISK STATE"];
 
     let mut lines = vec![
         format!("This is the data of {id}{owner}."),
@@ -63,7 +63,7 @@ fn describe(found: &Inspection) -> String {
 }
 
 fn row(replica: &ReplicaStatus, meta_group: Option<u32>) -> Vec<String> {
-    let standing = match (replica.verified, replica.has_lost_data) {
+    let disk_state = match (replica.verified, replica.has_lost_data) {
         (true, _) => "verified",
         (_, true) => "lost data",
         _ => "unverified",
@@ -77,6 +77,6 @@ fn row(replica: &ReplicaStatus, meta_group: Option<u32>) -> Vec<String> {
         format!("epoch {}, index {}", replica.last_term, replica.last_index),
         replica.keys.to_string(),
         replica.voters.join(" "),
-        standing.to_owned(),
+        disk_state.to_owned(),
     ]
 }

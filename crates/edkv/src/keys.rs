@@ -81,10 +81,10 @@ impl Args {
         json["receipt"] = json!(receipt);
         json["node"] = json!(node.id);
         json["durable"] = json!(self.durable);
-        let standing = match self.durable {
+        let durability = match self.durable {
             true => format!("This is durable, with receipt {receipt}."),
             false => format!("To be sure that no failover undoes this: edkv sync {receipt}"),
         };
-        Report { exit, text, advice: format!("{what} on {}. {standing}", node.id), json }
+        Report { exit, text, advice: format!("{what} on {}. {durability}", node.id), json }
     }
 }

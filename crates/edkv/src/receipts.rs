@@ -61,11 +61,11 @@ pub(crate) fn sync(args: SyncArgs) -> anyhow::Result<ExitCode> {
 
 pub(crate) fn fate(args: FateArgs) -> anyhow::Result<ExitCode> {
     args.remote.run(async |client| {
-        let (exit, verdict, loss) = match client.fate(args.receipt).await?.value {
+        let (exit, fate, loss) = match client.fate(args.receipt).await?.value {
             Fate::Durable => (Exit::Done, "durable", None),
             Fate::Lost(loss) => (Exit::Lost, "lost", Some(loss)),
         };
-        let json = json!({ "receipt": args.receipt, "fate": verdict, "loss": loss });
-        Ok(Report { exit, text: line(verdict), advice: loss.as_ref().map(describe_cut).unwrap_or_default(), json })
+        let json = json!({ "receipt": args.receipt, "fate": fate, "loss": loss });
+        Ok(Report { exit, text: line(fate), advice: loss.as_ref().map(describe_cut).unwrap_or_default(), json })
     })
 }

@@ -71,7 +71,7 @@ class AsyncClient(WriteCommands):
         self._timeout = timeout
         # The server-side timeout of a sync or fate. Kept below `reply_timeout`, so that a healthy node never seems
         # silent.
-        self._verdict_timeout = ("TIMEOUT", math.ceil(1000 * min(timeout, reply_timeout / 2)))
+        self._sync_timeout = ("TIMEOUT", math.ceil(1000 * min(timeout, reply_timeout / 2)))
         self._feed_block = min(FEED_BLOCK, reply_timeout / 2)
 
     def __await__(self) -> Generator[Any, None, Self]:
@@ -174,7 +174,7 @@ class AsyncClient(WriteCommands):
         return self._call_about("ED.FATE", receipt, _decode_durable)
 
     def _call_about(self, name: str, receipt: Receipt, decode: Callable[[Any], T]) -> Call[T]:
-        return Call([name, self.key_for_shard(receipt.shard), str(receipt), *self._verdict_timeout], decode, waits=True)
+        return Call([name, self.key_for_shard(receipt.shard), str(receipt), *self._sync_timeout], decode, waits=True)
 
     def _feed_end_call(self, shard: int) -> Call[Cursor]:
         return Call(["ED.FEED", self.key_for_shard(shard)], parse_cursor)

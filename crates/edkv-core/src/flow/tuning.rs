@@ -6,8 +6,8 @@ use std::time::Duration;
 /// shorter queue, threads go idle between round trips and throughput falls.
 pub const TARGET_QUEUE: Duration = Duration::from_millis(4);
 
-/// The same where one thread runs both clients and replication. There the thread's own priorities keep queues short, and
-/// each round's fixed cost is taken from clients, so rounds are twice as far apart.
+/// [`TARGET_QUEUE`] for a thread that runs both clients and replication. That thread's own priorities keep queues
+/// short, and each round's fixed cost is taken from clients, so rounds are twice as far apart.
 pub const SHARED_TARGET_QUEUE: Duration = TARGET_QUEUE.saturating_mul(2);
 
 /// A queue that ends within this time is a hiccup, which the window absorbs. Network delays up to this long count as
@@ -33,8 +33,8 @@ pub const FLUSH_BYTES: u64 = 4 << 20;
 /// Writes that no client waits for are sent at multiples of this time, so that all shards share a packet and a flush.
 pub const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The same for a shard whose feed is being read. A change then reaches its consumer at most this much later than a
-/// sync would have returned. It divides [`BATCH_INTERVAL`], so that the two share their rounds.
+/// The batch interval of a shard whose feed is being read. A change then reaches its consumer at most this much later
+/// than a sync would have returned. The value divides [`BATCH_INTERVAL`], so that both kinds of shard share rounds.
 pub const FOLLOWED_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Work that comes more often than this could as well be done in batches. So this is the least time between two rounds
@@ -48,7 +48,7 @@ pub const MAX_TRANSFERS: usize = 2;
 /// event loop's own work, which is not counted.
 pub const TARGET_UTILIZATION: f32 = 0.75;
 
-/// A thread is kept for at most this long without being needed. Rushes tend to come again, and a connection or a shard
+/// A thread is kept for at most this long without being needed. Bursts of load often recur, and a connection or a shard
 /// that changes threads may lose a round trip.
 pub const SCALE_DOWN_AFTER: Duration = Duration::from_secs(2);
 

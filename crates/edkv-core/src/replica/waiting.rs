@@ -75,7 +75,7 @@ impl Shard {
     pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<DurabilityResult>, Refusal> {
         let barrier_state = wait.barrier.map_or(BarrierState::Void, |barrier| self.replica.barrier_state(barrier));
         match (wait.query, self.known(now, wait.query), barrier_state) {
-            (_, Some(verdict), _) => return Ok(Some(verdict)),
+            (_, Some(result), _) => return Ok(Some(result)),
             (DurabilityQuery::Sync(from), _, BarrierState::Passed) => return Ok(Some(self.synced(from))),
             // Every receipt issued before the barrier has a fate by now.
             (DurabilityQuery::Fate(receipt), _, BarrierState::Passed) => {

@@ -56,7 +56,7 @@ fn a_replica_is_kept_while_a_voter_has_not_heard_of_its_removal() {
 }
 
 #[test]
-fn a_late_dismissal_does_not_delete_a_replica_that_votes_again() {
+fn a_late_gc_ack_does_not_delete_a_replica_that_votes_again() {
     let mut group = Group::new();
     group.held = Some(Vec::new());
     group.set_target(&[0, 1, 3], &[2]);

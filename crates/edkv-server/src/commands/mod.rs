@@ -2,11 +2,12 @@
 //!
 //! `table.rs` lists every command. To add one:
 //!
-//! - If it reads or writes keys, add a row to [`edkv_store::COMMANDS`] and a function beside it. Nothing changes here.
+//! - If it reads or writes keys, add a function and a row of `COMMANDS` in its type's folder under `edkv-store`'s
+//!   `types/`. Nothing changes here.
 //! - Otherwise add a row to `table.rs`, and a method of [`Session`] in the file for its subject. `Session::time` in
 //!   `server.rs` is a small example.
 //!
-//! Then describe it in `docs/guide/commands.md`.
+//! `CONTRIBUTING.md` lists the other steps, under "Adding a command".
 
 mod access;
 mod client;

@@ -178,7 +178,7 @@ impl Waiter {
     /// Returns how the wait ends, or else the event to be woken for and the latest time to be woken.
     fn ask(&mut self, shard: &mut Shard, now: Now, block_limit: Duration) -> Result<End, (Awaited, Time)> {
         match shard.ask(now, &mut self.wait) {
-            Ok(Some(verdict)) => Ok(End::Resolved(verdict)),
+            Ok(Some(result)) => Ok(End::Resolved(result)),
             Ok(None) if now.time >= self.deadline => Ok(End::TimedOut),
             Ok(None) => Err((Awaited::Durability(self.wait), self.deadline)),
             Err(refusal) => {

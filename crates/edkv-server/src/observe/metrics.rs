@@ -30,27 +30,27 @@ const OF_THE_NODE: [Metric<NodeStatus>; 25] = [
     ("cluster_version", GAUGE, "The cluster version in force", |node| {
         node.cluster_version.unwrap_or_default().0.into()
     }),
-    ("newest_version", GAUGE, "The newest cluster version of its build", |node| node.versions.newest.0.into()),
-    ("clock_skew_seconds", GAUGE, "How far its wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
+    ("newest_version", GAUGE, "The newest cluster version of this build", |node| node.versions.newest.0.into()),
+    ("clock_skew_seconds", GAUGE, "How far the wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
     ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
     ("memory_bytes", GAUGE, "The memory that the keys take", |node| node.memory_bytes as f64),
-    ("max_key_memory_bytes", GAUGE, "The most that they may take", |node| node.memory.max_key_bytes as f64),
-    ("max_memory_bytes", GAUGE, "The bound on the process", |node| node.memory.max_process_bytes as f64),
-    ("resident_memory_bytes", GAUGE, "What the process holds", |node| node.memory.resident_bytes as f64),
-    ("heap_memory_bytes", GAUGE, "What the allocator has handed out", |node| node.memory.heap_bytes as f64),
-    ("client_memory_bytes", GAUGE, "What clients' connections hold", |node| node.memory.client_bytes as f64),
-    ("window_memory_bytes", GAUGE, "Windows, with their undo records", |node| node.memory.window_bytes as f64),
+    ("max_key_memory_bytes", GAUGE, "The limit on keys' memory", |node| node.memory.max_key_bytes as f64),
+    ("max_memory_bytes", GAUGE, "The limit on process memory", |node| node.memory.max_process_bytes as f64),
+    ("resident_memory_bytes", GAUGE, "The resident set size", |node| node.memory.resident_bytes as f64),
+    ("heap_memory_bytes", GAUGE, "The heap memory in use", |node| node.memory.heap_bytes as f64),
+    ("client_memory_bytes", GAUGE, "The memory of client connections", |node| node.memory.client_bytes as f64),
+    ("window_memory_bytes", GAUGE, "Memory of windows and undo records", |node| node.memory.window_bytes as f64),
     ("retained_memory_bytes", GAUGE, "Entries kept for slow followers", |node| node.memory.retained_bytes as f64),
-    ("clients_dropped", COUNTER, "Connections closed for want of memory", |node| node.memory.clients_dropped as f64),
+    ("clients_dropped", COUNTER, "Connections closed for lack of memory", |node| node.memory.clients_dropped as f64),
     ("log_bytes", GAUGE, "The log that a restart would replay", |node| node.log_bytes as f64),
-    ("checkpoint_bytes", GAUGE, "The checkpoints that it would load", |node| node.checkpoint_bytes as f64),
+    ("checkpoint_bytes", GAUGE, "The checkpoints that a restart would load", |node| node.checkpoint_bytes as f64),
     ("disk_total_bytes", GAUGE, "The size of the data directory's file system", |node| node.disk.total_bytes as f64),
-    ("disk_free_bytes", GAUGE, "Its free space", |node| node.disk.free_bytes as f64),
+    ("disk_free_bytes", GAUGE, "The file system's free space", |node| node.disk.free_bytes as f64),
     ("disk_used_bytes", GAUGE, "The files of the log and the checkpoints", |node| node.disk.used_bytes as f64),
-    ("disk_reserved_bytes", GAUGE, "The space held in reserve besides", |node| node.disk.reserved_bytes as f64),
-    ("disk_growth_bytes", GAUGE, "By how much the disk lets the data grow", |node| node.disk.growth_bytes as f64),
-    ("disk_full", GAUGE, "1 if its shards take only writes that delete", |node| node.disk.is_full.into()),
-    ("repair_dead_nodes", GAUGE, "Nodes that repair takes for dead", |node| sum_repairs(node, |it| it.is_dead.into())),
+    ("disk_reserved_bytes", GAUGE, "The size of the reserve file", |node| node.disk.reserved_bytes as f64),
+    ("disk_growth_bytes", GAUGE, "How much more data fits on the disk", |node| node.disk.growth_bytes as f64),
+    ("disk_full", GAUGE, "1 if the disk is too full for more data", |node| node.disk.is_full.into()),
+    ("repair_dead_nodes", GAUGE, "Nodes that repair counts as dead", |node| sum_repairs(node, |it| it.is_dead.into())),
     ("repair_replicas_left", GAUGE, "Replicas on dead or silent nodes", |node| {
         sum_repairs(node, |it| it.replicas_left)
     }),
@@ -62,35 +62,37 @@ fn sum_repairs(node: &NodeStatus, figure: fn(&RepairStatus) -> u64) -> f64 {
 }
 
 const OF_EACH_CERTIFICATE: [Metric<CertificateStatus>; 2] = [
-    ("certificate_expiry_timestamp_seconds", GAUGE, "When the one in use expires", |it| it.expires_at as f64),
-    ("certificate_reload_failed", GAUGE, "1 if its new files cannot be used", |it| it.reload_problem.is_some().into()),
+    ("certificate_expiry_timestamp_seconds", GAUGE, "When the certificate expires", |it| it.expires_at as f64),
+    ("certificate_reload_failed", GAUGE, "1 if new TLS files are unusable", |it| it.reload_problem.is_some().into()),
 ];
 
 const OF_EACH_REPLICA: [Metric<ReplicaStatus>; 17] = [
     ("shard_serving", GAUGE, "1 if this replica answers clients", |it| it.serving.into()),
-    ("shard_away_from_home", GAUGE, "1 if it leads, and another should", |it| it.is_away_from_home().into()),
-    ("shard_verified", GAUGE, "1 if it counts towards a majority", |it| it.verified.into()),
-    ("shard_data_loss_suspected", GAUGE, "1 if it waits for an operator", |it| it.suspects_data_loss.into()),
-    ("shard_epoch", GAUGE, "The latest epoch that it knows of", |it| it.epoch as f64),
-    ("shard_keys", GAUGE, "The keys that it holds", |it| it.keys as f64),
+    ("shard_away_from_home", GAUGE, "1 if the leader is not at home", |it| it.is_away_from_home().into()),
+    ("shard_verified", GAUGE, "1 if this replica counts towards a majority", |it| it.verified.into()),
+    ("shard_data_loss_suspected", GAUGE, "1 if the shard stopped after losing disks", |it| {
+        it.suspects_data_loss.into()
+    }),
+    ("shard_epoch", GAUGE, "The latest epoch that this replica knows", |it| it.epoch as f64),
+    ("shard_keys", GAUGE, "The keys in this replica", |it| it.keys as f64),
     ("shard_commits", COUNTER, "Durable entries in the shard's history", |it| it.commit_index as f64),
-    ("shard_cuts", COUNTER, "Epochs of that history that ended cut", |it| it.cuts as f64),
-    ("shard_death_notices_used", COUNTER, "Elections that a death notice let it begin early", |it| {
+    ("shard_cuts", COUNTER, "Epochs that ended cut, in the shard's history", |it| it.cuts as f64),
+    ("shard_death_notices_used", COUNTER, "Elections that began early because of a death notice", |it| {
         it.death_notices_used as f64
     }),
     ("shard_backpressure", COUNTER, "Times that a write met a full window here", |it| it.backpressure as f64),
     ("shard_throttled_writes", COUNTER, "Times that flow control blocked a write here", |it| it.throttled as f64),
-    ("shard_flow_limit_bytes", GAUGE, "The tail at which heavy writers wait, or 0", |it| it.flow_limit_bytes as f64),
-    ("shard_flow_queue_seconds", GAUGE, "For how long entries lately queued", |it| it.queue_micros as f64 / 1e6),
+    ("shard_flow_limit_bytes", GAUGE, "Flow control's limit on the tail, or 0", |it| it.flow_limit_bytes as f64),
+    ("shard_flow_queue_seconds", GAUGE, "The recent queueing delay of entries", |it| it.queue_micros as f64 / 1e6),
     ("shard_window_entries", GAUGE, "Entries that are speculative", |it| it.window_entries as f64),
-    ("shard_window_bytes", GAUGE, "The size of those entries", |it| it.window_bytes as f64),
-    ("shard_window_age_seconds", GAUGE, "The age of the oldest", |it| it.window_age_ms as f64 / 1e3),
-    ("shard_window_fill_ratio", GAUGE, "How near the nearest bound is", |it| it.window_percent as f64 / 1e2),
+    ("shard_window_bytes", GAUGE, "The size of the speculative entries", |it| it.window_bytes as f64),
+    ("shard_window_age_seconds", GAUGE, "The age of the oldest speculative entry", |it| it.window_age_ms as f64 / 1e3),
+    ("shard_window_fill_ratio", GAUGE, "How full the window is, from 0 to 1", |it| it.window_percent as f64 / 1e2),
 ];
 
 const OF_THE_CLIENTS: [Metric<ClientFigures>; 9] = [
     ("clients", GAUGE, "Open client connections", |it| it.open as f64),
-    ("clients_blocked", GAUGE, "Those that are blocked, or wait for a sync", |it| {
+    ("clients_blocked", GAUGE, "Connections that are blocked, or wait for a sync", |it| {
         it.counts.blocked_clients.max(0) as f64
     }),
     ("connections", COUNTER, "Client connections admitted", |it| it.received as f64),
@@ -104,7 +106,7 @@ const OF_THE_CLIENTS: [Metric<ClientFigures>; 9] = [
 
 const OF_EACH_COMMAND: [Metric<CommandCounts>; 4] = [
     ("commands", COUNTER, "Commands that ran", |it| it.calls as f64),
-    ("commands_failed", COUNTER, "Those that ended in an error", |it| it.failed as f64),
+    ("commands_failed", COUNTER, "Commands that ended in an error", |it| it.failed as f64),
     ("commands_rejected", COUNTER, "Commands that were redirected or refused", |it| it.rejected as f64),
     ("command_seconds", COUNTER, "Time spent running commands", |it| it.nanos as f64 / 1e9),
 ];
@@ -167,7 +169,7 @@ impl Metrics {
         let mut registry = Registry::with_prefix("edkv");
         registry.register("flush_seconds", "How long flushes of the log take", self.flushes.histogram.clone());
         registry.register("sync_wait_seconds", "How long syncs wait for their result", self.syncs.histogram.clone());
-        registry.register("losses_reported", "Answers of LOST", self.losses_reported.clone());
+        registry.register("losses_reported", "LOST replies sent", self.losses_reported.clone());
         registry.register("peer_packets", "Batches of messages written to peers", self.peer_packets.clone());
         registry.register("elections", "Terms won on this node, by handover too", self.elections.clone());
         registry.register_collector(Box::new(self.client_figures()));

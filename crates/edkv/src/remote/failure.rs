@@ -80,12 +80,12 @@ fn how_to_connect(why: &str) -> &'static str {
 fn explain_loss(lost: &Lost) -> Report {
     let mut paragraphs: Vec<_> = lost.losses.iter().map(describe_cut).collect();
     for operation in &lost.operations {
-        let verdict = match operation.survived {
+        let fate = match operation.survived {
             Some(true) => "survived, and is durable",
             Some(false) => "is lost: write it again if it is still wanted",
-            None => "has no verdict yet: ask `edkv fate`",
+            None => "has no known fate yet: ask `edkv fate`",
         };
-        paragraphs.push(format!("Receipt {} {verdict}.", operation.receipt));
+        paragraphs.push(format!("Receipt {} {fate}.", operation.receipt));
     }
     let receipts = lost.operations.iter().map(|it| json!({ "receipt": it.receipt, "survived": it.survived }));
     let receipts: Vec<_> = receipts.collect();

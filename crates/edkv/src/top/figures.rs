@@ -91,7 +91,7 @@ impl ShardFigures {
     }
 
     /// The follower that is furthest behind, and by how many entries.
-    pub(super) fn laggard(&self) -> Option<(&String, u64)> {
+    pub(super) fn slowest_follower(&self) -> Option<(&String, u64)> {
         self.state.lags.iter().map(|(id, &lag)| (id, lag)).filter(|&(_, lag)| lag > 0).max_by_key(|&(_, lag)| lag)
     }
 

@@ -142,7 +142,7 @@ fn shard_row(shard: &ShardFigures) -> Row<'static> {
         format!("{} ms", state.window_age_ms),
         if state.flow_limit_bytes > 0 { format!("{} KiB", state.flow_limit_bytes >> 10) } else { "none".to_owned() },
         count(shard.backpressure + shard.throttled),
-        shard.laggard().map(|(id, lag)| format!("{} {id}", HumanCount(lag))).unwrap_or_default(),
+        shard.slowest_follower().map(|(id, lag)| format!("{} {id}", HumanCount(lag))).unwrap_or_default(),
         state.cuts.to_string(),
         HumanCount(state.keys).to_string(),
     ];

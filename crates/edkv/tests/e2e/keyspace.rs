@@ -119,10 +119,10 @@ fn when_leaders_change_a_node_s_scan_fails_and_a_shard_s_scan_goes_on() -> Resul
 
     cluster.node("b0").stop()?;
     cluster.wait_for_leader(1)?;
-    for heir in ["a0", "c0"].map(|id| cluster.node(id)) {
+    for successor in ["a0", "c0"].map(|id| cluster.node(id)) {
         // Only a node that leads exactly the shards that b0 led could continue from b0's cursor.
-        if heir.serving()? != [1] {
-            let reply = heir.connect()?.call(&["SCAN", &cursor])?;
+        if successor.serving()? != [1] {
+            let reply = successor.connect()?.call(&["SCAN", &cursor])?;
             assert!(format!("{reply:?}").contains("start it again"), "{reply:?}");
         }
     }

@@ -97,20 +97,20 @@ fn repair_waits_for_room_in_memory_and_on_disk() -> Result<()> {
     // The dead node does not hold the meta group, which would fit anywhere.
     let dead = cluster.replicas(1).find(|node| cluster.replicas(0).all(|other| other.id() != node.id()));
     let dead = dead.expect("each zone has a node for each shard");
-    let heir = cluster.replicas(0).find(|node| node.zone() == dead.zone()).expect("every zone has shard 0");
+    let successor = cluster.replicas(0).find(|node| node.zone() == dead.zone()).expect("every zone has shard 0");
     router.save(&records)?;
     dead.kill();
     let no_room = format!("Repair of {} waits: no node of zone {} has room", dead.id(), dead.zone());
     wait_for_status(&cluster, &no_room)?;
     check_that_nothing_moves_off(&cluster, dead)?;
 
-    heir.set_disk_size(140 * MIB, 0)?;
-    wait_until("the disk to be measured", || Ok(heir.status()?.disk.total_bytes == 140 * MIB))?;
+    successor.set_disk_size(140 * MIB, 0)?;
+    wait_until("the disk to be measured", || Ok(successor.status()?.disk.total_bytes == 140 * MIB))?;
     set(&cluster, "max_memory", "1GiB")?;
     check_that_nothing_moves_off(&cluster, dead)?;
     wait_for_status(&cluster, &no_room)?;
 
-    heir.set_disk_size(1 << 40, 0)?;
+    successor.set_disk_size(1 << 40, 0)?;
     cluster.wait_repaired(&[dead])?;
     router.check(&records)
 }

@@ -24,8 +24,8 @@ fn a_watch_notices_a_write_under_another_leader_and_a_transaction_is_lost_whole(
     a0.stop()?;
     router.call(&["GET", "{trip}fare"])?;
     let shard = shard_of(slot(b"trip"), cluster.file().shards);
-    let heir = cluster.wait_for_leader(shard)?;
-    let mut watcher = heir.connect()?;
+    let successor = cluster.wait_for_leader(shard)?;
+    let mut watcher = successor.connect()?;
     assert_eq!(watcher.call(&["WATCH", "{trip}fare"])?, ok());
     a0.start()?;
     cluster.wait_ready()?;

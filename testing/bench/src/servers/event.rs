@@ -23,7 +23,9 @@ pub enum Event {
     /// closed
     Freeze,
     /// A leading node is partitioned from its peers, and stays partitioned
-    Cut,
+    #[value(alias = "cut")]
+    #[serde(alias = "cut")]
+    Partition,
     /// A leading node gets SIGTERM and is restarted, so leadership moves away and back
     Handover,
     /// A leading node is killed, and restarted immediately
@@ -49,7 +51,7 @@ pub enum Event {
 impl Event {
     /// Whether the event may erase acknowledged puts.
     pub(crate) fn loses_puts(self) -> bool {
-        matches!(self, Event::Kill | Event::Freeze | Event::Cut | Event::Restart | Event::Return | Event::Repair)
+        matches!(self, Event::Kill | Event::Freeze | Event::Partition | Event::Restart | Event::Return | Event::Repair)
     }
 
     /// Does the part of the event that belongs to the warm-up, and is not measured.
@@ -71,7 +73,7 @@ impl Event {
                 leader.pause();
                 Ok(None)
             }
-            Event::Cut => {
+            Event::Partition => {
                 cluster.change_network(|network| network.isolate(&[leader.id()]));
                 Ok(None)
             }

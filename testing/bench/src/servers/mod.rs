@@ -124,7 +124,7 @@ impl Setup {
             (Some(Event::Repair), 1) => bail!("repair needs another node in the zone: add --nodes-per-zone 3"),
             (Some(Event::Repair), _) => options.repair_after = self.repair_after.or(options.repair_after),
             // These events measure a cluster that continues without the node, so turn repair off.
-            (Some(Event::Kill | Event::Cut), 2..) => options.repair_after = None,
+            (Some(Event::Kill | Event::Partition), 2..) => options.repair_after = None,
             _ => {}
         }
         // Fix the fair share now, from all the cores, before the generators reserve any.

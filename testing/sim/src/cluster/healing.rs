@@ -80,7 +80,7 @@ impl Cluster {
     pub(super) fn why_not_converged(&self, dead: &[MachineId]) -> Option<String> {
         let Some(latest) = self.placement() else { return Some("no node belongs to a cluster".into()) };
         if self.op.is_some() || !self.runs.is_empty() || !self.in_flight.is_empty() {
-            return Some("an order or a command has not finished".into());
+            return Some("an admin operation or a command has not finished".into());
         }
         if latest.groups().any(|(_, placed)| placed.is_moving()) || latest.advance(|_, _| true).is_some() {
             return Some(format!("there is more to do after version {}", latest.version));
