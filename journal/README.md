@@ -156,6 +156,7 @@ Each page begins where the one before fell short.
 - [Tiers of tests](tiers-of-tests.md): `cargo test` needs only Rust, and every other test names the task that runs it.
 - [Why `slow` failed, and why faults did not bite](why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - [Earlier names](earlier-names.md): we took the field's word wherever it has one. A table translates the older pages.
+- [A stranger's trial](a-strangers-trial.md): what a new reader tripped on in an election, a new command and the README.
 
 These four are running records, and are long.
 

@@ -1,7 +1,7 @@
 # Running in a pod
 
 January 2027. We had no Kubernetes, and a podman that builds images but may not run them. So the tests take each container's command from the manifests, and run the command as process 1 of
-a PID namespace. [The page on containers](../docs/operations/containers.md#what-is-tested) says what that leaves out.
+a PID namespace. [The last section](#what-is-tested) says what that leaves out.
 
 ## What failed
 
@@ -41,3 +41,22 @@ update strategy is `OnDelete`. One StatefulSet for all zones would roll safely, 
 
 The image is built from `scratch`, so the binary is static. musl would need a second C toolchain for ring and mimalloc. glibc since 2.34 has its `files` and `dns` resolvers built in, so a static
 binary resolves names without loading a library. The archive's binary leaves out `dev`, `bench` and `torture`, since a static binary would ignore the library that the lab preloads to inject faults.
+
+## What is tested
+
+`cargo xtask compat containers` takes each container's arguments, environment and mounts from the manifests. It runs the command as process 1 of a PID namespace, with the secrets of `make-secrets`,
+and a longer lease. Where there is load, every synced put is read back afterwards.
+
+| Tested with plain processes | Result |
+|---|---|
+| Each pod is replaced in turn under load, with a new address behind its name and an empty runtime directory | No sync reports a loss. |
+| The same, with a quota of a fifth of a core for each node | The same |
+| All pods are stopped or killed at once, and return at each other's addresses while the names are stale | Every synced put survives. After SIGTERM, no sync reports a loss. |
+| A container crashes while another pod is gone | The shards serve again. |
+| A node crashes | The watchdog's death notice arrives. |
+| SIGTERM to a node or an `init` that is still waiting, and an orphan in the container | Both end, and the orphan is reaped. |
+| The manifests and the compose file, against their schemas | Valid |
+| `podman build`, in `cargo xtask dist` | The image builds, in about 20 MB, and its user owns `/var/lib/edkv`. |
+
+**Never run:** the image, Docker, Compose, `kubectl`, and any Kubernetes. So nothing has tested the scheduling, the budget, the kubelet's probes, volume ownership, the read-only root, seccomp,
+a memory limit on a container, a cluster's DNS, or the steps for adding a node. The tests' names come from `/etc/hosts`, and an old address refuses connections, where a real one may be silent.
