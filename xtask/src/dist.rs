@@ -124,9 +124,7 @@ fn try_image(unpacked: &Path) -> Result<()> {
     let libraries = program("ldd").arg(unpacked.join("edkv")).output()?.stdout;
     ensure!(!String::from_utf8(libraries)?.contains(".so"), "the binary needs libraries that the image lacks");
     if !command("podman info").succeeds() {
-        ensure!(std::env::var_os("EDKV_TEST_NO_SKIP").is_none(), "EDKV_TEST_NO_SKIP is set, and podman does not work");
-        eprintln!("SKIPPED building deploy/Containerfile: this machine has no working podman");
-        return Ok(());
+        return crate::skipped::record("deploy/Containerfile: this machine has no working podman");
     }
     let tag = format!("localhost/edkv-dist-test:{}", std::process::id());
     command(&format!("podman build --quiet -f deploy/Containerfile -t {tag} .")).current_dir(unpacked).run()?;

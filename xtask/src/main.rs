@@ -6,6 +6,7 @@ mod lint;
 mod mutants;
 mod previous;
 mod shell;
+mod skipped;
 mod tiers;
 mod tools;
 
@@ -83,7 +84,7 @@ enum Suite {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = run(Task::parse()) else { return ExitCode::SUCCESS };
+    let Err(error) = skipped::listed_after(|| run(Task::parse())) else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     ExitCode::FAILURE
 }

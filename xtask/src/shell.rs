@@ -7,6 +7,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
+use crate::skipped;
+
 /// The top of the repository.
 pub(crate) fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is inside the repository").to_owned()
@@ -19,7 +21,7 @@ pub(crate) fn target_dir() -> PathBuf {
 /// `path` as a command that runs at the top of the repository.
 pub(crate) fn program(path: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(path);
-    command.current_dir(root());
+    command.current_dir(root()).env(skipped::VARIABLE, skipped::file());
     // `cargo run` set these for xtask. Build scripts watch them, so an inner Cargo that saw them would build anew.
     for (name, _) in env::vars_os() {
         if ["CARGO_MANIFEST_", "CARGO_PKG_"].iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {

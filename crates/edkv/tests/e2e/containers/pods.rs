@@ -33,10 +33,14 @@ const SET_UP: &str = r#"
     "$0" "$@"; exit $?
 "#;
 
-/// Says that a test did not run. The test harness does not capture this way of printing.
+/// Says that a test did not run, and tells xtask. The test harness does not capture this way of printing.
 pub(super) fn report_skipped(test: &str, why: &str) -> Result<()> {
     ensure!(env::var_os("EDKV_TEST_NO_SKIP").is_none(), "EDKV_TEST_NO_SKIP is set, and {why}");
-    Ok(writeln!(io::stderr(), "\nSKIPPED containers::{test}: {}", why.trim())?)
+    let line = format!("containers::{test}: {}\n", why.trim());
+    if let Some(list) = env::var_os("EDKV_TEST_SKIPPED") {
+        fs::File::options().create(true).append(true).open(list)?.write_all(line.as_bytes())?;
+    }
+    Ok(write!(io::stderr(), "\nSKIPPED {line}")?)
 }
 
 /// Runs the test named `test` again in a sandbox, where this function calls `body`.
