@@ -166,7 +166,7 @@ fn dashboard_queries() -> Result<Vec<String>> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn every_query_of_the_dashboard_returns_data_from_prometheus() -> Result<()> {
-    let (cluster, site) = (start(small())?, Site::new()?);
+    let (cluster, site) = (start(edkv_lab::Options { secure: true, ..small() })?, Site::new()?);
     let targets: Vec<_> = cluster.nodes().iter().map(|node| node.addresses().http.to_string()).collect();
     let job = format!("{{job_name: edkv, scrape_interval: 1s, static_configs: [{{targets: {targets:?}}}]}}");
     std::fs::write(site.dir.path().join("prometheus.yml"), format!("scrape_configs: [{job}]"))?;
