@@ -66,7 +66,8 @@ pub(crate) struct WatchdogArgs {
 pub(crate) fn run(args: Args) -> Result<()> {
     let filter = EnvFilter::try_from_env("EDKV_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
-    log.with_ansi(std::io::stderr().is_terminal()).init();
+    // A message that cannot be written, as on a full disk, is dropped. To report that failure would panic.
+    log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
 
     // A panic means that an invariant is broken, so abort: no thread may answer a request after that.
     let report = std::panic::take_hook();

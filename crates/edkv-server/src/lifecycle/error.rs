@@ -32,7 +32,10 @@ pub enum Error {
     #[error("cannot use the data directory {0}: {1}")]
     Open(PathBuf, bootstrap::Error),
     /// A shard cannot be rebuilt from the data directory.
-    #[error("cannot recover shard {0}: {1}; move the data directory away to rebuild this node from its peers")]
+    #[error(
+        "cannot recover shard {0}: {1}. If a newer edkv has run here, run that one. Otherwise, if the other nodes serve \
+         every shard, move the data directory away to rebuild this node from them"
+    )]
     Recover(u32, RecoveryError),
     /// The node has met something that only a newer build can read.
     #[error("{0}. Nothing is damaged, so keep the data directory as it is")]
@@ -46,4 +49,14 @@ pub enum Error {
     /// Any other error from the operating system.
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl Error {
+    /// Why `shard` cannot be rebuilt from the data directory. Data of a newer build is not damage.
+    pub(super) fn of_shard(shard: u32, error: RecoveryError) -> Self {
+        match error.is_from_newer_build() {
+            true => Self::Unreadable(format!("cannot recover shard {shard}: {error}")),
+            false => Self::Recover(shard, error),
+        }
+    }
 }

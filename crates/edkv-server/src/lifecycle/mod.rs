@@ -69,6 +69,8 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
         // With SIGXFSZ handled, a limit on file sizes fails the write as a full disk does, and does not kill the
         // process.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+        // SIGHUP asks a server to reload its files. The certificates are reloaded anyway, so the node only survives it.
+        let _reload = signal(SignalKind::hangup())?;
         tokio::spawn(audit::count_suppressed());
         for (port, certificate) in options.security.certificates() {
             tokio::spawn(reload_for_ever(port, certificate.clone()));
@@ -171,10 +173,7 @@ fn recover(host: LocalHost, memory: &Memory, options: &Options) -> Result<(Log, 
     let waiting = Mutex::new(edkv_core::rebalance::groups_to_start(&host, &placement, &recovered).into_iter());
     let work = || -> Result<(), Error> {
         while let Some(group) = { waiting.lock().next() } {
-            reconciler.start(group, &placement, &recovered).map_err(|error| match error.is_from_newer_build() {
-                true => Error::Unreadable(format!("cannot recover shard {group}: {error}")),
-                false => Error::Recover(group, error),
-            })?;
+            reconciler.start(group, &placement, &recovered).map_err(|error| Error::of_shard(group, error))?;
         }
         Ok(())
     };

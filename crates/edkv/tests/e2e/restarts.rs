@@ -1,13 +1,17 @@
 //! What survives when nodes go and come back, and where leadership ends up.
 
+use std::fs::File;
 use std::thread;
 
 use anyhow::Result;
 use edkv_lab::{Congestion, Node, Options, Slowness};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard};
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::support::{Records, Router, bulk, is_lost, is_refusal, led_by_a0, ok, receipt, small, start};
+use crate::support::{
+    Process, Records, Router, bulk, is_lost, is_refusal, led_by_a0, ok, receipt, serve, single, small, start,
+};
 
 #[test]
 fn synced_data_survives_the_death_and_then_the_reboot_of_every_node() -> Result<()> {
@@ -181,4 +185,27 @@ fn stop_and_sync(options: Options, waves: &[&[usize]], returning: &[usize]) -> R
     returning.iter().try_for_each(|&node| nodes[node].start())?;
     router.sync_from(&marks)?;
     router.check(&records)
+}
+
+/// Operators and certificate renewers send SIGHUP to make a server reload its files.
+#[test]
+fn sighup_does_not_kill_a_node() -> Result<()> {
+    let cluster = start(single())?;
+    let node = cluster.node("a0");
+    let pid = node.pid().and_then(|pid| Pid::from_raw(pid.cast_signed())).expect("the node is running");
+    kill_process(pid, Signal::HUP)?;
+    assert_eq!(node.connect()?.call(&["SET", "k", "v"])?, ok());
+    node.stop()
+}
+
+#[test]
+fn a_node_serves_although_its_log_messages_cannot_be_written() -> Result<()> {
+    let cluster = start(single())?;
+    cluster.node("a0").stop()?;
+    let mut process = Process(serve(&cluster).stderr(File::options().write(true).open("/dev/full")?).spawn()?);
+    edkv_lab::wait_until("the node to serve, or to exit", || {
+        Ok(process.0.try_wait()?.is_some() || cluster.node("a0").connect()?.call(&["SET", "k", "v"])? == ok())
+    })?;
+    assert_eq!(process.0.try_wait()?, None);
+    Ok(())
 }
