@@ -1101,6 +1101,22 @@ A master's state now includes its role and its counts of flushes, and is checked
 Found by reading. Held by `a_source_that_is_flushed_fails_the_import_and_deletes_nothing`, `a_replica_is_refused_since_it_may_be_behind`, `a_writer_that_was_not_stopped_fails_the_import`,
 `edkv_is_refused_as_a_source` and `every_key_that_cannot_be_taken_is_named_and_the_rest_are_copied`.
 
+## Operations: a node died of SIGHUP, or of a full disk under its log messages
+
+Both are crashes, so each lost the node's speculative puts, and a script that signals every node after renewing certificates crashed the whole cluster. The logging library reported its own failed write
+with `eprintln!`, which panics, and a node aborts on any panic.
+
+Found by reading. Held by `sighup_does_not_kill_a_node` and `a_node_serves_although_its_log_messages_cannot_be_written`.
+
+## Upgrades: three wrong statements to the operator
+
+- With the new command line and every node still on the old build, `edkv upgrade finalize` exited with 0.
+- After a recovery of the meta group had undone a finalizing, `edkv upgrade` said that the nodes could be rolled back, though they held sorted sets. Each node now reports the version that its data needs.
+- The old build's `edkv inspect` called a newer build's entries damage.
+
+Found by reading. Held by `a_new_cluster_starts_at_the_newest_version_that_all_its_nodes_have`, `a_recovery_that_undoes_the_finalizing_does_not_invite_a_rollback` and
+`the_previous_build_stops_at_a_finalized_cluster_with_sorted_sets`.
+
 ## Not fixed: rare seeds in which the rule for stalls misjudges
 
 No answer was wrong in these. The seeds have shifted since.

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use edkv_wire::Version;
 use edkv_wire::resp::Writer;
 use smallvec::SmallVec;
 
 use crate::commands::Spec;
-use crate::effect::{Change, DecodeError, Effect, Kind, decode, decode_checked, validate};
+use crate::effect::{Change, DecodeError, Effect, Kind, decode, decode_checked, version_of};
 use crate::feed::Feed;
 use crate::garbage::Garbage;
 use crate::keyspace::Keyspace;
@@ -27,6 +28,7 @@ pub struct Store {
     scratch: Scratch,
     /// Every unfinished [`Snapshot`] holds a clone.
     snapshots: Arc<()>,
+    version: Version,
 }
 
 /// A change about to be applied. It is decoded and hashed once, for both the prefetch and the write.
@@ -62,7 +64,7 @@ impl Store {
         // Clients see the random choices, so the choices must not reveal the seed.
         let scratch = Scratch::new(hasher.hash(b"random choices"));
         let (feed, watches, snapshots) = Default::default();
-        Self { keyspace: Keyspace::new(hasher), feed, watches, scratch, snapshots }
+        Self { keyspace: Keyspace::new(hasher), feed, watches, scratch, snapshots, version: Version::FIRST }
     }
 
     /// Runs one command speculatively, and writes its reply to `out`. `args[0]` is the command's name, and is ignored.
@@ -155,6 +157,7 @@ impl Store {
             {
                 let mut begins = Some((index, effect));
                 decode_checked(effect, |change, encoded| {
+                    self.version = self.version.max(change.kind.version());
                     let key = self.keyspace.table.key(change.key);
                     changes.push(Decoded { change, key, encoded, begins: begins.take() });
                 })?;
@@ -230,9 +233,14 @@ impl Store {
         Arc::strong_count(&self.snapshots) > 1
     }
 
+    /// The oldest cluster version that has every change that this store has read from a log or a snapshot.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
     /// Loads one chunk of a snapshot. The store must hold nothing but earlier chunks. Without a feed, any order will do.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
-        validate(chunk)?;
+        self.version = self.version.max(version_of(chunk)?);
         let table = &mut self.keyspace.table;
         for (change, encoded) in decode::<Change>(chunk) {
             if change.kind == Kind::Feed {

@@ -23,6 +23,9 @@ pub struct NodeStatus {
     pub versions: Versions,
     /// The cluster version that is in force on the node, once the node belongs to a cluster.
     pub cluster_version: Option<Version>,
+    /// The cluster version that the node's data needs. It exceeds the cluster's version only if a recovery of the meta
+    /// group has undone a finalizing.
+    pub data_version: Option<Version>,
     /// The node's zone.
     pub zone: String,
     /// Whether all the node's replicas are verified and caught up, and its disk works, so that another node can safely

@@ -44,6 +44,8 @@ pub(crate) struct Upgrade<'a> {
     pub(crate) version: Version,
     /// The newest version that any node's build has.
     newest: Version,
+    /// Whether some node's data needs a later version than the cluster's, because a recovery undid a finalizing.
+    is_undone: bool,
 }
 
 pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
@@ -59,7 +61,11 @@ pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
 
 async fn finalize(client: Client, time_limit: Duration) -> Result<Report, Failure> {
     let before = ClusterStatus::take(&client, time_limit).await;
-    let upgrade = Upgrade::of(&before);
+    let mut upgrade = Upgrade::of(&before);
+    if !upgrade.is_under_way() {
+        // If only the command line has the new build, a script must not take the upgrade for done.
+        upgrade.newest = upgrade.newest.max(Versions::OF_BUILD.newest);
+    }
     let (version, obstacles) = (upgrade.newest, upgrade.obstacles());
     if !obstacles.is_empty() {
         let why = format!("cannot finalize, because {}", obstacles.join(", and "));
@@ -94,7 +100,8 @@ impl<'a> Upgrade<'a> {
     pub(crate) fn of(ClusterStatus { nodes, .. }: &'a ClusterStatus) -> Self {
         let statuses = || nodes.iter().filter_map(|node| node.status.as_ref());
         let version = statuses().filter_map(|status| status.cluster_version).max().unwrap_or_default();
-        Self { nodes, version, newest: statuses().map(|status| status.versions.newest).fold(version, Ord::max) }
+        let newest = statuses().map(|status| status.versions.newest).fold(version, Ord::max);
+        Self { nodes, version, newest, is_undone: statuses().any(|status| status.data_version > Some(version)) }
     }
 
     /// Whether some node's build has a later version than the cluster.
@@ -112,6 +119,12 @@ impl<'a> Upgrade<'a> {
             true => "Every node is ready for `edkv upgrade finalize`".to_owned(),
             false => format!("It cannot be finalized yet, because {}", obstacles.join(", and ")),
         };
+        if self.is_undone {
+            return format!(
+                "A recovery has returned the cluster to version {version}, but it holds data of a later version. Roll \
+                 no node back, and finalize again.\n{next}."
+            );
+        }
         format!(
             "The cluster is at version {version}, so its nodes can still be rolled back. Version {newest} would enable \
              {}.\n{next}.",
@@ -160,6 +173,7 @@ impl<'a> Upgrade<'a> {
             "cluster_version": self.version,
             "newest_version": self.newest,
             "would_enable": self.version.features_until(self.newest),
+            "can_roll_back": self.is_under_way() && !self.is_undone,
             "can_finalize": self.is_under_way() && self.obstacles().is_empty(),
             "nodes": self.nodes.iter().map(describe).collect::<Vec<_>>(),
         });

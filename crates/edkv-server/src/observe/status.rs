@@ -79,6 +79,7 @@ impl StatusReporter {
                 .each_group(|shard| shard.cluster_version())
                 .chain([placement.cluster_version])
                 .min(),
+            data_version: self.host.replicas.each_group(|shard| shard.store().version()).max(),
             zone: self.host.cluster.me.zone.clone(),
             ready: self.is_ready(),
             draining: placement.node(self.host.cluster.me.number).is_some_and(|me| me.state != NodeState::Active),

@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use edkv_cluster::AdminOp;
 use edkv_core::framing;
 use edkv_lab::{Build, Cluster, Node, Options, wait_for, wait_until};
-use edkv_wire::Version;
 use edkv_wire::resp::Reply;
+use edkv_wire::{Version, key_for_shard};
 use serde_json::Value;
 
 use crate::backups::edkv;
@@ -83,6 +83,33 @@ fn new_features_wait_for_finalizing_and_finalizing_waits_for_every_node() -> Res
     Ok(())
 }
 
+/// The meta group is recovered from a disk of before the finalizing, while the node with the sorted set is away.
+#[test]
+fn a_recovery_that_undoes_the_finalizing_does_not_invite_a_rollback() -> Result<()> {
+    let cluster = start_at_version_1(Options { nodes_per_zone: 2, ..single() })?;
+    let holds_meta_group = |node: &&Node| node.status().is_ok_and(|status| status.meta_group.is_some());
+    let (holders, others): (Vec<_>, Vec<_>) = cluster.nodes().iter().partition(holds_meta_group);
+    let (holder, other) = (holders[0], others[0]);
+    let zadd = ["ZADD", &key_for_shard(other.serving()?[0], 6), "1", "ann"].map(str::to_owned);
+    holder.stop().and_then(|()| holder.save_disk())?;
+    holder.start().and_then(|()| cluster.wait_ready())?;
+    edkv(&cluster, &["upgrade", "finalize", "--timeout=60s"], "", 0)?;
+    assert_eq!(other.connect()?.call(&zadd)?, Reply::Int(1));
+    cluster.nodes().iter().try_for_each(Node::stop)?;
+
+    holder.restore_disk().and_then(|()| holder.start())?;
+    let own = wait_for("the node to listen", || holder.status())?.replicas[0].shard;
+    edkv(&cluster, &["recover", "--yes", &format!("--shards={own}"), "--timeout=60s"], "", 0)?;
+    other.start()?;
+    wait_until("the earlier version to spread", || Ok(other.metric("edkv_cluster_version")? == 1.0))?;
+
+    let shown = edkv(&cluster, &["upgrade"], "", 0)?;
+    assert!(shown.contains("Roll no node back") && !shown.contains("can still be rolled back"), "{shown}");
+    edkv(&cluster, &["upgrade", "finalize", "--timeout=60s"], "", 0)?;
+    assert_eq!(Router::new(&cluster).call(&zadd.each_ref().map(String::as_str))?, Reply::Int(0));
+    Ok(())
+}
+
 #[test]
 fn a_backup_with_sorted_sets_is_kept_out_of_a_cluster_at_version_1() -> Result<()> {
     let source = start(single())?;
@@ -148,7 +175,7 @@ fn an_unknown_message_stops_a_node_if_it_comes_from_a_member() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask torture"]
 fn a_new_cluster_starts_at_the_newest_version_that_all_its_nodes_have() -> Result<()> {
-    for (upgraded, expected) in [(2, 1), (3, 2)] {
+    for (upgraded, expected) in [(0, 1), (2, 1), (3, 2)] {
         let cluster = Cluster::prepare(Options { previous: Some(previous()?), ..small() })?;
         cluster.nodes()[..upgraded].iter().for_each(|node| node.install(Build::Current));
         cluster.nodes().iter().try_for_each(Node::start)?;
@@ -156,7 +183,9 @@ fn a_new_cluster_starts_at_the_newest_version_that_all_its_nodes_have() -> Resul
         let shown: Value = serde_json::from_str(&edkv(&cluster, &["upgrade", "--json"], "", 0)?)?;
         assert_eq!((&shown["cluster_version"], &shown["can_finalize"]), (&expected.into(), &false.into()));
         if expected == 1 {
-            assert!(edkv(&cluster, &["upgrade", "finalize"], "", 1)?.contains("version 2 is missing from c0"));
+            let old = ["a0", "b0", "c0"][upgraded..].join(", ");
+            let refusal = edkv(&cluster, &["upgrade", "finalize"], "", 1)?;
+            assert!(refusal.contains(&format!("version 2 is missing from {old}")), "{refusal}");
         }
     }
     Ok(())
@@ -205,6 +234,8 @@ fn check_previous_build_stops_after(use_feature: fn(&Cluster) -> Result<()>, in_
     // As if the entry had reached c0 before the placement did.
     fs::write(&cluster_meta, &before_finalizing[&cluster_meta])?;
     c0.start().and_then(|()| check_it_stops(c0, in_log))?;
+    let said = complaint(std::process::Command::new(previous()?).arg("inspect").arg(c0.data_dir()))?;
+    assert!(said.contains(in_log) && said.contains("Nothing is damaged"), "{said}");
     c0.install(Build::Current);
     c0.start().and_then(|()| cluster.wait_ready())?;
     assert!(!c0.log().contains("lost data"));
