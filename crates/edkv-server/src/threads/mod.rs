@@ -3,10 +3,7 @@
 pub(crate) mod busy_period;
 pub(crate) mod priority;
 
-use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
-use std::task::Poll;
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
@@ -59,9 +56,6 @@ pub(crate) fn runtime() -> io::Result<Runtime> {
 }
 
 /// A handle to a thread that runs a single-threaded tokio runtime.
-///
-/// The tasks of each call of [`Self::serve`] have their own run queue, and the thread takes a few dozen tasks from each
-/// queue in turn. So where clients and replication share a thread, no step of a commit waits for every ready client.
 #[derive(Clone)]
 pub(crate) struct EventLoop(mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>);
 
@@ -69,16 +63,12 @@ impl EventLoop {
     pub(crate) fn start(name: String, slice: Slice) -> io::Result<Self> {
         let (runtime, (sender, mut jobs)) = (runtime()?, mpsc::unbounded_channel::<Box<dyn FnOnce() + Send>>());
         spawn(name, slice, move || {
-            let mut run_queues = Vec::new();
-            runtime.block_on(poll_fn(|cx| {
-                while let Poll::Ready(Some(job)) = jobs.poll_recv(cx) {
-                    let run_queue = LocalSet::new();
-                    run_queue.spawn_local(async { job() });
-                    run_queues.push(run_queue);
+            LocalSet::new().block_on(&runtime, async move {
+                while let Some(job) = jobs.recv().await {
+                    job();
                 }
-                run_queues.retain_mut(|run_queue| Pin::new(run_queue).poll(cx).is_pending());
-                Poll::Pending
-            }))
+                std::future::pending().await
+            })
         })?;
         Ok(Self(sender))
     }
