@@ -48,10 +48,13 @@ pub(crate) async fn serve(
 
     let mut connection =
         Connection { stream, input, session, account, pacer, queued: None, thread: None, at_end: false };
-    while poll_fn(|cx| connection.poll_within_budget(cx)).await? == Next::Yield {
-        priority::yield_with_backlog().await;
+    loop {
+        match poll_fn(|cx| connection.poll_within_budget(cx)).await? {
+            Next::Yield => priority::yield_with_backlog().await,
+            Next::YieldAfterWrite => priority::yield_after_write().await,
+            Next::Close => return Ok(()),
+        }
     }
-    Ok(())
 }
 
 struct Connection<'a> {
@@ -72,6 +75,7 @@ struct Connection<'a> {
 #[derive(PartialEq)]
 enum Next {
     Yield,
+    YieldAfterWrite,
     Close,
 }
 
@@ -116,7 +120,7 @@ impl<'a> Connection<'a> {
             return Poll::Ready(Ok(Next::Close));
         }
 
-        let mut has_read_enough = false;
+        let (mut has_read, mut has_read_enough) = (false, false);
         loop {
             let is_queued = self.run(cx);
             if self.session.has_overflowed() {
@@ -146,6 +150,10 @@ impl<'a> Connection<'a> {
             if self.at_end || !(self.session.wants_input() || may_have_left) {
                 return Poll::Pending;
             }
+            static M: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("M").unwrap_or_default());
+            if (std::mem::take(&mut self.session.has_written) && *M == "w") || (has_read && *M == "a") {
+                return Poll::Ready(Ok(Next::YieldAfterWrite));
+            }
 
             let continues = !self.input.unread().is_empty();
             if self.input.needed_growth() > READ_BYTES && !self.account.grant(self.input.needed_growth()) {
@@ -153,7 +161,7 @@ impl<'a> Connection<'a> {
             }
             self.at_end = ready!(self.input.poll_fill(cx, &mut self.stream))? == 0;
             self.session.begin_batch(continues);
-            has_read_enough = self.input.is_full();
+            (has_read, has_read_enough) = (true, self.input.is_full());
         }
     }
 

@@ -74,6 +74,7 @@ impl Session {
         let is_among_foreigners = || self.cluster.foreign_callers.hold_most_of(&self.cluster.placement(), number);
         let outcome = self.replicas.with_shard(number, |shard| {
             let visit = |shard: &mut Shard| visit(shard, now, self.replies.tail());
+            self.has_written |= writes;
             let admitted = if writes { shard.admit(now, &mut self.write_rate, visit) } else { Ok(visit(shard)) };
             let (refusal, awaited, until) = match admitted {
                 // Most replicas now belong to another cluster, so no election can succeed. Let the client try another

@@ -63,6 +63,7 @@ pub(crate) struct Session {
     pub(super) batch: Batch,
     pub(super) block_limit: Duration,
     pub(super) write_rate: WriteRate,
+    pub(crate) has_written: bool,
     pub(super) is_blocked: bool,
     /// The shard that last blocked a command.
     pub(super) blocked_on: Option<u32>,
@@ -106,6 +107,7 @@ impl Session {
             batch: Batch::default(),
             block_limit: DEFAULT_BLOCK_LIMIT,
             write_rate: WriteRate::default(),
+            has_written: false,
             is_blocked: false,
             blocked_on: None,
             blocked_read: None,

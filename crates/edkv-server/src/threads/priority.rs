@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use edkv_core::flow::tuning::SHARED_TARGET_QUEUE;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::task::yield_now;
 
 use super::Slice;
@@ -33,6 +33,7 @@ thread_local! {
     /// The total time that this thread has spent polling client connections.
     static CLIENT_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static IS_SHARED: Cell<bool> = const { Cell::new(false) };
+    static WRITERS: Arc<Semaphore> = Arc::new(Semaphore::new(std::env::var("K").map_or(16, |k| k.parse().unwrap())));
     static GATE: Arc<Gate> = Arc::default();
 }
 
@@ -58,6 +59,14 @@ pub(crate) async fn yield_with_backlog() {
     if gate.open_slices.load(Relaxed) > 0 {
         let _ = tokio::time::timeout(SHARED_TARGET_QUEUE, idle).await;
     }
+}
+
+/// Lets a connection that has just written read again. On a shared thread only a few do so in each turn of the event
+/// loop, so that replication and syncs do not wait behind hundreds of writers.
+pub(crate) async fn yield_after_write() {
+    let writers = WRITERS.with(Arc::clone);
+    let _turn = writers.acquire().await;
+    yield_now().await;
 }
 
 /// One piece of replication work, from its beginning until this is dropped.
