@@ -41,6 +41,10 @@ pub const FOLLOWED_INTERVAL: Duration = Duration::from_millis(5);
 /// that somebody waits for, and a connection that is served more often is no reason for another client thread.
 pub const SHORTEST_BATCH: Duration = Duration::from_micros(250);
 
+/// How many connections that keep writing may run between two polls of a thread's sockets. Their requests take about
+/// 0.1 ms together, which is all that a quiet connection waits for, and the poll adds little to that.
+pub const WRITERS_AT_A_TIME: usize = 8;
+
 /// The most snapshots that one replication thread sends at once.
 pub const MAX_TRANSFERS: usize = 2;
 

@@ -50,7 +50,7 @@ pub(crate) async fn serve(
         Connection { stream, input, session, account, pacer, queued: None, thread: None, at_end: false };
     loop {
         match poll_fn(|cx| connection.poll_within_budget(cx)).await? {
-            Next::Yield => priority::yield_with_backlog().await,
+            Next::YieldWithBacklog => priority::yield_with_backlog().await,
             Next::YieldAfterWrite => priority::yield_after_write().await,
             Next::Close => return Ok(()),
         }
@@ -72,9 +72,8 @@ struct Connection<'a> {
 }
 
 /// What to do after a poll that has nothing to wait for.
-#[derive(PartialEq)]
 enum Next {
-    Yield,
+    YieldWithBacklog,
     YieldAfterWrite,
     Close,
 }
@@ -120,7 +119,7 @@ impl<'a> Connection<'a> {
             return Poll::Ready(Ok(Next::Close));
         }
 
-        let (mut has_read, mut has_read_enough) = (false, false);
+        let mut has_read_enough = false;
         loop {
             let is_queued = self.run(cx);
             if self.session.has_overflowed() {
@@ -135,12 +134,13 @@ impl<'a> Connection<'a> {
             if is_written && !was_backed_up && !self.session.needs_permit() && self.session.is_finished(self.at_end) {
                 return Poll::Ready(Ok(Next::Close));
             }
+            let has_written = self.session.take_has_written();
             if has_read_enough
                 || self.session.is_yielding()
                 || self.session.needs_permit()
                 || (was_backed_up && !self.session.is_backed_up())
             {
-                return Poll::Ready(Ok(Next::Yield));
+                return Poll::Ready(Ok(Next::YieldWithBacklog));
             }
             if self.at_end {
                 self.session.stop_awaiting_changes();
@@ -150,8 +150,7 @@ impl<'a> Connection<'a> {
             if self.at_end || !(self.session.wants_input() || may_have_left) {
                 return Poll::Pending;
             }
-            static M: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("M").unwrap_or_default());
-            if (std::mem::take(&mut self.session.has_written) && *M == "w") || (has_read && *M == "a") {
+            if has_written {
                 return Poll::Ready(Ok(Next::YieldAfterWrite));
             }
 
@@ -161,7 +160,7 @@ impl<'a> Connection<'a> {
             }
             self.at_end = ready!(self.input.poll_fill(cx, &mut self.stream))? == 0;
             self.session.begin_batch(continues);
-            (has_read, has_read_enough) = (true, self.input.is_full());
+            has_read_enough = self.input.is_full();
         }
     }
 
@@ -172,7 +171,9 @@ impl<'a> Connection<'a> {
         let began = Instant::now();
         let consumed = self.session.run(self.input.unread(), permit.is_some());
         let took = began.elapsed();
-        count_running(took);
+        if consumed > 0 {
+            count_running(took);
+        }
         self.session.count_run(&self.input.unread()[..consumed], took);
         self.input.consume(consumed);
         is_waiting

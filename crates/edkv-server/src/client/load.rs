@@ -27,11 +27,15 @@ pub(super) struct PollTime {
 }
 
 impl PollTime {
-    /// Ends the poll that started at `began`. The same connection's last poll ended at `previous`.
-    pub(super) fn new(previous: Instant, began: Instant) -> Self {
+    /// Ends the poll that started at `began`. `served_at` is when the same connection last ran a request, and is updated
+    /// if this poll ran one.
+    pub(super) fn new(served_at: &mut Instant, began: Instant) -> Self {
         let ended = Instant::now();
         let [worked, running] = [ended - began, RUNNING.take()].map(|time| time.min(LONGEST_POLL));
-        let if_batched = worked.mul_f32((ended - previous).div_duration_f32(SHORTEST_BATCH).min(1.0));
+        let if_batched = worked.mul_f32((ended - *served_at).div_duration_f32(SHORTEST_BATCH).min(1.0));
+        if !running.is_zero() {
+            *served_at = ended;
+        }
         Self { ended, worked, needed: if_batched.max(running.div_f32(MOST_RUNNING)) }
     }
 }

@@ -87,15 +87,14 @@ impl Thread {
 
     /// Polls and meters a connection, until the connection closes or moves to another thread.
     async fn serve(self: Rc<Self>, mut connection: Connection) -> io::Result<()> {
-        let mut previous = Instant::now();
-        let mut meter = Meter::new(previous);
+        let mut served_at = Instant::now();
+        let mut meter = Meter::new(served_at);
         let moved_to = poll_fn(|cx| {
             let began = Instant::now();
             if let Poll::Ready(ended) = connection.as_mut().poll(cx) {
                 return Poll::Ready(ended.map(|()| None));
             }
-            let poll = PollTime::new(previous, began);
-            previous = poll.ended;
+            let poll = PollTime::new(&mut served_at, began);
             priority::count_client_time(poll.ended - began);
             self.count(poll);
             let to = meter.count(poll).and_then(|reading| self.plan.borrow_mut().place(reading.need));

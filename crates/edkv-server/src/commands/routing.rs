@@ -64,6 +64,7 @@ impl Session {
     ) -> Result<T, Stop> {
         let (number, now) = (self.shard_of(slot), self.now);
         self.last_shard = number;
+        self.has_written |= writes;
         let mut refusals = self.batch.refused.iter().chain(self.batch.unresumed.iter().flatten());
         let earlier = refusals.find(|(shard, _)| *shard == number).map(|&(_, refusal)| refusal);
         if let Some(refusal) = earlier.filter(|_| writes) {
@@ -74,7 +75,6 @@ impl Session {
         let is_among_foreigners = || self.cluster.foreign_callers.hold_most_of(&self.cluster.placement(), number);
         let outcome = self.replicas.with_shard(number, |shard| {
             let visit = |shard: &mut Shard| visit(shard, now, self.replies.tail());
-            self.has_written |= writes;
             let admitted = if writes { shard.admit(now, &mut self.write_rate, visit) } else { Ok(visit(shard)) };
             let (refusal, awaited, until) = match admitted {
                 // Most replicas now belong to another cluster, so no election can succeed. Let the client try another

@@ -63,7 +63,8 @@ pub(crate) struct Session {
     pub(super) batch: Batch,
     pub(super) block_limit: Duration,
     pub(super) write_rate: WriteRate,
-    pub(crate) has_written: bool,
+    /// Whether a write has come since [`Self::take_has_written`].
+    pub(super) has_written: bool,
     pub(super) is_blocked: bool,
     /// The shard that last blocked a command.
     pub(super) blocked_on: Option<u32>,
@@ -195,6 +196,10 @@ impl Session {
             self.note_progress(self.now.time);
         }
         consumed
+    }
+
+    pub(crate) fn take_has_written(&mut self) -> bool {
+        std::mem::take(&mut self.has_written)
     }
 
     /// Whether the session can run nothing until it has a permit (`client/pacing.rs`).

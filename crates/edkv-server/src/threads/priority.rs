@@ -1,11 +1,11 @@
-//! Priorities on a thread that runs both clients and replication, as a node with one core has.
+//! The order in which a thread runs its tasks. tokio's own order is first come, first served, under which a sync would
+//! wait behind a whole flood at each of its steps.
 //!
-//! 1. A connection with a few requests runs first. Replication yields to it after each short [`TimeSlice`].
-//! 2. Replication runs next.
-//! 3. A connection with a backlog runs last: see [`yield_with_backlog`]. So the node takes writes only as fast as it
-//!    replicates them, and the core is never idle while a flood lasts.
-//!
-//! On a thread that runs only clients or only replication, nothing here delays anything.
+//! 1. A connection that has been idle, or that only reads and syncs, runs at once.
+//! 2. Connections that keep writing take turns, a few at a time: see [`yield_after_write`].
+//! 3. On a node with one core, replication *shares* the thread. It yields after each short [`TimeSlice`].
+//! 4. There, a connection with a backlog runs last: see [`yield_with_backlog`]. So the node takes writes only as fast as
+//!    it replicates them, and the core is never idle while a flood lasts.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use edkv_core::flow::tuning::SHARED_TARGET_QUEUE;
+use edkv_core::flow::tuning::{SHARED_TARGET_QUEUE, WRITERS_AT_A_TIME};
 use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::task::yield_now;
 
@@ -33,7 +33,7 @@ thread_local! {
     /// The total time that this thread has spent polling client connections.
     static CLIENT_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static IS_SHARED: Cell<bool> = const { Cell::new(false) };
-    static WRITERS: Arc<Semaphore> = Arc::new(Semaphore::new(std::env::var("K").map_or(16, |k| k.parse().unwrap())));
+    static WRITERS: Arc<Semaphore> = Arc::new(Semaphore::new(WRITERS_AT_A_TIME));
     static GATE: Arc<Gate> = Arc::default();
 }
 
@@ -61,8 +61,8 @@ pub(crate) async fn yield_with_backlog() {
     }
 }
 
-/// Lets a connection that has just written read again. On a shared thread only a few do so in each turn of the event
-/// loop, so that replication and syncs do not wait behind hundreds of writers.
+/// Yields on behalf of a connection that has just written. Only a few such connections continue between two polls of the
+/// thread's sockets. If the connection has no request by then, its next one runs at once, like a new flow's in fq_codel.
 pub(crate) async fn yield_after_write() {
     let writers = WRITERS.with(Arc::clone);
     let _turn = writers.acquire().await;
@@ -130,6 +130,28 @@ mod tests {
 
         let _endless = TimeSlice::begin();
         yield_with_backlog().await;
+    }
+
+    #[tokio::test]
+    async fn a_crowd_of_writers_holds_up_no_other_task() {
+        let writes = Arc::new(AtomicUsize::new(0));
+        for _ in 0..50 * WRITERS_AT_A_TIME {
+            let writes = writes.clone();
+            tokio::spawn(async move {
+                loop {
+                    yield_after_write().await;
+                    writes.fetch_add(1, Relaxed);
+                }
+            });
+        }
+        let other_task = async move {
+            while writes.load(Relaxed) < 500 * WRITERS_AT_A_TIME {
+                let before = writes.load(Relaxed);
+                yield_now().await;
+                assert!(writes.load(Relaxed) - before <= 2 * WRITERS_AT_A_TIME);
+            }
+        };
+        tokio::spawn(other_task).await.unwrap();
     }
 
     #[tokio::test]
