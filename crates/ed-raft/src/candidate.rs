@@ -11,6 +11,8 @@ use crate::{Body, DiskState, Header, NodeId, RequestVote, Time, WriteId};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
     pub(crate) pre: bool,
+    /// Whether a release named this candidate.
+    pub(crate) is_successor: bool,
     /// The candidate's own vote counts once this write is on disk.
     own_vote: WriteId,
     votes: BTreeMap<NodeId, DiskState>,
@@ -29,7 +31,7 @@ impl Candidate {
             own_vote = core.disk.write_for(&core.hard);
         }
         core.await_campaign(now);
-        let mut candidate = Self { pre, own_vote, votes: BTreeMap::new(), resend_at: now };
+        let mut candidate = Self { pre, is_successor: false, own_vote, votes: BTreeMap::new(), resend_at: now };
         candidate.request_votes(core, now);
         candidate
     }
@@ -69,9 +71,10 @@ impl Candidate {
 
 /// Grants a `RequestVote` of the current term if Raft's rules allow. The caller has checked the follower lease. Returns
 /// whether this replica should delay its own campaign for the candidate.
-pub(crate) fn grant_vote(core: &mut RaftCore, candidate: Header, request: RequestVote) -> bool {
+pub(crate) fn grant_vote(core: &mut RaftCore, now: Time, candidate: Header, request: RequestVote) -> bool {
     let name = (candidate.from, candidate.disk_state.incarnation);
-    let is_free = request.pre || core.hard.vote.is_none_or(|vote| vote == name);
+    // A pre-vote binds nobody. But one for a rival would undo an election that needs only time.
+    let is_free = (request.pre && !core.is_in_slow_election(now)) || core.hard.vote.is_none_or(|vote| vote == name);
     // A retiring replica votes only in a handover, which has no pre-vote. Any other term that needed this vote would
     // soon end in a cut.
     let is_retiring = request.pre && core.retiring;

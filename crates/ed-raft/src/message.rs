@@ -118,6 +118,15 @@ impl Body {
             | Self::HealthProbeAck(_) => false,
         }
     }
+
+    /// The release that this message carries.
+    pub(crate) fn release(&self) -> Option<Release> {
+        match *self {
+            Self::RequestVote(RequestVote { release, .. }) | Self::VoteResponse { release, .. } => release,
+            Self::Release { release, .. } => Some(release),
+            _ => None,
+        }
+    }
 }
 
 /// A leader's statement that it will never serve its term again, and that the term ended with this entry.

@@ -81,6 +81,8 @@ pub(crate) struct ElectionState {
     /// After voting, the replica starts no campaign before this time. The candidate may be waiting for a slower voter's
     /// disk.
     pub(crate) waits_until: Time,
+    /// A lease after an election timeout last found this replica's vote unflushed. The other voters' disks may be as slow.
+    pub(crate) slow_until: Time,
     /// Whether this replica would have won the election if fewer disks had lost data.
     pub(crate) data_lost: bool,
     /// For [`Replica::guess`](crate::Replica::guess): the term that this replica led, the follower to name, and from
@@ -332,7 +334,13 @@ impl RaftCore {
 
     /// Whether a vote or a `RequestVote` is still waiting for the disk.
     pub(crate) fn waits_for_disk(&self) -> bool {
-        self.outbox.iter().any(|(needs, it)| !self.disk.has_completed(*needs) && it.body.is_control())
+        let is_vote = |body: &Body| body.is_control() || matches!(body, Body::EarlyVote { .. });
+        self.outbox.iter().any(|(needs, it)| !self.disk.has_completed(*needs) && is_vote(&it.body))
+    }
+
+    /// Whether this replica has voted in an election that waits for disks. A new term would need another flush from each.
+    pub(crate) fn is_in_slow_election(&self, now: Time) -> bool {
+        self.waits_for_disk() || now < self.election.slow_until
     }
 
     pub(crate) fn random(&mut self) -> u64 {

@@ -60,9 +60,8 @@ impl Role {
             }
             _ => {}
         }
-        if let Body::RequestVote(RequestVote { release, .. }) | Body::VoteResponse { release, .. } = message.body {
-            core.learn(release.filter(|_| is_own_history));
-        }
+        // A release is true in every later term too.
+        core.learn(message.body.release().filter(|_| is_own_history));
         if matches!((&message.body, &*self), (Body::RequestVote(_), Self::Leader(leader)) if !leader.is_handing_over())
         {
             return;
@@ -145,6 +144,7 @@ impl Role {
             }
             Self::Leader(leader) => {
                 core.store_lease(now, core.config.lease);
+                leader.review_recipients(core, now);
                 if leader.review_stall(core, now) {
                     let limit = leader.recovery_limit(core, now);
                     self.step_down(core, now);
@@ -154,8 +154,11 @@ impl Role {
             _ if now >= core.campaign_at && (core.waits_for_disk() || now < core.election.waits_until) => {
                 self.wait_for_disk(core, now)
             }
-            // A retiring replica starts no further campaign, so it waits as long as possible for its voters' disks.
-            Self::Candidate(own) if now >= core.campaign_at && !own.pre && core.retiring && core.can_back_off() => {
+            // A retiring replica starts no further campaign, and the old leader needs this one to succeed. So a successor
+            // waits as long as possible for its voters' disks.
+            Self::Candidate(own)
+                if now >= core.campaign_at && own.is_successor && core.retiring && core.can_back_off() =>
+            {
                 self.wait_for_disk(core, now)
             }
             _ if now >= core.campaign_at => self.campaign(core, now, true),
@@ -166,7 +169,7 @@ impl Role {
 
     pub(crate) fn step_down(&mut self, core: &mut RaftCore, now: Time) {
         if let Self::Leader(leader) = self {
-            leader.step_down(core);
+            leader.step_down(core, None);
             self.become_follower(core, now);
             core.campaign_after(now);
         }
@@ -201,6 +204,11 @@ impl Role {
     /// Adopts the message's term if that is later. Returns whether the message is of the current term.
     fn shares_term(&mut self, core: &mut RaftCore, now: Time, header: Header) -> bool {
         if header.term > core.term() {
+            if let Self::Leader(leader) = self
+                && !leader.is_handing_over()
+            {
+                leader.step_down(core, Some(header.from));
+            }
             self.become_follower(core, now);
             core.enter_term(header.term);
             // An early vote has just become a real one.
@@ -235,7 +243,7 @@ impl Role {
     }
 
     fn on_request_vote(&mut self, core: &mut RaftCore, now: Time, from: Header, request: RequestVote) {
-        if !candidate::grant_vote(core, from, request) {
+        if !candidate::grant_vote(core, now, from, request) {
             return;
         }
         if !request.pre {
@@ -257,9 +265,13 @@ impl Role {
     }
 
     fn on_release(&mut self, core: &mut RaftCore, now: Time, release: Release, successor: Option<NodeId>) {
-        core.learn(Some(release));
         match successor {
-            Some(id) if id == core.id && release == Release(core.log.last()) => self.campaign(core, now, false),
+            Some(id) if id == core.id && release == Release(core.log.last()) => {
+                self.campaign(core, now, false);
+                if let Self::Candidate(candidate) = self {
+                    candidate.is_successor = true;
+                }
+            }
             Some(_) => {}
             // The leader is dead and the longest log is unknown, so every follower starts a pre-vote at once.
             None if release == Release::for_death_notice(core.term()) && core.election.has_yielded => {}
@@ -274,6 +286,9 @@ impl Role {
     /// Skips a campaign, because a new term would need another flush from each slow disk. A candidate doubles its
     /// timeout. A follower stops redirecting clients to the leader or candidate that it knew, which may be dead.
     fn wait_for_disk(&mut self, core: &mut RaftCore, now: Time) {
+        if core.waits_for_disk() {
+            core.election.slow_until = now + core.config.lease;
+        }
         match self {
             Self::Candidate(_) => core.election.campaigns += 1,
             _ => self.become_follower(core, now),

@@ -136,8 +136,10 @@ impl Leader {
         self.followers.keys().map(|&id| core.message(id, body.clone())).collect()
     }
 
-    /// Sends the release to every follower, so that the reachable ones need not wait for their follower leases to end.
-    pub(crate) fn step_down(&self, core: &mut RaftCore) {
+    /// Sends the release to every follower, so that the reachable ones need not wait for their follower leases to end,
+    /// and the epoch ends whole if the winner has every entry. A deposed leader names the replica that knew a later term
+    /// as its `successor`, so that the followers start no rival campaign.
+    pub(crate) fn step_down(&self, core: &mut RaftCore, successor: Option<NodeId>) {
         let (previous, commit, floor) = (core.log.last(), core.log.commit(), self.floor(core));
         for &id in self.followers.keys() {
             // The previous leader may be delaying its shutdown until it learns that this epoch began.
@@ -147,7 +149,7 @@ impl Leader {
                     Body::AppendEntries(AppendEntries { round_id, previous, entries: Vec::new(), commit, floor }),
                 );
             }
-            core.send(id, Body::Release { release: Release(previous), successor: None });
+            core.send(id, Body::Release { release: Release(previous), successor });
         }
     }
 }

@@ -96,7 +96,7 @@ pub(crate) struct Leader {
     probed_at: Time,
     /// When each uncommitted write was acknowledged, oldest first.
     speculation: VecDeque<(Index, Time)>,
-    stall: Stall,
+    stall: Box<Stall>,
     /// While set, the leader refuses writes and waits for its tail to replicate before releasing the term.
     draining: Option<Handover>,
     /// Once set, the term is released: the leader appends nothing and serves no client.
@@ -116,7 +116,7 @@ impl Leader {
             heartbeat_round: 0,
             probed_at: Time::ZERO,
             speculation: VecDeque::new(),
-            stall: Stall::default(),
+            stall: Box::default(),
             draining: None,
             handover: None,
         };

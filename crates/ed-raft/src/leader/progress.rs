@@ -61,6 +61,8 @@ pub(super) struct Progress {
     /// The snapshot that the follower is receiving, or is catching up from.
     pub(super) transfer: Option<Transfer>,
     pub(super) reported: Option<Reported>,
+    /// Whether the follower gets no entries, because a stalled leader keeps its link for a quorum.
+    pub(super) is_left_behind: bool,
     /// The bytes that the follower reported receiving while entries or a snapshot were in flight to it.
     pub(super) bytes_received: u64,
 }
@@ -91,6 +93,7 @@ impl Progress {
             rewound_in_round: 0,
             transfer: None,
             reported: None,
+            is_left_behind: false,
             bytes_received: 0,
         }
     }
@@ -123,7 +126,8 @@ impl Progress {
 
     /// How many more bytes may be sent.
     pub(super) fn credit(&self, config: &Config) -> u64 {
-        self.limit.min(config.in_flight_bytes).saturating_sub(self.in_flight_bytes)
+        let limit = if self.is_left_behind { 0 } else { self.limit.min(config.in_flight_bytes) };
+        limit.saturating_sub(self.in_flight_bytes)
     }
 
     pub(super) fn on_sent(&mut self, last: Index, bytes: u64) {

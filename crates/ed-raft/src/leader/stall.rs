@@ -5,17 +5,19 @@
 //!
 //! - **The leader is stalled.** An entry has waited eight leases, either for the leader's own disk, or to commit while
 //!   almost no bytes reached a quorum. One huge entry on a working link is therefore not a stall. If more bytes
-//!   arrive, but far fewer than a follower could send, the tail has eleven leases to commit. A leader is also
+//!   arrive, but far fewer than a follower could send, the tail goes only to a quorum, and has eleven leases to commit. A leader is also
 //!   stalled after eight leases in which every response came too late to grant a lease.
 //! - **A follower would do better.** A follower has passed a [health probe](crate::probe) without the leader, and the
 //!   stall has continued since. When every disk or link is slow, no probe passes.
 //!
-//! If the followers can commit the tail, the leader waits for that before resigning, and no write is lost.
+//! If the followers can commit the tail, the leader waits for that before resigning, and no write is lost. During a
+//! handover or a shutdown, the leader keeps a tail that is moving at all: planned work must lose no write.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::Leader;
+use super::progress::Progress;
 use crate::probe::Probation;
 use crate::raft_core::RaftCore;
 use crate::{Body, Index, NodeId, StallReport, Time};
@@ -54,10 +56,17 @@ struct Wait(VecDeque<(Index, Time)>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Inquiry {
     next_question: Time,
-    /// When the inquiry began, or when a quorum last received enough bytes.
+    reviewed_at: Time,
+    /// When the inquiry began, or when a quorum last received enough bytes. Advanced by any time since then in which
+    /// the links waited for the followers' disks.
     moved_at: Time,
     /// The bytes that a quorum has received since `moved_at`.
     moved: u64,
+    /// The bytes that were enough at `moved_at`. A higher bar applies only to the next period, so that the leader has
+    /// time to [reach it](Leader::review_recipients).
+    enough: u64,
+    /// Whether the bytes have fallen short of the rate that prevents a resignation, while a follower's probe passed.
+    has_lagged: bool,
     /// When commits were last slow. Until then, the followers' disks were no better than the leader's.
     slow_commit_at: Time,
 }
@@ -70,6 +79,29 @@ pub(super) struct Reported {
     baseline: u64,
     /// Since when the follower's probes have passed, and how long the latest probe took.
     passing: Option<(Time, Duration)>,
+}
+
+impl Inquiry {
+    fn begin(now: Time) -> Self {
+        Self {
+            next_question: now,
+            reviewed_at: now,
+            moved_at: now,
+            moved: 0,
+            enough: u64::MAX,
+            has_lagged: false,
+            slow_commit_at: Time::ZERO,
+        }
+    }
+
+    /// The links are idle while a quorum holds all that was sent, and is flushing it. Any other leader would wait for
+    /// the same disks. A probe does not show that, because it flushes only a few bytes.
+    fn note_links(&mut self, now: Time, are_idle: bool) {
+        if are_idle {
+            self.moved_at = self.moved_at + (now - self.reviewed_at.max(self.moved_at));
+        }
+        self.reviewed_at = self.reviewed_at.max(now);
+    }
 }
 
 impl Reported {
@@ -108,8 +140,9 @@ impl Leader {
         }
 
         let is_draining = self.probes_moved(core, now) >= FAIR_PROBES && commit_wait < lease * LEASES_TO_DRAIN;
-        let begun = Inquiry { next_question: now, moved_at: now, moved: 0, slow_commit_at: Time::ZERO };
-        let inquiry = self.stall.inquiry.get_or_insert(begun);
+        let are_links_idle = self.quorum_value(core, true, |it| Some(it.held >= it.sent && it.flushed < it.held));
+        let inquiry = self.stall.inquiry.get_or_insert(Inquiry::begin(now));
+        inquiry.note_links(now, are_links_idle == Some(true));
         if commit_wait >= lease * LEASES_BEFORE_ASKING {
             inquiry.slow_commit_at = now;
         }
@@ -127,6 +160,25 @@ impl Leader {
         self.stall.is_resigning |= is_too_long(lease_wait);
         self.stall.is_resigning |= is_too_long(flush_wait) && is_disk_alone;
         (self.stall.is_resigning && core.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
+    }
+
+    /// Once the tail is crossing too slowly to be safe from a resignation, only a quorum gets entries. The followers
+    /// usually share the leader's link, so the tail then commits about twice as fast.
+    pub(crate) fn review_recipients(&mut self, core: &RaftCore, now: Time) {
+        let (lease, enough) = (core.config.lease, self.enough_bytes(core));
+        let has_passed =
+            self.followers.values().any(|progress| progress.reported.is_some_and(|it| it.passing.is_some()));
+        let is_in_danger = self.stall.inquiry.as_mut().is_some_and(|inquiry| {
+            let spent = now - inquiry.moved_at;
+            let expected = enough as f64 * spent.div_duration_f64(lease * LEASES_OF_ASKING);
+            inquiry.has_lagged |= has_passed && spent >= lease && (inquiry.moved as f64) < expected;
+            inquiry.has_lagged && has_passed
+        });
+        // The followers that have been sent most stay ahead for as long as they respond.
+        let rank = |it: &Progress| (it.answered.is_some_and(|round| now - round.sent < lease), it.sent, it.round_trip);
+        let own = (true, Index(u64::MAX), Duration::ZERO);
+        let least = is_in_danger.then(|| self.quorum_value(core, own, |it| Some(rank(it)))).flatten();
+        self.followers.values_mut().for_each(|it| it.is_left_behind = Some(rank(it)) < least);
     }
 
     /// The probation that applies if the leader loses its term now. A slow link can also end the lease before an
@@ -159,8 +211,8 @@ impl Leader {
         let enough = self.enough_bytes(core);
         let Some(inquiry) = &mut self.stall.inquiry else { return };
         inquiry.moved = moved.unwrap_or(0);
-        if inquiry.moved >= enough {
-            (inquiry.moved_at, inquiry.moved) = (now, 0);
+        if inquiry.moved >= enough.min(inquiry.enough) {
+            (inquiry.moved_at, inquiry.moved, inquiry.enough) = (now, 0, enough);
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
             reports.for_each(|reported| reported.baseline = reported.received);
         }
@@ -170,14 +222,12 @@ impl Leader {
     /// default this is between 256 KiB and 8 MiB.
     fn enough_bytes(&self, core: &RaftCore) -> u64 {
         let config = &core.config;
-        // A retiring leader soon refuses writes, so even slow progress will finish its tail.
-        if core.retiring {
+        // The leader refuses writes, or soon will, so even slow progress will finish the tail.
+        if core.retiring || self.draining.or(self.handover).is_some() {
             return config.min_progress_bytes();
         }
         let probes = config.probe_limit().as_nanos() / self.quickest_probe().as_nanos().max(1);
-        // A handover is planned work, so its tail is not given up while it crosses at a fair rate.
-        let most = if self.is_handing_over() { FAIR_PROBES } else { AMPLE_PROBES };
-        config.probe_bytes().max(1) * probes.clamp(1, most.into()) as u64
+        config.probe_bytes().max(1) * probes.clamp(1, AMPLE_PROBES.into()) as u64
     }
 
     /// The rate at which the tail has lately been reaching a quorum, in probes for each five leases.
