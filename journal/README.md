@@ -90,7 +90,8 @@ Each page begins where the one before fell short.
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put.
 - [An overloaded shard should get slower, and keep its leader](slower-not-leaderless.md): pulses, which do not wait behind entries.
 - [A thread that keeps leaders in place](a-thread-that-keeps-leaders.md): nor behind a busy lane, so overload erases no put. It no longer [waits for a shard's lock](bounding-the-work-of-a-command.md).
-- [A limit must carry the usual load](a-limit-must-carry-the-usual-load.md): how the limits collapsed on a noisy machine.
+- [A limit must carry the usual load](a-limit-must-carry-the-usual-load.md): how the limits collapsed on a noisy machine. Superseded by the next.
+- [Priorities on a busy thread](priorities-on-a-busy-thread.md): writers take turns, and a backlog waits for replication.
 - [Overload in the simulator](overload-in-the-simulator.md): flow control over narrow links, the 2.2 s stall again, and five things that it had wrong.
 - [Pacing to the slower follower](pacing-to-the-slower-follower.md): why a follower stayed behind under a flood, and what it costs to wait for one.
 - [One flow control](one-flow-control.md): excess writes wait at their client. It supersedes the mechanisms of the next three pages.

@@ -1,6 +1,6 @@
 # A limit must carry the usual load
 
-2027-01-05. It amends [One flow control](one-flow-control.md).
+2027-01-05. It amends [One flow control](one-flow-control.md). **Superseded** by [Priorities on a busy thread](priorities-on-a-busy-thread.md).
 
 ## The problem
 
