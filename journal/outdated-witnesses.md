@@ -25,6 +25,9 @@ though all three disks were intact. This was settled by argument and tests; ther
 A disk that was wiped or restored cannot list the runs of the disk that it replaced. Their witnesses on other hosts each report that loss again, once.
 The same evidence would be there if the older of the two disks had come back, and no clock may be trusted to tell which is which.
 
+An independent check later met the same limit from the other side. Two nodes of three were started on old copies, and then on their intact disks. The shards stayed down,
+although the guide said that they would resume. The second start cannot know that the copy's run confirmed nothing, so the rule stays, and the guide now gives the two ways out.
+
 ## The witness's directory
 
 The default was `/dev/shm/edkv`, which any user could make first, and the node followed a link planted there and wrote over its target. We could have refused to start.

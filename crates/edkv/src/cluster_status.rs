@@ -222,8 +222,8 @@ fn advice(quorum_status: QuorumStatus) -> String {
             missing.join(" and ")
         ),
         QuorumStatus::DisksLost => {
-            "half or more of its disks have lost data. Put one of them back if you can. If not, \
-            `edkv recover` goes on from what is left, and may lose synced puts."
+            "half or more of its disks have lost data. Put one of them back if you can (see \"A shard has lost its \
+            quorum\" in the troubleshooting guide). If that does not help, `edkv recover` goes on from what is left, and may lose synced puts."
                 .into()
         }
         QuorumStatus::NoCopy => {
