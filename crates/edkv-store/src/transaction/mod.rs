@@ -130,7 +130,11 @@ impl<'a> Transaction<'a> {
         let paid = self.pay(work::COMMAND + args.len() * work::ARGUMENT).map_err(Error::from);
         match paid.and_then(|()| spec.run(self, args, out)).and_then(|()| Ok(self.check_reply(out)?)) {
             Ok(()) => {}
-            Err(Error::Reply(text)) => out.error(text),
+            Err(Error::Reply(text)) => {
+                // An error is paid for like any reply. This also catches a command that failed because its work was spent.
+                out.error(text);
+                self.abort = self.check_reply(out).err();
+            }
             Err(Error::Aborted(abort)) => self.abort = Some(abort),
         }
     }

@@ -144,3 +144,26 @@ fn a_scan_of_the_largest_values_is_not_refused() {
     }
     assert!(!leader.run("HSCAN hash 0 COUNT 1000").starts_with("ERR"));
 }
+
+/// Reading a number takes a thousand times longer if it lies almost halfway between two floats, far from 1.
+#[test]
+fn numbers_that_are_slow_to_read_are_paid_for() {
+    const SLOW: &str = "7.4109846876186981626e-324";
+    let mut leader = Leader::new();
+    for (start, repeated) in [
+        ("ZADD z", "# a"),
+        ("GEOADD g", "# # a"),
+        ("ZUNION 1 z", "WEIGHTS #"),
+        ("GEOSEARCH g BYRADIUS 1 m", "FROMLONLAT # #"),
+        ("GEOSEARCH g FROMLONLAT 0 0", "BYRADIUS # m"),
+        ("GEOSEARCH g FROMLONLAT 0 0", "BYBOX # # m"),
+    ] {
+        let with = |number| line(start, 5000, |_| repeated.replace('#', number));
+        assert_refused(&mut leader, "too much work", |leader| leader.run(&with(SLOW)));
+        assert!(!leader.run(&with("52.37020000000001204")).starts_with("ERR"), "{start} {repeated}");
+    }
+    // The error of the second command prints both numbers in full.
+    for line in [&format!("ZCOUNT z {SLOW} {SLOW}"), "GEOADD g 1e308 1e308 a"] {
+        assert_refused(&mut leader, "too much work", |leader| leader.exec(&[line; 5000]));
+    }
+}

@@ -107,7 +107,8 @@ impl Inputs {
             options = match (keyword(option).as_str(), rest) {
                 ("weights", _) if has_weights && rest.len() >= count => {
                     for ((_, weight), text) in inputs.sets.iter_mut().zip(rest) {
-                        *weight = score::parse(text).ok_or(Error::reply("ERR weight value is not a float"))?;
+                        *weight = score::parse(text, call.transaction.work())
+                            .ok_or(Error::reply("ERR weight value is not a float"))?;
                     }
                     &rest[count..]
                 }

@@ -64,12 +64,13 @@ pub(super) fn zadd(call: Call) -> Result {
     } else if options.incr && pairs.len() > 1 {
         return Err(Error::reply("ERR INCR option supports a single increment-element pair"));
     }
-    let members = pairs.iter().map(|&[score, name]| Ok((name, score::parse(score).ok_or(NOT_A_FLOAT)?)));
-    add(call, &options, &members.collect::<Result<Vec<_>>>()?)
+    let work = call.transaction.work();
+    let members: Option<Vec<_>> = pairs.iter().map(|&[score, name]| Some((name, score::parse(score, work)?))).collect();
+    add(call, &options, &members.ok_or(NOT_A_FLOAT)?)
 }
 
 pub(super) fn zincrby(call: Call) -> Result {
-    let member = (call.args[2], score::parse(call.args[1]).ok_or(NOT_A_FLOAT)?);
+    let member = (call.args[2], score::parse(call.args[1], call.transaction.work()).ok_or(NOT_A_FLOAT)?);
     add(call, &AddOptions { incr: true, ..AddOptions::default() }, &[member])
 }
 

@@ -9,7 +9,7 @@ use crate::commands::arguments::{integer, integer_from, keyword};
 use crate::commands::{Call, Error, Result};
 use crate::effect::Change;
 use crate::transaction::Transaction;
-use crate::work::{self, ELEMENT};
+use crate::work::{self, ELEMENT, Work};
 
 #[derive(Clone, Copy, PartialEq)]
 enum By {
@@ -41,15 +41,18 @@ enum Bounds<'a> {
 }
 
 impl<'a> Bounds<'a> {
-    fn parse(by: By, min: &'a [u8], max: &'a [u8]) -> Result<Self> {
-        let edges = |parse: fn(&'a [u8], Side, Side) -> Option<Edge<'a>>, error| {
+    fn parse(by: By, min: &'a [u8], max: &'a [u8], work: &mut Work) -> Result<Self> {
+        let edges = |parse: &mut dyn FnMut(&'a [u8], Side, Side) -> Option<Edge<'a>>, error| {
             let (min, max) = (parse(min, Side::Before, Side::After), parse(max, Side::After, Side::Before));
             min.zip(max).map(|(min, max)| Self::Edges(min, max)).ok_or(Error::reply(error))
         };
         match by {
             By::Rank => Ok(Self::Ranks(integer(min)?, integer(max)?)),
-            By::Score => edges(Edge::parse_score, "ERR min or max is not a float"),
-            By::Name => edges(Edge::parse_name, "ERR min or max not valid string range item"),
+            By::Score => edges(
+                &mut |text, inclusive, exclusive| Edge::parse_score(text, inclusive, exclusive, work),
+                "ERR min or max is not a float",
+            ),
+            By::Name => edges(&mut Edge::parse_name, "ERR min or max not valid string range item"),
         }
     }
 
@@ -70,9 +73,9 @@ impl<'a> Bounds<'a> {
 }
 
 impl<'a> Edge<'a> {
-    fn parse_score(text: &'a [u8], inclusive: Side, exclusive: Side) -> Option<Self> {
+    fn parse_score(text: &'a [u8], inclusive: Side, exclusive: Side, work: &mut Work) -> Option<Self> {
         let (number, side) = text.strip_prefix(b"(").map_or((text, inclusive), |number| (number, exclusive));
-        Some(Self::Score(if number.is_empty() { 0.0 } else { score::parse_lenient(number)? }, side))
+        Some(Self::Score(if number.is_empty() { 0.0 } else { score::parse_lenient(number, work)? }, side))
     }
 
     fn parse_name(text: &'a [u8], inclusive: Side, exclusive: Side) -> Option<Self> {
@@ -118,7 +121,7 @@ pub(super) fn zlexcount(call: Call) -> Result {
 }
 
 fn count(call: Call, by: By) -> Result {
-    let bounds = Bounds::parse(by, call.args[1], call.args[2])?;
+    let bounds = Bounds::parse(by, call.args[1], call.args[2], call.transaction.work())?;
     let set = open(call.transaction, call.args[0])?;
     call.out.int(bounds.ranks(&set, false, call.transaction)?.len() as i64);
     Ok(())
@@ -179,7 +182,7 @@ fn range(mut call: Call, fixed: Option<(By, bool)>, target: Option<&[u8]>) -> Re
         return Err(Error::reply("ERR syntax error, WITHSCORES not supported in combination with BYLEX"));
     }
     let (min, max) = if is_reversed && by != By::Rank { (2, 1) } else { (1, 2) };
-    let bounds = Bounds::parse(by, call.args[min], call.args[max])?;
+    let bounds = Bounds::parse(by, call.args[min], call.args[max], call.transaction.work())?;
     let set = open(call.transaction, call.args[0])?;
     let all = bounds.ranks(&set, is_reversed, call.transaction)?;
 
@@ -207,7 +210,7 @@ pub(super) fn zremrangebylex(call: Call) -> Result {
 }
 
 fn remove_range(call: Call, by: By) -> Result {
-    let (key, bounds) = (call.args[0], Bounds::parse(by, call.args[1], call.args[2])?);
+    let (key, bounds) = (call.args[0], Bounds::parse(by, call.args[1], call.args[2], call.transaction.work())?);
     let set = open(call.transaction, key)?;
     let ranks = bounds.ranks(&set, false, call.transaction)?;
     call.out.int(ranks.len() as i64);

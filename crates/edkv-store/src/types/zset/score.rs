@@ -3,40 +3,75 @@
 use edkv_wire::resp::{Protocol, Writer};
 
 use crate::commands::{Call, Result};
-use crate::work::ELEMENT;
+use crate::work::{ELEMENT, Work};
 
 /// Bounds the time to parse a number.
 const MAX_DIGITS: usize = 1024;
+/// A number with more digits than a `u64` holds may need arithmetic on big numbers, which is up to 2,000 times slower.
+const MAX_FAST_DIGITS: usize = 19;
 
-/// Any decimal number or infinity. A number out of range is rounded to zero or infinity.
-pub(super) fn parse_lenient(text: &[u8]) -> Option<f64> {
-    let text = str::from_utf8(text.get(..MAX_DIGITS + 1).is_none().then_some(text)?).ok()?;
-    text.parse().ok().filter(|number: &f64| !number.is_nan())
+/// Any decimal number or infinity. A number out of range is rounded to zero or infinity. Also fails if `work` is spent.
+pub(super) fn parse_lenient(text: &[u8], work: &mut Work) -> Option<f64> {
+    let number: f64 = str::from_utf8(text.get(..MAX_DIGITS + 1).is_none().then_some(text)?).ok()?.parse().ok()?;
+    let digits = mantissa(text).filter(u8::is_ascii_digit).skip_while(|&digit| digit == b'0');
+    if text.len() > MAX_FAST_DIGITS && digits.count() > MAX_FAST_DIGITS {
+        work.pay(64 * text.len() + long_arithmetic_cost(number)).ok()?;
+    }
+    (!number.is_nan()).then_some(number)
 }
 
-/// A decimal number within the range of an `f64`, or infinity spelt as a word.
-pub(super) fn parse(text: &[u8]) -> Option<f64> {
-    let number = parse_lenient(text)?;
-    let mut mantissa = text.iter().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
-    let is_out_of_range = (number == 0.0 || number.is_infinite()) && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
+/// A decimal number within the range of an `f64`, or infinity spelt as a word. Also fails if `work` is spent.
+pub(super) fn parse(text: &[u8], work: &mut Work) -> Option<f64> {
+    let number = parse_lenient(text, work)?;
+    let is_out_of_range =
+        (number == 0.0 || number.is_infinite()) && mantissa(text).any(|byte| matches!(byte, b'1'..=b'9'));
     (!is_out_of_range).then_some(number)
+}
+
+fn mantissa(text: &[u8]) -> impl Iterator<Item = u8> {
+    text.iter().copied().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'))
+}
+
+/// The [work](crate::work) of converting `number` exactly to or from decimal. It grows with the binary exponent.
+pub(super) fn long_arithmetic_cost(number: f64) -> usize {
+    32 * number.abs().log2().abs().min(f64::MAX_EXP.into()) as usize
 }
 
 /// The shortest digits that read back as `score`, with an exponent in the cases where Valkey uses one.
 pub(crate) fn format(score: f64) -> String {
     const MAX_PLAIN_INTEGER: f64 = (1_u64 << 62) as f64;
-    if score != 0.0 && score.fract() == 0.0 && score.abs() <= MAX_PLAIN_INTEGER {
+    if score == 0.0 || score.is_infinite() {
+        return score.to_string();
+    } else if score.fract() == 0.0 && score.abs() <= MAX_PLAIN_INTEGER {
         return (score as i64).to_string();
     }
-    let scientific = format!("{score:e}");
-    let Some((mantissa, exponent)) = scientific.split_once('e') else { return scientific };
-    let exponent: i32 = exponent.parse().expect("an exponent is a number");
-    let last_digit = exponent + 1 - mantissa.bytes().filter(u8::is_ascii_digit).count() as i32;
-    if (-6..8).contains(&last_digit) || (last_digit < 0 && exponent.abs() < 4) {
-        score.to_string()
+    let (sign, (digits, last_digit)) = (if score < 0.0 { "-" } else { "" }, shortest_digits(score.abs()));
+    let exponent = last_digit + digits.len() as i32 - 1;
+    let zeros = |count: i32| "0".repeat(count as usize);
+    if !((-6..8).contains(&last_digit) || (last_digit < 0 && exponent.abs() < 4)) {
+        let (first, rest) = digits.split_at(1);
+        format!("{sign}{first}{}{rest}e{exponent:+}", if rest.is_empty() { "" } else { "." })
+    } else if last_digit >= 0 {
+        [sign, &digits, &zeros(last_digit)].concat()
+    } else if exponent < 0 {
+        [sign, "0.", &zeros(-exponent - 1), &digits].concat()
     } else {
-        format!("{mantissa}e{exponent:+}")
+        let (whole, fraction) = digits.split_at(exponent as usize + 1);
+        [sign, whole, ".", fraction].concat()
     }
+}
+
+/// The digits of a finite, positive number, and the power of ten of the last digit. The standard library is twenty times
+/// slower on some numbers than on others, and a client could fill a set with those.
+fn shortest_digits(number: f64) -> (String, i32) {
+    let mut buffer = zmij::Buffer::new();
+    let text = buffer.format_finite(number);
+    let (mantissa, exponent) = text.split_once('e').unwrap_or((text, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let all = [whole, fraction].concat();
+    let trailing_zeros = all.len() - all.trim_end_matches('0').len();
+    let exponent: i32 = exponent.parse().expect("an exponent is a number");
+    (all.trim_matches('0').into(), exponent - fraction.len() as i32 + trailing_zeros as i32)
 }
 
 pub(super) fn write_score(out: &mut Writer, score: Option<f64>) {
@@ -86,5 +121,27 @@ impl Listing {
             call.transaction.check_reply(call.out)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_printed_score_has_the_fewest_digits_and_reads_back() {
+        let texts = "0 -0 inf -inf 12.5 -0.001234 0.000001 1e-7 1.23456789e-4 1234.5678901 1.23451234567e+4 1e+20 \
+                     12345678901234570000 5e-324 -1.7976931348623157e+308";
+        texts.split(' ').for_each(|text| assert_eq!(format(text.parse().unwrap()), text));
+
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..100_000 {
+            let ordinary = f64::from(random.i32(..)) * 10_f64.powi(random.i32(-20..20));
+            for score in [ordinary, f64::from_bits(random.u64(..))].into_iter().filter(|it| it.is_finite()) {
+                assert_eq!(format(score).parse(), Ok(score));
+                let fewest = mantissa(format!("{score:e}").as_bytes()).filter(u8::is_ascii_digit).count();
+                assert_eq!(shortest_digits(score.abs()).0.len(), fewest);
+            }
+        }
     }
 }

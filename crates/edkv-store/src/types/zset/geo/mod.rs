@@ -15,7 +15,7 @@ use super::score;
 use crate::commands::arguments::keyword;
 use crate::commands::arithmetic::NOT_A_FLOAT;
 use crate::commands::{Call, Error, Result};
-use crate::work::ELEMENT;
+use crate::work::{ELEMENT, Work};
 
 /// The [work](crate::work) of printing a point's two coordinates.
 const POINT_COST: usize = 8 * ELEMENT;
@@ -26,9 +26,11 @@ pub(super) fn geoadd(call: Call) -> Result {
     if options.nx && options.xx {
         return Err(Error::SYNTAX);
     }
+    let work = call.transaction.work();
     let members =
-        triples.iter().map(|&[longitude, latitude, name]| Ok((name, parse_point(longitude, latitude)?.score())));
-    add(call, &options, &members.collect::<Result<Vec<_>>>()?)
+        triples.iter().map(|&[longitude, latitude, name]| Ok((name, parse_point(longitude, latitude, work)?.score())));
+    let members = members.collect::<Result<Vec<_>>>()?;
+    add(call, &options, &members)
 }
 
 pub(super) fn geopos(call: Call) -> Result {
@@ -69,10 +71,11 @@ pub(super) fn geodist(mut call: Call) -> Result {
     Ok(())
 }
 
-fn parse_point(longitude: &[u8], latitude: &[u8]) -> Result<Point> {
-    let (longitude, latitude) = score::parse(longitude).zip(score::parse(latitude)).ok_or(NOT_A_FLOAT)?;
+fn parse_point(longitude: &[u8], latitude: &[u8], work: &mut Work) -> Result<Point> {
+    let (longitude, latitude) = score::parse(longitude, work).zip(score::parse(latitude, work)).ok_or(NOT_A_FLOAT)?;
     let point = Point { longitude, latitude };
     if !point.is_on_map() {
+        work.pay(score::long_arithmetic_cost(longitude) + score::long_arithmetic_cost(latitude))?;
         return Err(Error::Reply(format!("ERR invalid longitude,latitude pair {longitude:.6},{latitude:.6}").into()));
     }
     Ok(point)

@@ -10,7 +10,7 @@ use crate::commands::{Call, Error, Result};
 use crate::types::zset::access::{self, MAX_EXPIRED, open_members, peek};
 use crate::types::zset::score;
 use crate::types::zset::value::Member;
-use crate::work::ELEMENT;
+use crate::work::{ELEMENT, Work};
 
 /// Which options a command takes, besides those that all take.
 #[derive(Clone, Copy, PartialEq)]
@@ -84,8 +84,8 @@ pub(crate) fn georadiusbymember_ro(call: Call) -> Result {
 type Args<'a> = &'a [&'a [u8]];
 
 fn around_point<'a>(call: &mut Call<'a, '_>, query: &mut Query) -> Result<Args<'a>> {
-    query.centre = Some(("fromlonlat", parse_point(call.args[1], call.args[2])?));
-    query.set_circle(call.args[3], call.args[4])?;
+    query.centre = Some(("fromlonlat", parse_point(call.args[1], call.args[2], call.transaction.work())?));
+    query.set_circle(call.args[3], call.args[4], call.transaction.work())?;
     Ok(&call.args[5..])
 }
 
@@ -93,7 +93,7 @@ fn around_member<'a>(call: &mut Call<'a, '_>, query: &mut Query) -> Result<Args<
     // If the key is missing, Valkey does not read the radius.
     if let Some(centre) = position_of(call, call.args[1])? {
         query.centre = Some(("frommember", centre));
-        query.set_circle(call.args[2], call.args[3])?;
+        query.set_circle(call.args[2], call.args[3], call.transaction.work())?;
     }
     Ok(&call.args[4..])
 }
@@ -183,27 +183,28 @@ impl<'a> Query<'a> {
                 (self.centre, operands) = (Some(("frommember", position_of(call, name)?.unwrap_or_default())), 1);
             }
             ("fromlonlat", [longitude, latitude, ..]) if may_set_centre => {
-                (self.centre, operands) = (Some(("fromlonlat", parse_point(longitude, latitude)?)), 2);
+                let centre = parse_point(longitude, latitude, call.transaction.work())?;
+                (self.centre, operands) = (Some(("fromlonlat", centre)), 2);
             }
             ("byradius", [radius, unit, ..]) if may_set_shape => {
-                self.set_circle(radius, unit)?;
+                self.set_circle(radius, unit, call.transaction.work())?;
                 operands = 2;
             }
             ("bybox", [width, height, unit, ..]) if may_set_shape => {
-                self.set_box(width, height, unit)?;
+                self.set_box(width, height, unit, call.transaction.work())?;
                 operands = 3;
             }
             ("bypolygon", [count, coordinates @ ..]) if may_set_centre && may_set_shape && rest.len() > 1 => {
                 call.transaction.pay(coordinates.len() * ELEMENT)?;
-                operands = 1 + 2 * self.set_polygon(count, coordinates)?;
+                operands = 1 + 2 * self.set_polygon(count, coordinates, call.transaction.work())?;
             }
             _ => return Err(Error::SYNTAX),
         }
         Ok(&rest[operands..])
     }
 
-    fn set_circle(&mut self, radius: &[u8], unit: &[u8]) -> Result {
-        let radius = score::parse(radius).ok_or(Error::reply("ERR need numeric radius"))?;
+    fn set_circle(&mut self, radius: &[u8], unit: &[u8], work: &mut Work) -> Result {
+        let radius = score::parse(radius, work).ok_or(Error::reply("ERR need numeric radius"))?;
         if radius < 0.0 {
             return Err(Error::reply("ERR radius cannot be negative"));
         }
@@ -212,9 +213,9 @@ impl<'a> Query<'a> {
         Ok(())
     }
 
-    fn set_box(&mut self, width: &[u8], height: &[u8], unit: &[u8]) -> Result {
-        let width = score::parse(width).ok_or(Error::reply("ERR need numeric width"))?;
-        let height = score::parse(height).ok_or(Error::reply("ERR need numeric height"))?;
+    fn set_box(&mut self, width: &[u8], height: &[u8], unit: &[u8], work: &mut Work) -> Result {
+        let width = score::parse(width, work).ok_or(Error::reply("ERR need numeric width"))?;
+        let height = score::parse(height, work).ok_or(Error::reply("ERR need numeric height"))?;
         if width < 0.0 || height < 0.0 {
             return Err(Error::reply("ERR height or width cannot be negative"));
         }
@@ -224,12 +225,12 @@ impl<'a> Query<'a> {
     }
 
     /// Returns the number of vertices.
-    fn set_polygon(&mut self, count: &[u8], coordinates: Args) -> Result<usize> {
+    fn set_polygon(&mut self, count: &[u8], coordinates: Args, work: &mut Work) -> Result<usize> {
         let count = integer(count).ok().and_then(|count| i32::try_from(count).ok());
         let count = count.ok_or(Error::reply("ERR invalid number of vertices"))?;
         let pairs = coordinates.as_chunks().0.get(..count.max(0) as usize).filter(|pairs| pairs.len() >= 3);
         let pairs = pairs.ok_or(Error::reply("ERR GEOSEARCH BYPOLYGON must have at least 3 vertices"))?;
-        let vertices = pairs.iter().map(|[longitude, latitude]| parse_point(longitude, latitude));
+        let vertices = pairs.iter().map(|[longitude, latitude]| parse_point(longitude, latitude, work));
         let (shape, centre) = Shape::polygon(vertices.collect::<Result<_>>()?);
         (self.shape, self.centre) = (Some(("bypolygon", shape)), Some(("bypolygon", centre)));
         Ok(pairs.len())
