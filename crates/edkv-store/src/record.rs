@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use crate::effect::{Change, Kind};
+use crate::table::Slot;
 use crate::table::prefetch::{fetch_counts, fetch_shared};
 use crate::types::{Collection, Value};
 
@@ -15,6 +16,14 @@ pub(crate) const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 pub(crate) const fn allocation(bytes: usize) -> usize {
     let bytes = COUNTS_BYTES + bytes;
     bytes + if bytes < 1 << 20 { bytes / 8 } else { bytes / 12 }
+}
+
+/// About the heap bytes that a table takes for `count` strings without an expiry, whose keys and values total `bytes`.
+/// The true size also depends on the spare room in the leaves.
+pub(crate) const fn usual_memory(count: usize, bytes: usize) -> usize {
+    const HEADER_BYTES: usize = 4;
+    let unrounded = count * (COUNTS_BYTES + HEADER_BYTES + size_of::<Slot>() * 3 / 2) + bytes;
+    unrounded + unrounded / 8
 }
 
 /// The expiry of something that never expires, where times are compared.
@@ -132,14 +141,17 @@ impl Record {
         }
     }
 
-    /// The size that must not grow at the memory limit. The expiry is not counted, so that `EXPIRE` still works there.
+    /// The size that must not grow at the memory limit. Expiries are not counted, so that `EXPIRE` still works there.
+    /// Every type must count all its overhead, or a `MULTI` could exchange a value for a larger one of that type.
     pub(crate) fn data_size(&self) -> usize {
         match self {
             Self::Packed(bytes) => {
                 let Change { key, body, .. } = unpack(bytes);
-                size_of::<Self>() + key.len() + body.len()
+                usual_memory(1, key.len() + body.len())
             }
-            Self::Indexed(indexed) => self.memory_without_elements() + indexed.collection.data_size(),
+            Self::Indexed(indexed) => {
+                usual_memory(1, size_of::<Indexed>() + indexed.key.len()) + indexed.collection.data_size()
+            }
         }
     }
 }

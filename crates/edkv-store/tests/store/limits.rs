@@ -146,3 +146,31 @@ fn memory_follows_the_data_up_and_down() {
     assert!((20_000 * 10..20_000 * 13).contains(&saved), "{saved}");
     assert!(memory_after(&|key| format!("DEL {key:010}")) < 1000);
 }
+
+#[test]
+fn at_the_memory_limit_no_value_can_be_exchanged_for_one_that_takes_more_memory() {
+    type Fill = fn(usize) -> String;
+    fn repeat(start: &str, count: usize, part: fn(usize) -> String) -> String {
+        (0..count).fold(start.to_owned(), |line, i| line + &part(i))
+    }
+    let fills: [Fill; 4] = [
+        |size| format!("SETRANGE k {} v", 60 * size),
+        |size| repeat("MSET k v", size, |i| format!(" {i} v")),
+        |size| repeat("HSET k", size, |i| format!(" {i} v")),
+        |size| repeat("ZADD k", size, |i| format!(" 1 {i}")),
+    ];
+    let delete = repeat("DEL k", 500, |i| format!(" {i}"));
+    for (old, new) in fills.into_iter().flat_map(|old| fills.map(|new| (old, new))) {
+        let outcomes = [200, 400, 700, 1500, 3000].map(|size| {
+            let mut leader = Leader::new();
+            leader.run(&old(500));
+            let before = leader.store.memory();
+            leader.context.growth = Growth::Refused(OUT_OF_MEMORY);
+            let reply = leader.exec(&[&delete, &new(size)]);
+            let after = leader.store.memory();
+            assert!(after < before + before / 4, "{:.10} took {before}, and {:.10} {after}", old(1), new(1));
+            reply.starts_with("OOM")
+        });
+        assert!(!outcomes[0] && outcomes[4], "{:.10} for {:.10}: {outcomes:?}", old(1), new(1));
+    }
+}

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use super::tree::Tree;
 use crate::effect::Change;
-use crate::record::{NEVER, Record, unpack};
+use crate::record::{NEVER, Record, unpack, usual_memory};
 use crate::table::{Hasher, Table};
 
 /// A clone shares both indexes with the original, and an edit copies only the shared nodes on its path.
@@ -96,9 +96,9 @@ impl SortedSet {
         self.by_name.memory() + self.by_score.memory()
     }
 
-    /// The bytes of the names and scores. Moving a member, or changing its expiry, leaves this the same.
+    /// An estimate of [`Self::memory`]. Moving a member, or changing its expiry, leaves this the same.
     pub(crate) fn data_size(&self) -> usize {
-        self.name_bytes + self.len() * size_of::<f64>()
+        usual_memory(self.len(), self.name_bytes + self.len() * size_of::<f64>()) + self.by_score.memory()
     }
 
     pub(crate) fn records(&self) -> &Table {
