@@ -131,6 +131,7 @@ impl Store {
         for (index, effect) in effects.take_while(|&(index, _)| Some(index) != first_left) {
             self.feed.commit(index, effect, &mut garbage);
         }
+        self.feed.trim(&mut garbage);
         Ok((garbage, first_left))
     }
 
@@ -257,9 +258,10 @@ impl Store {
         &self.feed
     }
 
-    /// Stops the feed from growing while the node `is_full`. It then drops changes sooner than its setting says.
-    pub fn limit_feed(&mut self, is_full: bool) {
-        self.feed.note_memory(is_full);
+    /// While the node is full, `part` is this feed's part of the node's memory. The feed then stops growing, and the next
+    /// [`Self::commit_all`], even of no effects, shrinks it to `part`. Otherwise a feed exceeds its setting by up to one entry.
+    pub fn limit_feed(&mut self, part: Option<usize>) {
+        self.feed.limit(part);
     }
 
     /// Starts to watch `key`.

@@ -37,7 +37,8 @@ pub struct Usage {
 pub struct Budget {
     /// How many more bytes the node's keys may take.
     pub free_for_keys: u64,
-    /// The most that a leader lets its shard's feed keep, whatever `feed.keep` says.
+    /// The most that a leader lets its shard's feed keep, whatever `feed.keep` says. On a full node, also the most
+    /// that any feed holds.
     pub feed: u64,
     /// A write that would raise [`Usage::window`] above this is blocked.
     pub window: Option<u64>,

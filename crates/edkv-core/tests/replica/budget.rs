@@ -137,3 +137,23 @@ fn a_follower_whose_disk_has_hung_delays_no_snapshot_for_another() {
     group.set_target(&[0, 1, 3], &[2]);
     assert!(group.voters().contains(&3));
 }
+
+/// A full node takes no new keys, so no later change would ever push the large one out of the feed.
+#[test]
+fn on_a_full_node_an_idle_feed_shrinks_to_its_part() {
+    let mut group = Group::new();
+    for shard in &mut group.shards {
+        shard.set_cluster_version(edkv_wire::Version::SECOND);
+        shard.configure_feed(edkv_store::FeedSetting { keep: 1000, version: 1 });
+    }
+    group.wait();
+    group.set(0, b"k", &LARGE).unwrap();
+    group.set(0, b"k", b"v").unwrap();
+    group.wait();
+    assert!(group.shards[..3].iter().all(|shard| shard.usage().keys > 100_000));
+
+    let full = Budget { free_for_keys: 0, feed: 1000, ..Budget::default() };
+    group.shards.iter_mut().for_each(|shard| shard.set_budget(full));
+    group.wait();
+    assert!(group.shards[..3].iter().all(|shard| shard.usage().keys < 20_000));
+}

@@ -148,9 +148,9 @@ impl Feed {
         self.bytes + unused + self.arriving.capacity() + self.blocks.len() * allocation(size_of::<Block>())
     }
 
-    /// While the node `is_full`, old changes make room for new ones even if the feed is within its setting.
-    pub(crate) fn note_memory(&mut self, is_full: bool) {
-        self.ceiling = is_full.then(|| self.ceiling.unwrap_or(self.bytes + GRACE_BYTES));
+    /// See [`Store::limit_feed`](crate::Store::limit_feed).
+    pub(crate) fn limit(&mut self, part: Option<usize>) {
+        self.ceiling = part.map(|part| self.ceiling.unwrap_or(self.bytes + GRACE_BYTES).min(part));
     }
 
     /// Takes in the next committed effect.
@@ -204,7 +204,8 @@ impl Feed {
         (block.last, self.bytes) = (last, self.bytes + block.entries.len() - before);
     }
 
-    fn trim(&mut self, garbage: &mut Garbage) {
+    /// Drops the oldest blocks that the setting does not need, or that exceed the ceiling.
+    pub(crate) fn trim(&mut self, garbage: &mut Garbage) {
         while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
             (self.bytes - oldest.entries.len()) as u64 >= self.setting.keep
                 || self.ceiling.is_some_and(|ceiling| self.bytes > ceiling)

@@ -179,9 +179,9 @@ fn a_full_node_stops_the_feed_growing_and_still_shows_the_newest_changes() {
         leader.store.memory()
     };
     let before = overwrite(&mut leader);
-    leader.store.limit_feed(true);
+    leader.store.limit_feed(Some(1 << 30));
     assert!(overwrite(&mut leader).abs_diff(before) < 70 << 10);
-    leader.store.limit_feed(false);
+    leader.store.limit_feed(None);
     assert!(overwrite(&mut leader) > before + 900_000);
 }
 
