@@ -206,3 +206,17 @@ fn a_reply_has_bounded_work_and_ends_inside_an_entry_only_if_that_entry_alone_is
     assert_eq!(fitting(&mut leader, &fields("heavy"), Work::LIMIT), Ok(6000));
     assert!(fitting(&mut leader, &fields(&"k".repeat(60_000)), Work::LIMIT).is_err_and(|part| part > 100));
 }
+
+#[test]
+fn an_element_that_a_command_names_twice_is_removed_once() {
+    let mut leader = keeping(1 << 20);
+    leader.exec(&["HSET h f 1 g 1", "ZADD z 1 a 1 b", "ED.ZADD z PX 10 1 expired"]);
+    leader.commit_all();
+    leader.context.now_ms += 11;
+    for line in ["HDEL h f f", "ZREM z a a", "ZMSCORE z expired expired"] {
+        let id = leader.store.feed().end();
+        leader.run(line);
+        leader.commit_all();
+        assert_eq!(ids_after(&leader.store, id).map(|ids| ids.len()), Some(1), "{line}");
+    }
+}

@@ -64,10 +64,10 @@ fn edit<'a>(call: &mut Call, edits: impl IntoIterator<Item = Field<'a>>) -> Resu
     let record = hash(call)?;
     let (old, expires_at) = (fields_of(record.as_ref())?, record.as_ref().and_then(Record::expires_at));
     let old_len = old.len();
-    let mut body = Vec::new();
+    let (mut body, mut removed) = (Vec::new(), BTreeSet::new());
     for edit in edits {
         call.transaction.pay(4 * edit.name.len())?;
-        if edit.value.is_some() || old.get(edit.name).is_some() {
+        if edit.value.is_some() || (old.get(edit.name).is_some() && removed.insert(edit.name)) {
             check_sizes(edit.name, edit.value.unwrap_or_default().len())?;
             encode(&edit, &mut body);
         }

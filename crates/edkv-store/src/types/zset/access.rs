@@ -12,6 +12,7 @@
 //! A command that finds over [`MAX_EXPIRED`] waits for the leader's background expiry. A set in which every member has
 //! expired is an expired key, and one change deletes it.
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::LazyLock;
 
@@ -56,18 +57,18 @@ pub(super) fn open_members<'a>(
     key: &[u8],
     names: impl IntoIterator<Item = &'a [u8]>,
 ) -> Result<OpenSet> {
-    let (set, now_ms, mut expired) = (peek(transaction, key)?, transaction.now_ms(), Vec::new());
+    let (set, now_ms, mut expired) = (peek(transaction, key)?, transaction.now_ms(), BTreeSet::new());
     for name in names {
         transaction.pay(if set.len() == 0 { work::ELEMENT } else { 2 * work::lookup(name) })?;
-        if set.expiries().0 < now_ms {
-            expired.extend(set.get(name).filter(|member| member.is_expired(now_ms)));
+        if set.expiries().0 < now_ms && set.get(name).is_some_and(|member| member.is_expired(now_ms)) {
+            expired.insert(name);
         }
     }
     if expired.is_empty() {
         return Ok(set);
     }
     drop(set);
-    remove(transaction, key, &expired)?;
+    write(transaction, key, expired.into_iter().map(Edit::remove))?;
     peek(transaction, key)
 }
 
