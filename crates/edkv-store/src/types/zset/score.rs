@@ -45,10 +45,16 @@ pub(crate) fn format(score: f64) -> String {
     } else if score.fract() == 0.0 && score.abs() <= MAX_PLAIN_INTEGER {
         return (score as i64).to_string();
     }
-    let (sign, (digits, last_digit)) = (if score < 0.0 { "-" } else { "" }, shortest_digits(score.abs()));
+    // The standard library is twenty times slower on some numbers than on others, and a client could fill a set with those.
+    let mut buffer = zmij::Buffer::new();
+    let shortest = buffer.format_finite(score);
+    if (1e-3..1e4).contains(&score.abs()) {
+        return shortest.into();
+    }
+    let (sign, (digits, last_digit)) = (if score < 0.0 { "-" } else { "" }, significant_digits(shortest));
     let exponent = last_digit + digits.len() as i32 - 1;
     let zeros = |count: i32| "0".repeat(count as usize);
-    if !((-6..8).contains(&last_digit) || (last_digit < 0 && exponent.abs() < 4)) {
+    if !(-6..8).contains(&last_digit) {
         let (first, rest) = digits.split_at(1);
         format!("{sign}{first}{}{rest}e{exponent:+}", if rest.is_empty() { "" } else { "." })
     } else if last_digit >= 0 {
@@ -56,22 +62,18 @@ pub(crate) fn format(score: f64) -> String {
     } else if exponent < 0 {
         [sign, "0.", &zeros(-exponent - 1), &digits].concat()
     } else {
-        let (whole, fraction) = digits.split_at(exponent as usize + 1);
-        [sign, whole, ".", fraction].concat()
+        shortest.into()
     }
 }
 
-/// The digits of a finite, positive number, and the power of ten of the last digit. The standard library is twenty times
-/// slower on some numbers than on others, and a client could fill a set with those.
-fn shortest_digits(number: f64) -> (String, i32) {
-    let mut buffer = zmij::Buffer::new();
-    let text = buffer.format_finite(number);
+/// The digits of a printed number without the zeros at either end, and the power of ten of the last digit.
+fn significant_digits(text: &str) -> (String, i32) {
     let (mantissa, exponent) = text.split_once('e').unwrap_or((text, "0"));
     let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
     let all = [whole, fraction].concat();
     let trailing_zeros = all.len() - all.trim_end_matches('0').len();
     let exponent: i32 = exponent.parse().expect("an exponent is a number");
-    (all.trim_matches('0').into(), exponent - fraction.len() as i32 + trailing_zeros as i32)
+    (all.trim_matches(['-', '0']).into(), exponent - fraction.len() as i32 + trailing_zeros as i32)
 }
 
 pub(super) fn write_score(out: &mut Writer, score: Option<f64>) {
@@ -140,7 +142,7 @@ mod tests {
             for score in [ordinary, f64::from_bits(random.u64(..))].into_iter().filter(|it| it.is_finite()) {
                 assert_eq!(format(score).parse(), Ok(score));
                 let fewest = mantissa(format!("{score:e}").as_bytes()).filter(u8::is_ascii_digit).count();
-                assert_eq!(shortest_digits(score.abs()).0.len(), fewest);
+                assert!(score.fract() == 0.0 || significant_digits(&format(score)).0.len() == fewest);
             }
         }
     }
