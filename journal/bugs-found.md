@@ -1117,6 +1117,34 @@ Found by reading. Held by `sighup_does_not_kill_a_node` and `a_node_serves_altho
 Found by reading. Held by `a_new_cluster_starts_at_the_newest_version_that_all_its_nodes_have`, `a_recovery_that_undoes_the_finalizing_does_not_invite_a_rollback` and
 `the_previous_build_stops_at_a_finalized_cluster_with_sorted_sets`.
 
+## Work: numbers that are slow to read or print
+
+A number that lies almost halfway between two floats, with a large exponent, takes 7 to 27 µs to parse, against 15 ns for most. Every argument was charged the same. One `ZADD`, `GEOADD`, `ZUNION` or `GEOSEARCH` full of
+such numbers held its shard for 1.4 to 1.9 s, and caused an election. So did a `ZRANGE` of 100,000 scores that take 3 µs each to print. The costs had been measured only with ordinary numbers.
+The parser now takes the command's `Work`, and scores are printed with `zmij`. Rounding long numbers to 19 digits would have been simpler, but sometimes gives another score than Valkey's.
+
+Found by reading, and reproduced on a cluster. Held by `numbers_that_are_slow_to_read_are_paid_for`. No test holds the printing, since only a time shows it.
+
+## Memory: exchanging a string for a sorted set at the limit
+
+A full node allows a write that does not grow the data, but counted a member as its name and score, without its 120 bytes of indexes. Each `MULTI` that deleted a string of 200 kB and added 15,000 members gained 1.7 MB.
+A node with a `max_memory` of 256 MiB reached 652 MiB. Every type now counts its overhead. A full disk uses the same measure, so there a set can be exchanged for a string that is longer on disk.
+
+Found by reading, and reproduced on a cluster. Held by `at_the_memory_limit_no_value_can_be_exchanged_for_one_that_takes_more_memory`.
+
+## Feed: an empty node was out of memory for ever
+
+A feed keeps whole entries, so it can exceed its part of memory by one entry, and only newer changes pushed an entry out. After a `SET` and a `DEL` of 4 MB in each of 64 shards, the feeds filled nodes of 256 MiB.
+With no key to delete or overwrite, no newer change could come, and every write got `OOM`. On a full node, each feed now shrinks to its part at once.
+
+Found by reading, and reproduced on a cluster. Held by `on_a_full_node_an_idle_feed_shrinks_to_its_part`.
+
+## Feed: one removal shown twice
+
+`HDEL h f f` gave two `hdel` changes, and a command that named an expired member twice gave two `zrem`. A copy stayed right.
+
+Found by reading, and reproduced on a cluster. Held by `an_element_that_a_command_names_twice_is_removed_once`.
+
 ## Not fixed: rare seeds in which the rule for stalls misjudges
 
 No answer was wrong in these. The seeds have shifted since.

@@ -143,7 +143,10 @@ class ShardCopy(dict[bytes, Record]):
 
 @dataclass(frozen=True)
 class Changes:
-    """The next changes of a shard, in order. There is at least one, and a `MULTI` is never split."""
+    """The next changes of a shard, in order. There is at least one.
+
+    A `MULTI` arrives whole, unless its changes exceed the node's limit on one reply (see docs/guide/feed.md).
+    """
 
     shard: int
     changes: list[Change]

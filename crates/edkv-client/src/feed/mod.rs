@@ -34,7 +34,8 @@ const MAX_SNAPSHOTS: usize = 4;
 /// What [`Feed::next`] gives. No failover can erase anything in an event.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// The next changes of a shard, in order. There is at least one, and a `MULTI` is never split.
+    /// The next changes of a shard, in order. There is at least one, and a `MULTI` arrives whole, unless its changes
+    /// exceed the node's limit on one reply (see `docs/guide/feed.md`).
     Changes {
         /// The shard.
         shard: u32,
