@@ -120,6 +120,11 @@ impl Progress {
         self.sent < log.base().index
     }
 
+    /// Whether the follower holds all that it was sent, and has yet to flush some of that.
+    pub(super) fn is_only_flushing(&self) -> bool {
+        self.held >= self.sent && self.flushed < self.held
+    }
+
     pub(super) fn is_awaiting_snapshot(&self) -> bool {
         self.transfer.is_some_and(|transfer| !transfer.arrived)
     }

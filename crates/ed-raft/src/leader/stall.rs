@@ -105,7 +105,7 @@ impl Inquiry {
 }
 
 impl Reported {
-    /// Stops counting the bytes received so far as progress, because the entries must be sent again.
+    /// Stops counting the bytes received so far as progress, because the entries must be sent again, or none were sent.
     pub(super) fn discount(&mut self) {
         self.baseline = u64::MAX;
     }
@@ -140,7 +140,7 @@ impl Leader {
         }
 
         let is_draining = self.probes_moved(core, now) >= FAIR_PROBES && commit_wait < lease * LEASES_TO_DRAIN;
-        let are_links_idle = self.quorum_value(core, true, |it| Some(it.held >= it.sent && it.flushed < it.held));
+        let are_links_idle = self.quorum_value(core, true, |it| Some(it.is_only_flushing()));
         let inquiry = self.stall.inquiry.get_or_insert(Inquiry::begin(now));
         inquiry.note_links(now, are_links_idle == Some(true));
         if commit_wait >= lease * LEASES_BEFORE_ASKING {
@@ -172,13 +172,20 @@ impl Leader {
             let spent = now - inquiry.moved_at;
             let expected = enough as f64 * spent.div_duration_f64(lease * LEASES_OF_ASKING);
             inquiry.has_lagged |= has_passed && spent >= lease && (inquiry.moved as f64) < expected;
-            inquiry.has_lagged && has_passed
+            inquiry.has_lagged && has_passed && now - inquiry.slow_commit_at < lease
         });
-        // The followers that have been sent most stay ahead for as long as they respond.
-        let rank = |it: &Progress| (it.answered.is_some_and(|round| now - round.sent < lease), it.sent, it.round_trip);
-        let own = (true, Index(u64::MAX), Duration::ZERO);
-        let least = is_in_danger.then(|| self.quorum_value(core, own, |it| Some(rank(it)))).flatten();
-        self.followers.values_mut().for_each(|it| it.is_left_behind = Some(rank(it)) < least);
+        // The followers that have been sent most stay ahead, for as long as they respond and their disks keep up.
+        let can_take =
+            |it: &Progress| it.answered.is_some_and(|round| now - round.sent < lease) && !it.is_only_flushing();
+        let rank = |it: &Progress| (can_take(it), it.sent, it.round_trip);
+        // The leader counts towards the quorum only for what it has flushed.
+        let own = (core.disk.flushed() == core.log.last().index, Index(u64::MAX), Duration::ZERO);
+        let least =
+            self.quorum_value(core, own, |it| Some(rank(it))).filter(|&(can_take, ..)| is_in_danger && can_take);
+        for progress in self.followers.values_mut() {
+            progress.is_left_behind = Some(rank(progress)) < least;
+            progress.reported.iter_mut().filter(|_| progress.is_left_behind).for_each(Reported::discount);
+        }
     }
 
     /// The probation that applies if the leader loses its term now. A slow link can also end the lease before an
