@@ -95,8 +95,9 @@ impl City<'_> {
                 // Both claims are durable, so it is safe to tell the driver and the rider.
                 println!("{dispatcher}: rider {rider} rides with {driver}");
                 matched.push(rider);
-                self.claim(&fare_key, &(500 + rider).to_string(), Put::default()).await?;
             }
+            // The dispatcher that lost writes the fare too, in case the winner has died since the match.
+            self.claim(&fare_key, &(500 + rider).to_string(), Put::default()).await?;
             self.until_durable(async |scope| scope.del_if_equal(&driver, &token).await).await?;
         }
         Ok(matched)
@@ -161,16 +162,17 @@ impl City<'_> {
 
     fn new_fares(&self, event: Event, charged: &[String]) -> Vec<(String, Vec<u8>)> {
         let prefix = format!("{}:fare:", self.name);
-        let fare = |key| String::from_utf8(key).ok().filter(|key| key.starts_with(&prefix));
+        // A snapshot has old fares as well as new ones, and after a restore from a backup, a fare can be written again.
+        let fare = |key| String::from_utf8(key).ok().filter(|key| key.starts_with(&prefix) && !charged.contains(key));
         match event {
             Event::Changes { changes, .. } => Vec::from_iter(changes.into_iter().filter_map(|it| match it.edit {
                 Edit::Set { value, .. } => Some((fare(it.key)?, value)),
                 _ => None,
             })),
-            // A snapshot stands for changes that billing has not seen, and has old fares as well as new ones.
+            // A snapshot stands for changes that billing has not seen.
             Event::Snapshot { keys, .. } => {
                 Vec::from_iter(keys.records.into_iter().filter_map(|(key, it)| match it.value {
-                    Value::String(cents) => Some((fare(key).filter(|fare| !charged.contains(fare))?, cents)),
+                    Value::String(cents) => Some((fare(key)?, cents)),
                     _ => None,
                 }))
             }

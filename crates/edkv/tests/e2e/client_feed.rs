@@ -86,6 +86,16 @@ async fn the_example_matches_and_charges_each_rider_once_through_a_crash() -> Re
     Ok(())
 }
 
+#[tokio::test]
+async fn the_example_charges_a_rider_whose_dispatcher_died_after_the_match() -> Result<()> {
+    let cluster = start(with_feed(small()))?;
+    connect(&cluster).await?.put("city:rider:0", "city:driver:3 by west").await?;
+    let seed = address(&cluster, "b0");
+    let totals = tokio::time::timeout(Duration::from_secs(60), dispatch::run(&seed, "city", 1)).await??;
+    assert_eq!((totals.matched, totals.charged), (vec![], vec!["city:fare:0".to_owned()]));
+    Ok(())
+}
+
 fn churned_keys() -> impl Iterator<Item = String> {
     (0..TAGS).flat_map(|tag| (0..KEYS_PER_TAG).map(move |key| format!("{{{tag}}}{key}")))
 }
