@@ -1158,3 +1158,25 @@ No answer was wrong in these. The seeds have shifted since.
 - **The full form of `greedy`** (3 replicas, a release build shortly before `9bf0ab6e`, a shared machine) failed "While memory is full, only puts are refused": 28,690 of 9,061,501 calls. The one that it printed was a put that
   waited 5 s and got "the window is full" instead of `OOM`. The promises were kept, no election was held, and the peak was 2,446 MiB of 4,096. Not traced.
 - **`node` seed 37,776 at `9bf0ab6e`, `planned`.** A rolling restart with flushes of 80 ms cut an epoch, though no put was lost. Not traced. It resembles the duel of slow disks above, which is therefore not wholly fixed.
+
+## Clients: two syncs that succeeded after a loss
+
+- **A durable write that was lost did not fail its scope, in Rust.** A scope took `LOST` from `put_if_equal` with `durable` for an ordinary failure, which the caller had seen. With no other
+  operation on that shard, the next sync had no receipt to ask about, and succeeded, though a scope that has met a loss must fail for good. Python failed the sync, but as `Unknown`. Both now
+  record the cut. Held by the scenario "after a durable write that is lost every sync is lost".
+- **asyncio's sync missed a task that had just been created.** After `create_task(scope.put(...))`, the put has not run, so `await scope.sync()` returned at once. Against a partitioned
+  leader the put was then acknowledged and lost. The scenarios' driver yields after each task, which hid this. A sync now lets new tasks start before it looks for operations in flight.
+  Held by `test_a_sync_covers_the_write_of_a_task_that_has_not_run_yet`.
+
+## Clients: a snapshot never ended while a key was renamed back and forth
+
+A snapshot reads the target of a `copy` again if the source was inexact, and a key that was read again counted as inexact for the whole round, which includes a sync. So two keys that were renamed
+to each other every 3 ms caused rounds for ever, with no error, and four such shards would have stopped every other shard's snapshot. Now each read is applied at its receipt's index, as
+expiries already were, and a key is exact from its last read on. The same snapshot takes 10 to 30 ms. Held by the scenario "a snapshot ends though a value is renamed back and forth all the time".
+
+**Not fixed:** a value that moves to a new name within every round trip, for ever, can still keep a snapshot from ending.
+
+## The dispatch example could leave a trip without a fare
+
+Only the dispatcher that won a rider wrote the fare. If it died after the match, the second delivery of the request found the rider taken, and nobody was charged. Now both write the fare, with `NX`.
+Held by `the_example_charges_a_rider_whose_dispatcher_died_after_the_match`. Billing also skipped charged fares only in snapshots, and would have charged a fare that was written again after a restore.

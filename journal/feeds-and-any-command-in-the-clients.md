@@ -24,8 +24,8 @@ value after a new one. So the reader builds the shard in memory, replays into th
 
 The plain recipe (scan, sync, replay, and start over on a `copy`) had two faults.
 
-- **A shard with steady `RENAME`s would never finish.** Now only the target of a copy is read again, in a round that takes about one sync. Keys that are renamed to each other
-  in every round still keep the reader waiting.
+- **A shard with steady `RENAME`s would never finish.** Now only the target of a copy is read again, in a round that takes about one sync. Keys that were renamed to each other
+  in every round still kept the reader waiting, until every read was [applied at its receipt's index](bugs-found.md#clients-a-snapshot-never-ended-while-a-key-was-renamed-back-and-forth).
 - **An expiry could be wrong.** Removing a hash's last field deletes the key with its expiry, and the feed has no `del` for that. In the replay a scanned hash can be
   empty when the real one was not, and the reverse. So the expiry is read after the fields, with a receipt, and applied at that index of the replay.
 

@@ -5,6 +5,8 @@ import time
 import unittest
 from unittest import mock
 
+import redis
+
 import edkv
 from edkv._threads import in_parallel
 
@@ -12,7 +14,7 @@ from edkv._threads import in_parallel
 class OneShard:
     """A fake pool. Each node is named by a letter, which is also the node's address. The first node leads.
 
-    A delete is never answered.
+    A delete is never answered, and every sync reports a loss.
     """
 
     nodes = "abc"
@@ -22,6 +24,8 @@ class OneShard:
             await asyncio.Event().wait()
         if questions[0][0] == b"ED.SET":
             return [[b"OK", b"f-0-1-1"]]
+        if questions[0][0] == b"ED.SYNC":
+            return [redis.ResponseError("LOST 1 0 f-0-2-1 words", status_code="LOST")]
         ids = [node.encode() for node in self.nodes]
         return [[[node, node, node] for node in ids], [[0, 0, 0, 1, ids[0], b"a", ids]]]
 
@@ -57,3 +61,13 @@ class Cancellation(unittest.IsolatedAsyncioTestCase):
         for attempt in (sync, scope.sync()):
             with self.assertRaises(edkv.Unknown):
                 await attempt
+
+
+class Tasks(unittest.IsolatedAsyncioTestCase):
+    async def test_a_sync_covers_the_write_of_a_task_that_has_not_run_yet(self):
+        with mock.patch("edkv._client.Pool", return_value=OneShard()):
+            scope = (await edkv.AsyncClient("a:1")).scope()
+        put = asyncio.create_task(scope.put("key", "1"))
+        with self.assertRaises(edkv.Lost):
+            await scope.sync()
+        await put

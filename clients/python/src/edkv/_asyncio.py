@@ -74,6 +74,9 @@ class Asyncio:
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
+    async def start_new_tasks(self) -> None:
+        await asyncio.sleep(0)
+
     async def in_parallel(self, work: Callable[[T], Work], items: Sequence[T]) -> None:
         if len(items) == 1:
             return await work(items[0])

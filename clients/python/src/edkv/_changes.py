@@ -111,8 +111,8 @@ class ShardCopy(dict[bytes, Record]):
 
     def apply(self, change: Change) -> None:
         """Applies the shard's next change."""
-        # While a snapshot is being made, a key may be ahead of the change, and so be missing or of another type. The
-        # change wins, and the later changes put the key right.
+        # While a snapshot is being made, a key may be missing or of another type. The change wins, and a later read or
+        # change puts the key right.
         key, record = change.key, self.get(change.key)
         match change.op:
             case "set":

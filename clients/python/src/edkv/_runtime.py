@@ -51,6 +51,9 @@ class Runtime(Protocol):
 
     async def sleep(self, seconds: float) -> None: ...
 
+    async def start_new_tasks(self) -> None:
+        """Lets every task that has been created run up to its first wait."""
+
     async def in_parallel(self, work: Callable[[T], Work], items: Sequence[T]) -> None:
         """Runs `work` on every item in parallel, and then raises the first error, if any."""
 

@@ -82,16 +82,21 @@ class AsyncScope(WriteCommands):
                 sync.result()
             self._state.forget_through(planned_at)
 
-    async def _wait_for_operations(self) -> list[InFlight]:
+    async def _wait_for_operations(self) -> set[InFlight]:
         """Waits for the operations that are in flight now, and returns them."""
-        ended = self._client._runtime.semaphore(0)
+        runtime = self._client._runtime
         with self._lock:
-            earlier = list(self._state.in_flight)
-            for operation in earlier:
+            earlier = set(self._state.in_flight)
+        # A call that has just been passed to `create_task` has not run yet, but its caller counts it as begun.
+        await runtime.start_new_tasks()
+        ended = runtime.semaphore(0)
+        with self._lock:
+            in_flight = set(self._state.in_flight)
+            for operation in in_flight:
                 operation.on_end.append(ended.release)
-        for _ in earlier:
+        for _ in in_flight:
             await ended.acquire()
-        return earlier
+        return earlier | in_flight
 
     async def _judge_operations_after_cuts(self) -> None:
         """Asks for the fate of each undecided operation. A sync reports only the first cut, and nothing on later
@@ -130,6 +135,10 @@ class AsyncScope(WriteCommands):
             self._state.in_flight.add(operation)
         try:
             yield
+        except Lost as lost:
+            with self._lock:
+                self._state.note_loss(lost.losses[0])
+            raise
         except BaseException as error:
             operation.failure = error if writes or marks else None
             # Any other exception, even Ctrl-C or a cancellation, may have been raised after the write was sent.

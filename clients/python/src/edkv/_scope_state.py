@@ -55,6 +55,10 @@ class ScopeState:
     def note_mark(self, receipt: Receipt) -> None:
         self._lower_start(receipt).marked = True
 
+    def note_loss(self, loss: Loss) -> None:
+        """Records that a durable operation was lost."""
+        self.cut(replace(loss.resume, epoch=loss.epoch), loss)
+
     def _lower_start(self, receipt: Receipt) -> Start:
         self.now += 1
         start = self.starts.setdefault(receipt.shard, Start(receipt))

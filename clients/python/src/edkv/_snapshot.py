@@ -4,19 +4,17 @@ A scan sees each key at a different moment, and may see puts that will be lost. 
 
 1. Note the feed's durable end, mark the shard, and read every key.
 2. Sync from the mark, which makes all that was read durable. Start over if the leader has changed.
-3. Apply the feed from the noted place up to the sync. A change says what a key or an element became, so it does no harm
-   where the scan had already seen it.
+3. Replay the feed from the noted place up to the sync, and apply each read at its receipt's index. A key is exact from
+   its last read on.
 
-Two things in the feed depend on what a key held before, which the scan may not have seen:
-
-- A `copy` takes its source's value. So its target is read again, in another round of the same steps.
-- Removing the last element ends the key's expiry. So the expiry is read last, and applied at its receipt's index.
+A `copy` takes its source's value, which may not be exact yet. Its target is then read again, in another round of the
+same steps. Removing the last element of a half-read key ends the key's expiry, so the expiry is read last.
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._call import Call
 from ._changes import Cursor, Record, ShardCopy
@@ -32,7 +30,7 @@ KEYS_AT_ONCE = 200
 ELEMENTS_AT_ONCE = 1000
 
 Read = tuple[str, bytes]
-"""The next read of one key: a command, and the cursor if the command is a scan."""
+"""The next read of one key: a command, and a scan's cursor. The first read of a value has the cursor 0."""
 EXPIRY: Read = ("PEXPIRETIME", b"")
 AFTER_WRONG_TYPE: dict[str, Read] = {"ED.GET": ("HSCAN", b"0"), "HSCAN": ("ZSCAN", b"0"), "ZSCAN": EXPIRY}
 """A key's type is found by trying each in turn. If none fits, the key has been replaced, and the feed has its value."""
@@ -47,27 +45,41 @@ async def take_snapshot(client: "AsyncClient", shard: int) -> tuple[ShardCopy, C
                 return attempt.copy, attempt.cursor
 
 
+class Found(NamedTuple):
+    """The reply to one read of `key`, which is of the log index `log_index`."""
+
+    log_index: int
+    key: bytes
+    read: Read
+    reply: Any
+
+
 class Attempt:
     def __init__(self, client: "AsyncClient", cursor: Cursor) -> None:
         self._client, self.copy = client, ShardCopy()
         self.cursor = cursor
         """The last change that has been applied to `copy`."""
-        self._expiries: list[tuple[int, bytes, int]] = []
-        """The expiries that have been read and not yet applied, each after the log index at which it was read."""
+        self._found: list[Found] = []
+        """The reads that have not been applied to `copy` yet."""
+        self._copied: set[bytes] = set()
+        """The keys of `copy` that got their values from an inexact key, and have not been read since."""
+        self._half_read: set[bytes] = set()
+        """The keys of `copy` that have had only some of their reads."""
 
     async def run(self) -> bool:
         """Returns False if the leader has changed, which a scan's cursor may not survive."""
         mark = await self._client.mark(self.cursor.stream)
         await self._read_every_key()
-        read_again = None
+        is_first_round = True
         while True:
             synced = await self._client.sync(mark)
             if synced.epoch != mark.epoch:
                 return False
-            read_again = await self._replay(synced.index, read_again)
-            if not read_again:
+            await self._replay(synced.index, is_first_round)
+            if not self._copied:
                 return True
-            await self._read(read_again)
+            await self._read(self._copied)
+            is_first_round = False
 
     async def _read_every_key(self) -> None:
         cursor = b"0"
@@ -79,60 +91,61 @@ class Attempt:
                 return
 
     async def _read(self, keys: Iterable[bytes]) -> None:
-        """Replaces the copy's records of `keys`. The keys' reads are pipelined."""
-        reads: dict[bytes, Read] = dict.fromkeys(sorted(keys), ("ED.GET", b""))
-        for key in reads:
-            self.copy.pop(key, None)
+        """Reads `keys` completely. The keys' reads are pipelined."""
+        reads: dict[bytes, Read] = dict.fromkeys(sorted(keys), ("ED.GET", b"0"))
         while reads:
             calls = {key: _call(key, *read) for key, read in reads.items()}
             await self._client._router.run(list(calls.values()))
             for key, call in calls.items():
-                command, _ = reads.pop(key)
+                command, _ = read = reads.pop(key)
                 if isinstance(call.outcome, Rejected) and str(call.outcome).startswith("WRONGTYPE"):
                     reads[key] = AFTER_WRONG_TYPE[command]
-                elif following := self._store(key, command, call.result()):
-                    reads[key] = following
+                    continue
+                answer = call.result()
+                self._found.append(Found(answer.receipt.index, key, read, answer.value))
+                if read != EXPIRY:
+                    cursor = b"0" if command == "ED.GET" else answer.value[0]
+                    reads[key] = EXPIRY if cursor == b"0" else (command, cursor)
 
-    def _store(self, key: bytes, command: str, answer: Answer[Any]) -> Read | None:
-        """Keeps what a read found, and returns the key's next read, if any."""
-        if command == "PEXPIRETIME":
-            self._expiries.append((answer.receipt.index, key, answer.value))
-            return None
-        if command == "ED.GET":
-            if answer.value is not None:
-                self.copy[key] = Record("string", answer.value)
-            return EXPIRY
-        cursor, words = answer.value
-        if words and command == "HSCAN":
-            self.copy._elements(key, "hash").update(zip(words[::2], words[1::2]))
-        elif words:
-            self.copy._elements(key, "zset").update(scored(words))
-        return EXPIRY if cursor == b"0" else (command, cursor)
+    async def _replay(self, index: int, is_first_round: bool) -> None:
+        """Applies the reads, and the feed at least up to `index`.
 
-    async def _replay(self, index: int, inexact: Collection[bytes] | None) -> set[bytes]:
-        """Applies the feed at least up to `index`. The keys that were just read are `inexact`, or if None, all keys.
-
-        Returns the keys that got their values from an inexact key.
+        In the first round, any key may be one that the scan has missed, and so is inexact.
         """
-        copied: set[bytes] = set()
-        self._expiries.sort(reverse=True)
+        # The sort is stable, so reads at one index stay in order.
+        self._found.sort(key=lambda found: found.log_index)
+        self._found.reverse()
         while changes := await self._client._changes_after(self.cursor, blocks=False):
             for change in changes:
-                self._apply_expiries_before(change.id.log_index)
-                if change.op == "copy" and (change.source in copied or inexact is None or change.source in inexact):
-                    copied.add(change.key)
+                self._apply_reads_before(change.id.log_index)
+                if change.op == "copy":
+                    is_inexact = is_first_round or change.source in self._copied or change.source in self._half_read
+                    (self._copied.add if is_inexact else self._copied.discard)(change.key)
                 self.copy.apply(change)
             self.cursor = self.cursor._replace(id=changes[-1].id)
             if self.cursor.id.log_index >= index:
                 break
-        self._apply_expiries_before(math.inf)
-        return copied
+        self._apply_reads_before(math.inf)
 
-    def _apply_expiries_before(self, index: float) -> None:
-        while self._expiries and self._expiries[-1][0] < index:
-            _, key, expires_at = self._expiries.pop()
-            if record := self.copy.get(key):
-                record.expires_at = None if expires_at < 0 else expires_at
+    def _apply_reads_before(self, index: float) -> None:
+        while self._found and self._found[-1].log_index < index:
+            _, key, (command, cursor), reply = self._found.pop()
+            if cursor == b"0":
+                self.copy.pop(key, None)
+                self._copied.discard(key)
+            self._half_read.discard(key)
+            match command, reply:
+                case "ED.GET", bytes():
+                    self.copy[key] = Record("string", reply)
+                case "HSCAN" | "ZSCAN", (following, words):
+                    if following != b"0":
+                        self._half_read.add(key)
+                    if words and command == "HSCAN":
+                        self.copy._elements(key, "hash").update(zip(words[::2], words[1::2]))
+                    elif words:
+                        self.copy._elements(key, "zset").update(scored(words))
+                case "PEXPIRETIME", _ if key in self.copy:
+                    self.copy[key].expires_at = None if reply < 0 else reply
 
 
 def _call(key: bytes, command: str, cursor: bytes) -> Call[Answer[Any]]:

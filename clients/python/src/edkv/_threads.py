@@ -71,6 +71,9 @@ class Threads:
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251 (this runtime blocks)
 
+    async def start_new_tasks(self) -> None:
+        """A blocking call begins when it is made."""
+
     async def in_parallel(self, work: Callable[[T], Work], items: Sequence[T]) -> None:
         in_parallel(lambda item: run(work(item)), items)
 

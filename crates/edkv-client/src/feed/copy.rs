@@ -38,8 +38,8 @@ impl ShardCopy {
         self.edit(change.key, change.edit);
     }
 
-    /// While a snapshot is being made, a key may be ahead of the change, and so be missing or of another type. The
-    /// change wins, and the later changes put the key right.
+    /// While a snapshot is being made, a key may be missing or of another type. The change wins, and a later read or
+    /// change puts the key right.
     pub(super) fn edit(&mut self, key: Vec<u8>, edit: Edit) {
         let old = self.records.get_mut(&key);
         let (value, expires_at) = match (edit, old) {

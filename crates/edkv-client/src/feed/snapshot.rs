@@ -4,13 +4,11 @@
 //!
 //! 1. Note the feed's durable end, mark the shard, and read every key.
 //! 2. Sync from the mark, which makes all that was read durable. Start over if the leader has changed.
-//! 3. Apply the feed from the noted place up to the sync. A change says what a key or an element became, so it does no
-//!    harm where the scan had already seen it.
+//! 3. Replay the feed from the noted place up to the sync, and apply each read at its receipt's index. A key is exact from
+//!    its last read on.
 //!
-//! Two things in the feed depend on what a key held before, which the scan may not have seen:
-//!
-//! - A `copy` takes its source's value. So its target is read again, in another round of the same steps.
-//! - Removing the last element ends the key's expiry. So the expiry is read last, and applied at its receipt's index.
+//! A `copy` takes its source's value, which may not be exact yet. Its target is then read again, in another round of the
+//! same steps. Removing the last element of a half-read key ends the key's expiry, so the expiry is read last.
 
 use std::collections::BTreeSet;
 
@@ -28,7 +26,8 @@ type Key = Vec<u8>;
 pub(super) async fn take(client: &Client, shard: u32) -> Result<(ShardCopy, Cursor), Error> {
     loop {
         let cursor = client.durable_end(shard).await?;
-        let mut attempt = Attempt { client, shard, cursor, copy: ShardCopy::default(), expiries: Vec::new() };
+        let (copy, found, copied, half_read) = Default::default();
+        let mut attempt = Attempt { client, shard, cursor, copy, found, copied, half_read };
         match attempt.run().await {
             Ok(true) => return Ok((attempt.copy, attempt.cursor)),
             Ok(false) | Err(Error::Lost(_)) => {}
@@ -43,8 +42,22 @@ struct Attempt<'a> {
     /// The last change that has been applied to `copy`.
     cursor: Cursor,
     copy: ShardCopy,
-    /// The expiries that have been read and not yet applied, each with the log index at which it was read.
-    expiries: Vec<(u64, Key, Option<u64>)>,
+    /// The reads that have not been applied to `copy` yet.
+    found: Vec<Found>,
+    /// The keys of `copy` that got their values from an inexact key, and have not been read since.
+    copied: BTreeSet<Key>,
+    /// The keys of `copy` that have had only some of their reads.
+    half_read: BTreeSet<Key>,
+}
+
+/// What one read found of `key`, at the log index `index`.
+struct Found {
+    index: u64,
+    key: Key,
+    edits: Vec<Edit>,
+    /// Whether this is the first read of the key's value, and whether more reads of the value follow.
+    is_first: bool,
+    has_more: bool,
 }
 
 /// The next read of one key. A key's type is found by trying each in turn.
@@ -60,18 +73,17 @@ impl Attempt<'_> {
     async fn run(&mut self) -> Result<bool, Error> {
         let mark = self.client.mark(&self.cursor.stream).await?.receipt;
         self.read_every_key().await?;
-        let mut read_again = None;
+        let mut is_first_round = true;
         loop {
             let synced = self.client.sync(mark).await?.receipt;
             if synced.epoch != mark.epoch {
                 return Ok(false);
             }
-            let copied = self.replay(synced.index, read_again.as_ref()).await?;
-            if copied.is_empty() {
+            self.replay(synced.index, std::mem::take(&mut is_first_round)).await?;
+            if self.copied.is_empty() {
                 return Ok(true);
             }
-            self.read(copied.iter().cloned()).await?;
-            read_again = Some(copied);
+            self.read(self.copied.clone()).await?;
         }
     }
 
@@ -87,10 +99,9 @@ impl Attempt<'_> {
         }
     }
 
-    /// Replaces the copy's records of `keys`. The keys' reads are pipelined.
+    /// Reads `keys` completely. The keys' reads are pipelined.
     async fn read(&mut self, keys: impl IntoIterator<Item = Key>) -> Result<(), Error> {
         let mut reads: Vec<_> = BTreeSet::from_iter(keys).into_iter().map(|key| (key, Read::String)).collect();
-        reads.iter().for_each(|(key, _)| drop(self.copy.records.remove(key)));
         while !reads.is_empty() {
             let calls: Vec<_> = reads.drain(..).map(|(key, read)| (self.send(&key, &read), key, read)).collect();
             for (call, key, read) in calls {
@@ -122,50 +133,51 @@ impl Attempt<'_> {
 
     /// Keeps what a read found, and returns the key's next read, if any. Gives `None` for a malformed reply.
     fn store(&mut self, key: &Key, read: Read, answer: Answer<Reply>) -> Option<Option<Read>> {
-        Some(Some(match (read, answer.value) {
-            (Read::String, Reply::Nil) => Read::Expiry,
-            (Read::String, Reply::Bulk(value)) => {
-                self.copy.edit(key.clone(), Edit::Set { value, expires_at: None });
-                Read::Expiry
-            }
+        let is_first = match &read {
+            Read::String => true,
+            Read::Fields { cursor } | Read::Members { cursor } => cursor == b"0",
+            Read::Expiry => false,
+        };
+        let (edits, next) = match (read, answer.value) {
+            (Read::String, Reply::Nil) => (Vec::new(), Some(Read::Expiry)),
+            (Read::String, Reply::Bulk(value)) => (vec![Edit::Set { value, expires_at: None }], Some(Read::Expiry)),
             (Read::Fields { .. }, reply) => {
                 let (next, words) = page(&reply)?;
-                for [field, value] in words.as_chunks().0.iter().cloned() {
-                    self.copy.edit(key.clone(), Edit::Hset { field, value });
-                }
-                next.map_or(Read::Expiry, |cursor| Read::Fields { cursor })
+                let edits = words.as_chunks().0.iter().cloned().map(|[field, value]| Edit::Hset { field, value });
+                (edits.collect(), Some(next.map_or(Read::Expiry, |cursor| Read::Fields { cursor })))
             }
             (Read::Members { .. }, reply) => {
                 let (next, words) = page(&reply)?;
-                for [member, score] in words.as_chunks().0.iter().cloned() {
-                    let score = number(&Reply::Bulk(score))?;
-                    self.copy.edit(key.clone(), Edit::Zadd { member, score, expires_at: None });
-                }
-                next.map_or(Read::Expiry, |cursor| Read::Members { cursor })
+                let edits = words.as_chunks().0.iter().cloned().map(|[member, score]| {
+                    Some(Edit::Zadd { member, score: number(&Reply::Bulk(score))?, expires_at: None })
+                });
+                (edits.collect::<Option<_>>()?, Some(next.map_or(Read::Expiry, |cursor| Read::Members { cursor })))
             }
-            (Read::Expiry, Reply::Int(time)) => {
-                self.expiries.push((answer.receipt.index, key.clone(), time.try_into().ok()));
-                return Some(None);
-            }
+            (Read::Expiry, Reply::Int(time)) => (vec![Edit::Expire { expires_at: time.try_into().ok() }], None),
             _ => return None,
-        }))
+        };
+        let has_more = matches!(next, Some(Read::Fields { .. } | Read::Members { .. }));
+        self.found.push(Found { index: answer.receipt.index, key: key.clone(), edits, is_first, has_more });
+        Some(next)
     }
 
-    /// Applies the feed at least up to `index`. The keys that were just read are `inexact`, or if `None`, all keys are.
-    /// Returns the keys that got their values from an inexact key.
-    async fn replay(&mut self, index: u64, inexact: Option<&BTreeSet<Key>>) -> Result<BTreeSet<Key>, Error> {
-        let mut copied = BTreeSet::new();
-        self.expiries.sort_by_key(|&(read_at, ..)| std::cmp::Reverse(read_at));
+    /// Applies the reads, and the feed at least up to `index`. In the first round, any key may be one that the scan has
+    /// missed, and so is inexact.
+    async fn replay(&mut self, index: u64, is_first_round: bool) -> Result<(), Error> {
+        // The sort is stable, so reads at one index stay in order.
+        self.found.sort_by_key(|found| found.index);
+        self.found.reverse();
         loop {
             let changes = self.client.changes_after(&self.cursor, false).await?;
             let Some(last) = changes.last() else { break };
             self.cursor.id = last.id;
             for change in changes {
-                self.apply_expiries_before(change.id.index);
-                if let Edit::Copy { source, .. } = &change.edit
-                    && (copied.contains(source) || inexact.is_none_or(|keys| keys.contains(source)))
-                {
-                    copied.insert(change.key.clone());
+                self.apply_reads_before(change.id.index);
+                if let Edit::Copy { source, .. } = &change.edit {
+                    match is_first_round || self.copied.contains(source) || self.half_read.contains(source) {
+                        true => self.copied.insert(change.key.clone()),
+                        false => self.copied.remove(&change.key),
+                    };
                 }
                 self.copy.apply(change);
             }
@@ -173,13 +185,21 @@ impl Attempt<'_> {
                 break;
             }
         }
-        self.apply_expiries_before(u64::MAX);
-        Ok(copied)
+        self.apply_reads_before(u64::MAX);
+        Ok(())
     }
 
-    fn apply_expiries_before(&mut self, index: u64) {
-        while let Some((_, key, expires_at)) = self.expiries.pop_if(|(read_at, ..)| *read_at < index) {
-            self.copy.edit(key, Edit::Expire { expires_at });
+    fn apply_reads_before(&mut self, index: u64) {
+        while let Some(Found { key, edits, is_first, has_more, .. }) = self.found.pop_if(|found| found.index < index) {
+            if is_first {
+                self.copy.records.remove(&key);
+                self.copied.remove(&key);
+            }
+            edits.into_iter().for_each(|edit| self.copy.edit(key.clone(), edit));
+            match has_more {
+                true => self.half_read.insert(key),
+                false => self.half_read.remove(&key),
+            };
         }
     }
 }

@@ -40,6 +40,7 @@ impl Ticket {
                 Ok(Some(receipt)) => state.note(Some(request.key().to_vec()), receipt),
                 Ok(None) => unreachable!("a scope makes only calls that earn a receipt"),
                 Err(unknown @ Error::Unknown { .. }) => state.poison(unknown.clone()),
+                Err(Error::Lost(lost)) => state.note_loss(lost.losses[0]),
                 Err(error) if needs_success(request) => {
                     failure.get_or_init(|| error.clone());
                     state.note_failure(shard);
@@ -172,7 +173,7 @@ impl Scope {
         }
         let shard = pending.shard;
         pending.observed_by(move |outcome| {
-            if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Unknown { .. })) {
+            if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Unknown { .. } | Error::Lost(_))) {
                 state.send_modify(|state| state.failure_seen(shard));
             }
         })

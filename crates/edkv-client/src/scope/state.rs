@@ -101,6 +101,11 @@ impl ScopeState {
         }
     }
 
+    /// Records that a durable operation was lost.
+    pub(super) fn note_loss(&mut self, loss: Loss) {
+        self.cut(Receipt { epoch: loss.epoch, ..loss.resume }, loss);
+    }
+
     pub(super) fn note_failure(&mut self, shard: u32) {
         *self.unseen_failures.entry(shard).or_default() += 1;
     }
