@@ -55,6 +55,9 @@ pub enum Body {
         release: Release,
         /// The member that should campaign at once. If `None`, any member may.
         successor: Option<NodeId>,
+        /// Whether the receiver can act before any queued entries arrive. Only the sender's host reads this.
+        #[serde(skip)]
+        may_overtake: bool,
     },
     /// Tells the sender of a message from an old term what the current term is.
     StaleTerm,
@@ -109,7 +112,7 @@ impl Body {
             | Self::Draining { .. } => true,
             Self::Stalled | Self::StallReport(_) => true,
             // Followers that miss the release until their follower leases end would record a cut.
-            Self::Release { successor, .. } => successor.is_none(),
+            Self::Release { successor, may_overtake, .. } => successor.is_none() || *may_overtake,
             Self::AppendResponse(response) => response.outcome == Outcome::Present,
             Self::AppendEntries(_)
             | Self::EarlyVote { .. }

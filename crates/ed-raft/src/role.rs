@@ -105,7 +105,7 @@ impl Role {
                 candidate.on_vote(header);
                 self.count_votes(core, now);
             }
-            (Body::Release { release, successor }, Self::Follower(_)) if is_own_history => {
+            (Body::Release { release, successor, .. }, Self::Follower(_)) if is_own_history => {
                 self.on_release(core, now, release, successor)
             }
             (Body::Stalled, Self::Follower(_)) => {

@@ -80,11 +80,14 @@ impl Leader {
     /// Whether every election that can follow the release will keep the whole log.
     ///
     /// The successor campaigns only when it holds the whole log. If the leader and the successor are a majority, any
-    /// winner needs a vote from one of them, so no drain is needed. That saves a round trip.
+    /// winner needs a vote from one of them, so no drain is needed. That saves a round trip. But the successor must still
+    /// be close: the other follower may have committed a long tail since the handover began.
     fn may_release(&self, core: &RaftCore, successor: NodeId) -> bool {
         let are_a_majority = core.log.membership().voters().count() <= 3;
         let is_tail_short = core.log.bytes(core.log.commit(), core.log.last().index) <= core.config.batch_bytes;
-        (are_a_majority && is_tail_short) || (core.log.is_all_committed() && self.lag(core, successor) == Some(0))
+        let is_close = self.followers.get(&successor).is_some_and(|progress| progress.is_close(core));
+        (are_a_majority && is_tail_short && is_close)
+            || (core.log.is_all_committed() && self.lag(core, successor) == Some(0))
     }
 
     pub(crate) fn is_quorum_leaving(&self, core: &RaftCore, now: Time) -> bool {
@@ -125,14 +128,20 @@ impl Leader {
     }
 
     /// The release for the successor, once every entry has been sent there. Every round repeats it.
-    pub(super) fn release_message(&self, core: &RaftCore) -> Option<Message> {
-        let (successor, last) = (self.handover?.successor, core.log.last());
-        let body = Body::Release { release: Release(last), successor: Some(successor) };
-        (self.followers.get(&successor)?.sent >= last.index).then(|| core.message(successor, body))
+    ///
+    /// Other groups' entries can delay the release for longer than a handover may take. So once the successor holds the
+    /// whole log, the repeats go ahead of entries.
+    pub(super) fn release_message(&self, core: &RaftCore, now: Time) -> Option<Message> {
+        let (Handover { successor, waiting_since }, last) = (self.handover?, core.log.last());
+        let progress = self.followers.get(&successor)?;
+        let may_overtake = progress.held >= last.index && now - waiting_since >= core.config.heartbeat;
+        let body = Body::Release { release: Release(last), successor: Some(successor), may_overtake };
+        (progress.sent >= last.index).then(|| core.message(successor, body))
     }
 
     pub(crate) fn death_notice(&self, core: &RaftCore) -> Vec<Message> {
-        let body = Body::Release { release: Release::for_death_notice(core.term()), successor: None };
+        let body =
+            Body::Release { release: Release::for_death_notice(core.term()), successor: None, may_overtake: false };
         self.followers.keys().map(|&id| core.message(id, body.clone())).collect()
     }
 
@@ -149,7 +158,7 @@ impl Leader {
                     Body::AppendEntries(AppendEntries { round_id, previous, entries: Vec::new(), commit, floor }),
                 );
             }
-            core.send(id, Body::Release { release: Release(previous), successor });
+            core.send(id, Body::Release { release: Release(previous), successor, may_overtake: false });
         }
     }
 }

@@ -79,24 +79,24 @@ impl Leader {
         let Some(progress) = self.followers.get(&member.id) else {
             return member.is_verified_by(core.disk_state()) && !core.retiring;
         };
-        let commit = core.log.commit();
-        let is_close = progress.flushed >= core.log.base().index
-            && core.log.bytes(progress.flushed, commit) <= core.config.batch_bytes;
         let is_verified = progress.disk_state.is_some_and(|disk_state| member.is_verified_by(disk_state));
         is_verified
-            && is_close
+            && progress.is_close(core)
             && self.is_responsive(core, now, progress)
             && matches!(progress.phase, Phase::Running | Phase::Probation)
     }
 
-    /// Whether a follower is alive, and responds to appends within half a lease of a quorum. Behind full links every
-    /// response to an append is late, and a handover or a move must not have to wait until the overload ends.
+    /// Whether a follower is alive, and either has the whole log or responds to appends within half a lease of a quorum.
+    /// Behind full links every response to an append is late, and a handover or a move must not have to wait until the
+    /// overload ends.
     fn is_responsive(&self, core: &RaftCore, now: Time, progress: &Progress) -> bool {
         let half_lease = core.config.lease / 2;
         let quorum = self.quorum_value(core, now, |it| Some(it.answered_append.sent)).unwrap_or(now);
-        progress.can_take_snapshot(core, now)
+        let sent = progress.answered_append.sent;
+        let keeps_up = now - sent < core.config.grace_period() / 2 && quorum - sent < half_lease;
+        progress.is_connected(core, now)
             && progress.answered.is_some_and(|round| now - round.sent < half_lease)
-            && quorum - progress.answered_append.sent < half_lease
+            && (keeps_up || progress.flushed == core.log.last().index)
     }
 
     pub(super) fn has_fit_majority(&self, core: &RaftCore, now: Time, membership: &Membership) -> bool {

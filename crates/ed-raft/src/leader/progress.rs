@@ -16,6 +16,8 @@ use crate::{Config, DiskState, Index, NodeId, Phase, Position, RoundId, Time};
 pub struct FollowerState {
     /// The follower.
     pub id: NodeId,
+    /// The phase that the follower last reported.
+    pub phase: Phase,
     /// The last index sent. Raft's `nextIndex` is one more.
     pub sent: Index,
     /// The last index on the follower's disk: Raft's `matchIndex`.
@@ -40,6 +42,8 @@ pub(super) struct Progress {
     pub(super) answered: Option<RoundId>,
     /// Like `answered`, but ignoring lease probes. It falls behind when the connection for entries is slow.
     pub(super) answered_append: RoundId,
+    /// When the last response to an append arrived. Responses keep arriving over a full link, however late each is.
+    pub(super) append_answered_at: Option<Time>,
     pub(super) phase: Phase,
     /// The shortest response time seen.
     pub(super) round_trip: Duration,
@@ -81,6 +85,7 @@ impl Progress {
             disk_state: None,
             answered: None,
             answered_append: RoundId::default(),
+            append_answered_at: None,
             phase: Phase::Starting,
             round_trip: Duration::MAX,
             flushed: Index(0),
@@ -103,16 +108,22 @@ impl Progress {
         self.answered_append != RoundId::default() && now - self.answered_append.sent < core.config.lease / 2
     }
 
-    /// Whether the follower has responded to an append recently enough to be sent a snapshot. Allows for a slow link.
-    pub(super) fn can_take_snapshot(&self, core: &RaftCore, now: Time) -> bool {
-        self.answered_append != RoundId::default() && now - self.answered_append.sent < core.config.grace_period() / 2
+    /// Whether the connections for entries work in both directions, however long their queues are.
+    pub(super) fn is_connected(&self, core: &RaftCore, now: Time) -> bool {
+        self.append_answered_at.is_some_and(|at| now - at < core.config.grace_period() / 2)
+    }
+
+    /// Whether one append could carry the committed entries that the follower has not flushed.
+    pub(super) fn is_close(&self, core: &RaftCore) -> bool {
+        self.flushed >= core.log.base().index
+            && core.log.bytes(self.flushed, core.log.commit()) <= core.config.batch_bytes
     }
 
     pub(super) fn state(&self, id: NodeId, log: &Log) -> FollowerState {
-        let Self { sent, flushed, in_flight_bytes, round_trip, .. } = *self;
+        let Self { phase, sent, flushed, in_flight_bytes, round_trip, .. } = *self;
         let (answered, answered_append) = (self.answered.unwrap_or_default().sent, self.answered_append.sent);
         let unsent_bytes = (!self.needs_snapshot(log)).then(|| log.bytes(sent, log.last().index));
-        FollowerState { id, sent, flushed, in_flight_bytes, unsent_bytes, round_trip, answered, answered_append }
+        FollowerState { id, phase, sent, flushed, in_flight_bytes, unsent_bytes, round_trip, answered, answered_append }
     }
 
     /// Whether the follower's next entries are no longer in memory.

@@ -47,7 +47,7 @@ impl Leader {
         if is_heartbeat || wanted || out.len() > before {
             self.round = round_id.round;
             self.confirm(core, round_id);
-            out.extend(self.release_message(core));
+            out.extend(self.release_message(core, now));
         }
     }
 
@@ -102,6 +102,7 @@ impl Leader {
         }
         if response.outcome != Outcome::Present {
             progress.answered_append = progress.answered_append.max(response.round_id);
+            progress.append_answered_at = Some(now);
         }
         match response.outcome {
             Outcome::Matched { held, flushed } => progress.on_matched(&core.log, held, flushed),
@@ -154,7 +155,7 @@ impl Leader {
 
     pub(crate) fn snapshot_wanted(&self, core: &RaftCore, now: Time) -> Option<NodeId> {
         let wants = |progress: &Progress| progress.needs_snapshot(&core.log) && !progress.is_awaiting_snapshot();
-        self.followers.iter().find(|(_, it)| wants(it) && it.can_take_snapshot(core, now)).map(|(&id, _)| id)
+        self.followers.iter().find(|(_, it)| wants(it) && it.is_connected(core, now)).map(|(&id, _)| id)
     }
 
     pub(crate) fn begin_snapshot(&mut self, core: &RaftCore, to: NodeId, bytes: u64) -> Option<SnapshotMeta> {

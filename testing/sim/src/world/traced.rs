@@ -79,7 +79,7 @@ impl Display for Traced<'_, Message> {
             },
             Body::RequestVote(request) => write!(f, "asks a {}, log to {}", pre(request.pre), Traced(&request.last)),
             Body::VoteResponse { pre: is_pre, .. } => write!(f, "gives a {}", pre(*is_pre)),
-            Body::Release { release: Release(last), successor } => {
+            Body::Release { release: Release(last), successor, .. } => {
                 write!(f, "released at {} to {successor:?}", Traced(last))
             }
             Body::EarlyVote { .. } => f.write_str("votes early, for the next term"),
