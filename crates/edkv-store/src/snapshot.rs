@@ -43,9 +43,9 @@ impl Snapshot {
         self.next_chunk_of(CHUNK_BYTES, chunk)
     }
 
-    /// Like [`Self::next_chunk`], for a smaller chunk of about `bytes`.
+    /// Like [`Self::next_chunk`], for a chunk of about `bytes`, up to twice the usual size.
     pub fn next_chunk_of(&mut self, bytes: usize, chunk: &mut Vec<u8>) -> bool {
-        let bytes = bytes.clamp(1, CHUNK_BYTES);
+        let bytes = bytes.clamp(1, 2 * CHUNK_BYTES);
         chunk.clear();
         while chunk.len() < bytes && self.feed.write_next(bytes - chunk.len(), chunk) {}
         while chunk.len() < bytes {

@@ -68,13 +68,13 @@ macro_rules! with_the_feed {
     };
 }
 
-// One scenario for each way in which a replica loses, regains or hands over its state. `edkv torture --feed` runs all,
-// and `slow-handovers` fails there: see `journal/bugs-found.md`.
+// One scenario for each way in which a replica loses, regains or hands over its state. `edkv torture --feed` runs all.
 with_the_feed![
     sigterm,
     divergent_tail,
     pause,
     kill_all,
+    slow_handovers,
     zone_partition,
     empty_disk,
     old_disk,

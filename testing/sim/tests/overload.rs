@@ -141,3 +141,16 @@ fn a_slower_follower_catches_up_and_keeps_up_in_a_flood_that_fills_the_cores() {
 fn shards_go_home_although_every_append_waits_behind_a_full_link() {
     assert_eq!(run(Scenario::NarrowHandover).at_home, 2);
 }
+
+#[test]
+fn six_shards_go_home_with_one_election_each_although_a_flood_fills_every_link() {
+    let outcome = run(Scenario::FullLinksHome);
+    assert_eq!((outcome.at_home, outcome.elections), (6, 6));
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_load_that_the_quorum_can_carry_does_not_stay_paced_to_a_slower_voter() {
+    let outcome = run(Scenario::SlowerVoter);
+    assert_eq!((outcome.refused, outcome.throttled), (0, 0));
+}

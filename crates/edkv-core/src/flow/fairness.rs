@@ -17,10 +17,16 @@ use super::tuning::INTERVAL;
 pub struct WriteRate {
     bytes: f32,
     last_write_bytes: f32,
+    request_bytes: f32,
     at: Time,
 }
 
 impl WriteRate {
+    /// Sets the size of the request that is about to run.
+    pub fn set_request_bytes(&mut self, bytes: usize) {
+        self.request_bytes = bytes as f32;
+    }
+
     /// Decays the count by the time that has passed.
     pub(crate) fn advance(&mut self, now: Time) {
         if now > self.at {
@@ -47,6 +53,11 @@ pub(crate) struct Writers {
 impl Writers {
     pub(crate) fn is_light(&self, writer: &WriteRate) -> bool {
         writer.bytes.max(writer.last_write_bytes) < self.typical / 2.0
+    }
+
+    /// Whether the request that is about to run would alone make its connection heavy.
+    pub(crate) fn is_large_request(&self, writer: &WriteRate) -> bool {
+        writer.request_bytes >= self.typical / 2.0
     }
 
     /// Records a write of `bytes`. The average covers about the last `span` bytes.

@@ -6,12 +6,17 @@
 //!
 //! While writers are paced, the leader cannot see how fast the quorum is, or whether the overload has ended. So one
 //! lease in ten is unpaced.
+//!
+//! Pacing also builds a backlog at the clients, and a steady load with a backlog looks like a flood until the quorum has
+//! worked the backlog off. So each time that the age of an overload doubles, five whole cycles are unpaced. The paced
+//! periods between grow, so that a follower catches up however long that takes.
 
 use std::collections::BTreeMap;
 
 use ed_raft::{Config, NodeId, Time};
 
 const LEASES_IN_A_CYCLE: u32 = 10;
+const UNPACED_CYCLES: u32 = 5;
 
 /// The pacing of one replication thread. The state is not kept for each shard, because a connection that waits for one
 /// shard stops writing to all shards.
@@ -20,6 +25,7 @@ pub(crate) struct Pacing {
     peers: BTreeMap<NodeId, Peer>,
     /// The thread is overloaded until a lease after a writer last had to wait.
     overloaded_until: Time,
+    overloaded_since: Time,
 }
 
 /// What made a writer wait.
@@ -47,6 +53,9 @@ struct Peer {
 
 impl Pacing {
     pub(crate) fn note_wait(&mut self, now: Time, bottleneck: Bottleneck, config: &Config) {
+        if !self.is_overloaded(now) {
+            self.overloaded_since = now;
+        }
         self.overloaded_until = now + config.lease;
         if let Bottleneck::Follower(id) = bottleneck {
             self.peers.entry(id).or_default().bottleneck_until = now + config.heartbeat;
@@ -56,8 +65,7 @@ impl Pacing {
     /// Records the bytes that one shard has `sent` to peer `id` and has `committed` since its last poll. Then decides
     /// whether writers are paced to the peer.
     pub(crate) fn count(&mut self, now: Time, id: NodeId, sent: u64, committed: u64, config: &Config) {
-        let is_last_lease = now.next_multiple_of(config.lease * LEASES_IN_A_CYCLE) - now <= config.lease;
-        let (may_pace, is_held_back) = (self.is_overloaded(now) && !is_last_lease, self.bottlenecks(now).count() > 0);
+        let (may_pace, is_held_back) = (self.may_pace(now, config), self.bottlenecks(now).count() > 0);
         let peer = self.peers.entry(id).or_default();
         let decay = 1.0 + (now - peer.counted_at).div_duration_f32(config.lease);
         (peer.sent, peer.counted_at) = (peer.sent / decay + sent as f32, now.max(peer.counted_at));
@@ -68,6 +76,14 @@ impl Pacing {
         // both.
         let least = peer.committed / if peer.is_paced_to { 4.0 } else { 2.0 };
         peer.is_paced_to = may_pace && peer.sent > least;
+    }
+
+    fn may_pace(&self, now: Time, config: &Config) -> bool {
+        let cycle = config.lease * LEASES_IN_A_CYCLE;
+        let is_last_lease = now.next_multiple_of(cycle) - now <= config.lease;
+        let age = (now - self.overloaded_since).div_duration_f32(cycle * UNPACED_CYCLES) as u64;
+        let has_doubled = age > 1 && age.is_power_of_two();
+        self.is_overloaded(now) && !is_last_lease && !has_doubled
     }
 
     pub(crate) fn is_overloaded(&self, now: Time) -> bool {

@@ -21,6 +21,8 @@ pub(super) struct Flow {
     /// The size of the uncommitted tail at which heavy writers wait.
     pub(super) limit: Option<u64>,
     pub(super) credits: Credits,
+    /// See [`Shard::drain_for_home`].
+    pub(super) draining_for: Option<NodeId>,
     /// What writers have waited for since the last poll.
     waited_for: Option<Bottleneck>,
     /// The longest queue on the way to any follower.
@@ -66,7 +68,7 @@ impl Shard {
         write: impl FnOnce(&mut Self) -> T,
     ) -> Result<T, Throttled> {
         rate.advance(now.time);
-        if let Some(bottleneck) = self.bottleneck(now).filter(|_| !self.flow.writers.is_light(rate)) {
+        if let Some(bottleneck) = self.bottleneck_for(now, rate) {
             self.throttled += 1;
             self.flow.note_wait(bottleneck);
             return Err(Throttled);
@@ -75,10 +77,22 @@ impl Shard {
         let outcome = write(self);
         let bytes = self.flow.unsent - before;
         rate.add(bytes);
-        if let Some(limit) = self.flow.limit {
+        // While heavy writers are stopped, a light writer must not become the typical one.
+        if let Some(limit) = self.flow.limit.filter(|_| self.flow.draining_for.is_none()) {
             self.flow.writers.note(rate, bytes, limit);
         }
         Ok(outcome)
+    }
+
+    /// What a connection must wait for. The window bounds what light connections add to the tail, but nothing would
+    /// bound what new connections add to a follower's backlog. So there the size of the request counts too.
+    fn bottleneck_for(&self, now: Now, rate: &WriteRate) -> Option<Bottleneck> {
+        let bottleneck = self.bottleneck(now)?;
+        if self.flow.writers.is_light(rate) {
+            self.flow.credits.exhausted(self.flow.unsent).filter(|_| self.flow.writers.is_large_request(rate))
+        } else {
+            Some(bottleneck)
+        }
     }
 
     /// What a heavy writer must wait for. `None` if the shard takes no writes at all, so that the client gets that
@@ -134,16 +148,21 @@ impl Shard {
     fn traffic_to(&self, follower: &FollowerState) -> Traffic {
         let committed =
             self.flow.streams.get(&follower.id).map_or(self.replica.committed_meta().last().index, |it| it.committed);
-        if follower.sent < committed { Traffic::CatchUp } else { Traffic::Live }
+        let is_live = follower.sent >= committed || self.flow.draining_for == Some(follower.id);
+        if is_live { Traffic::Live } else { Traffic::CatchUp }
     }
 
     /// Gathers Raft's messages. A leader sends only as much as `limits` and [`Packets`] allow, and then updates what
     /// writers wait for.
     pub(super) fn send_within(&mut self, now: Now, limits: &mut Limits) {
         let config = self.replica.config().clone();
-        if let Some(bottleneck) = self.flow.waited_for.take() {
+        // A write may wait for longer than a lease, or have begun to wait while another thread ran this shard.
+        if let Some(bottleneck) =
+            self.flow.waited_for.take().or(self.has_throttled_waiter().then_some(Bottleneck::Quorum))
+        {
             limits.pacing.note_wait(now.time, bottleneck, &config);
         }
+        self.flow.draining_for = self.drain_for_home(now, limits.pacing.is_overloaded(now.time));
         self.flow.samples.drain(..).for_each(|(id, sample)| limits.observe(id, sample, config.in_flight_bytes));
         let before: SmallVec<[_; 4]> = self.replica.followers().map(|it| (it, self.traffic_to(&it))).collect();
         self.flow.streams.retain(|&id, _| before.iter().any(|(it, _)| it.id == id));

@@ -1,7 +1,7 @@
 //! When to transfer leadership, and to whom. Leadership returns to the home node when that is safe. It also leaves a
 //! node that is stopping, or that the shard is [moving](super::moving) from.
 
-use ed_raft::{Config, Fate, Index, NodeId, Receipt, Refusal, Release, Term, Time};
+use ed_raft::{Config, Fate, Index, NodeId, Phase, Receipt, Refusal, Release, Term, Time};
 
 use super::{Now, Shard, Urgency};
 
@@ -9,6 +9,8 @@ use super::{Now, Shard, Urgency};
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
 /// A leader that must leave for a move waits this many leases for the home node, and then accepts any successor.
 const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
+/// Heavy writers wait at most this many leases for one change of home, since the new home may never be fit.
+const LEASES_TO_DRAIN_FOR_HOME: u32 = 150;
 /// A retiring leader waits this many leases for a successor. A replica that has just started cannot vote for one lease,
 /// and may need to catch up.
 const LEASES_TO_FIND_A_SUCCESSOR: u32 = 8;
@@ -28,6 +30,8 @@ pub struct StopStatus {
 #[derive(Default)]
 pub(super) struct LeaderTransfer {
     home: Option<NodeId>,
+    /// Until when heavy writers may wait for a new home: `NEVER` from the change of home until they begin to wait.
+    drain_until: Time,
     next_handover: Time,
     /// An index that the home node has not flushed, and a time by which that index had committed.
     home_flush_check: Option<(Index, Time)>,
@@ -61,6 +65,9 @@ impl Shard {
 
     /// Sets the preferred leader.
     pub fn set_home(&mut self, home: NodeId) {
+        if self.leader_transfer.home.is_some_and(|old| old != home) {
+            self.leader_transfer.drain_until = Time::NEVER;
+        }
         // Before a restart, this replica may have lost the lead to a bad disk or link. The fault survives the restart.
         if self.leader_transfer.home.replace(home).is_none()
             && home == self.replica.id()
@@ -69,6 +76,28 @@ impl Shard {
             self.replica.begin_probation();
         }
         self.replica.configure(Config { preferred: home == self.replica.id(), ..self.replica.config().clone() });
+    }
+
+    /// The new home, if heavy writers must now wait for it to take over. In an overload that follower would otherwise
+    /// always have a backlog, and so never be fit. Writers wait only while waiting helps: not for a home that is
+    /// silent, is on probation, or needs a snapshot that has not begun.
+    pub(super) fn drain_for_home(&mut self, now: Now, is_overloaded: bool) -> Option<NodeId> {
+        let (home, lease) = (self.leader_transfer.home?, self.replica.config().lease);
+        if self.replica.leader() == Some(home) {
+            self.leader_transfer.drain_until = Time::ZERO;
+        }
+        if !is_overloaded || now.time >= self.leader_transfer.drain_until {
+            return None;
+        }
+        let follower = self.replica.followers().find(|it| it.id == home)?;
+        let is_up = follower.phase == Phase::Running && now.time - follower.answered < lease;
+        let is_gaining = follower.unsent_bytes.is_some() || self.is_sending_keys_to(home);
+        if !is_up || !is_gaining || !self.replica.membership().is_voter(home) || self.is_catching_up(now, home) {
+            return None;
+        }
+        let latest = now.time + lease * LEASES_TO_DRAIN_FOR_HOME;
+        self.leader_transfer.drain_until = self.leader_transfer.drain_until.min(latest);
+        Some(home)
     }
 
     /// Begins a shutdown: hands over as soon as a successor is fit, and accepts no leadership back. A leader that finds

@@ -3,6 +3,7 @@
 //! A follower that keeps up gives *credit* for the room under its own limit, as a quorum does. A follower with a backlog
 //! beyond that gives one byte for every two that its responses let through, so the backlog shrinks whatever the
 //! bottleneck is. That holds for a snapshot too, so the log that the follower needs afterwards is still in memory.
+//! A new home that the shard [drains for](Shard::drain_for_home) gives no credit.
 
 use ed_raft::{FollowerState, NodeId};
 use smallvec::SmallVec;
@@ -46,6 +47,10 @@ impl Shard {
             let snapshot_bytes = self.take_snapshot_bytes(after.id);
             let sent = after.in_flight_bytes - before.in_flight_bytes + snapshot_bytes.unwrap_or(0);
             limits.pacing.count(now.time, after.id, sent, committed, self.replica.config());
+            if self.flow.draining_for == Some(after.id) {
+                self.flow.credits.bytes.push((after.id, 0));
+                continue;
+            }
             let Some(limit) = self.paced_limit(after.id, limits) else { continue };
             let credit = match after.unsent_bytes.map(|unsent| after.in_flight_bytes + unsent) {
                 Some(backlog) if backlog < limit => (limit - backlog) as i64,

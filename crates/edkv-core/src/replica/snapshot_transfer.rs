@@ -28,6 +28,8 @@ use crate::flow::{Limits, Sample, Traffic};
 pub(super) const CHUNKS_IN_FLIGHT: u64 = 4;
 /// Either side abandons a transfer after this many leases without progress.
 const TIMEOUT_IN_LEASES: u32 = 10;
+/// Chunks and their acknowledgements queue behind other shards' entries, which may add so many leases to the timeout.
+const LONGEST_QUEUE_IN_LEASES: u32 = 40;
 
 /// Identifies one transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +159,11 @@ impl Shard {
         self.outgoing.is_some()
     }
 
+    /// Whether follower `id` is being sent a snapshot's keys.
+    pub(super) fn is_sending_keys_to(&self, id: NodeId) -> bool {
+        self.outgoing.as_ref().is_some_and(|it| it.has_snapshot && it.source.to == id)
+    }
+
     /// If follower `id` is being sent a snapshot's keys, the bytes that it has been sent since the last call.
     pub(super) fn take_snapshot_bytes(&self, id: NodeId) -> Option<u64> {
         let outgoing = self.outgoing.as_ref().filter(|it| it.has_snapshot && it.source.to == id)?;
@@ -167,7 +174,13 @@ impl Shard {
     /// Returns when the next chunk is due.
     pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &Limits) -> Time {
         let timeout: Duration = self.replica.config().lease * TIMEOUT_IN_LEASES;
-        if let Some(stalled) = self.incoming.take_if(|incoming| now.time - incoming.progressed_at > timeout) {
+        let longest_queue = self.replica.config().lease * LONGEST_QUEUE_IN_LEASES;
+        // Only the leader can measure the queue, so a follower assumes the longest while the sender still leads.
+        let is_stalled = |incoming: &mut Incoming| {
+            let is_from_leader = self.replica.leader() == Some(incoming.from);
+            now.time - incoming.progressed_at > if is_from_leader { timeout + longest_queue } else { timeout }
+        };
+        if let Some(stalled) = self.incoming.take_if(is_stalled) {
             self.output.garbage.push(Box::new(stalled));
         }
         if let Some(Postponed { from, transfer, offered_at }) = self.postponed.take()
@@ -177,7 +190,10 @@ impl Shard {
             self.postponed.iter_mut().for_each(|postponed| postponed.offered_at = offered_at);
         }
         let is_over = |outgoing: &mut Outgoing| {
-            !self.replica.is_awaiting_snapshot(outgoing.source.to) || now.time - outgoing.progressed_at > timeout
+            let follower = self.replica.followers().find(|it| it.id == outgoing.source.to);
+            let queue = follower.map_or(Duration::ZERO, |it| longest_queue.min(it.answered - it.answered_append));
+            !self.replica.is_awaiting_snapshot(outgoing.source.to)
+                || now.time - outgoing.progressed_at > timeout + queue
         };
         if let Some(over) = self.outgoing.take_if(is_over) {
             over.others.iter().for_each(|&other| self.abandon_transfer(other));

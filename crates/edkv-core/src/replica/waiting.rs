@@ -105,6 +105,11 @@ impl Shard {
         self.waiters.iter().any(|waiter| matches!(waiter.awaited, Awaited::Feed(_)))
     }
 
+    /// Whether a write is blocked by flow control.
+    pub(super) fn has_throttled_waiter(&self) -> bool {
+        self.waiters.iter().any(|waiter| matches!(waiter.awaited, Awaited::Admission))
+    }
+
     /// Drops the wakers of a disconnected client.
     pub fn cancel_waits(&mut self, client: u64) {
         self.waiters.retain(|waiter| waiter.client != client);

@@ -172,6 +172,7 @@ impl Session {
                     if times_each_command {
                         self.counting.start_timing();
                     }
+                    self.write_rate.set_request_bytes(request.wire.len());
                     match self.require_permit(request.args.len() > MOST_LIGHT_ARGS) {
                         Ok(()) => self.dispatch(&request.args.iter().collect::<SmallVec<[_; 8]>>()),
                         Err(_) => {

@@ -1,15 +1,15 @@
-//! While clients write as fast as the cluster takes their writes, followers catch up.
+//! While clients write as fast as the cluster takes their writes, followers catch up and leaders can be transferred.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use edkv_lab::{Cluster, Flushes, Options};
+use edkv_lab::{Cluster, Flushes, LinkLimit, Options};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard};
 
-use crate::support::{EDKV, Records, Router, ok, start, wait_until};
+use crate::support::{EDKV, Process, Records, Router, ok, start, wait_until};
 
 const CONNECTIONS_FOR_EACH_SHARD: u32 = 2;
 /// The size of the requests that a connection sends before it reads the replies.
@@ -88,6 +88,13 @@ impl<'a> Flood<'a> {
     }
 }
 
+fn limit_links(cluster: &Cluster, links: &[(&str, &str, u64)]) {
+    for &(from, to, megabytes) in links {
+        let limit = LinkLimit { bytes_per_second: Some(megabytes * 1_000_000), ..LinkLimit::default() };
+        cluster.change_network(|network| network.limit(from, to, limit));
+    }
+}
+
 /// Kills each node in turn, for longer than the leaders keep their logs in memory.
 fn restart_each_node(value_bytes: usize) -> Result<()> {
     let (cluster, records) = (start(options())?, Records::small(0..200));
@@ -157,4 +164,24 @@ fn a_follower_that_is_far_slower_is_left_behind_by_a_flood() -> Result<()> {
         wait_until("c0 to lack 32 MiB", || Ok(lag(&cluster).is_ok_and(|entries| entries > 8192.0)))?;
         flood.report("beside a slow follower", || flood.carry(128))
     })
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn shards_go_to_a_new_home_while_a_flood_fills_every_link() -> Result<()> {
+    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..options() })?;
+    let pairs = [("a", "b"), ("a", "c"), ("b", "c")];
+    pairs.into_iter().for_each(|(one, other)| limit_links(&cluster, &[(one, other, 5), (other, one, 5)]));
+    let marks = Router::new(&cluster).mark_all()?;
+    Flood::during(&cluster, 1 << 20, |flood| {
+        ["b", "c", "a"].into_iter().try_for_each(|zone| {
+            flood.carry(32)?;
+            flood.report("going home", || {
+                let mut home = Process(cluster.tool(&["home", zone, "--shards", "0-5"])?.spawn()?);
+                ensure!(home.wait_for_exit()?.success(), "edkv home failed");
+                Ok(())
+            })
+        })
+    })?;
+    Router::new(&cluster).sync_from(&marks)
 }

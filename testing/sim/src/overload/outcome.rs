@@ -155,9 +155,10 @@ impl fmt::Display for Outcome {
         )?;
         writeln!(
             f,
-            "shards     longest outage {:.1?}, {long} over 1 s, least share {}%",
+            "shards     longest outage {:.1?}, {long} over 1 s, least share {}%, {} at home",
             self.longest_outage(),
-            self.least_share()
+            self.least_share(),
+            self.at_home
         )?;
         let (put, median, sync) = (self.put_latency(99), self.sync_latency(50), self.sync_latency(99));
         writeln!(f, "quiet      put p99 {put:.1?}, sync p50 {median:.1?}, p99 {sync:.1?}")?;

@@ -38,6 +38,8 @@ pub enum Scenario {
     OverloadEnds,
     /// Like `overload-ends`, but the quorum's link recovers to only a little more than the load.
     OverloadBarelyEnds,
+    /// Like `overload-barely-ends`, beside a follower that is over half as fast as the quorum but too slow for the load.
+    SlowerVoter,
     /// One client floods a leader whose followers' links are narrow, beside a quiet client.
     Flood,
     /// A follower that was away for 1.5 s returns to a flood that fills every node's core. Its own is a fifth slower.
@@ -46,8 +48,11 @@ pub enum Scenario {
     SharedCores,
     /// The shards' home changes, while both followers' links are far too narrow for values of 1 MiB.
     NarrowHandover,
-    /// The same with six shards, and the new home's link is the narrower. Clients fill that link too. Not yet handled well.
+    /// The same with six shards, and the new home's link is the narrower. Clients fill that link too, until its
+    /// queue is longer than a lease. Not yet handled well.
     NarrowerHome,
+    /// Six shards of 1 MiB values get a new home, while entries fill the link out of whichever node leads.
+    FullLinksHome,
     /// Each node takes 300 puts a second.
     Trickle,
     /// No faults, under the load that three nodes are sized for.
@@ -159,6 +164,12 @@ impl Plan {
         Self { shards: 6, keys: 8, value_bytes: 1 << 20, clients: vec![loud(10); 6], ..plan }
     }
 
+    /// The same shards and clients, where every node can send only 10 MB a second.
+    fn full_links_home() -> Self {
+        let links = (0..3).map(|zone| (0, zone, Change::Sending(megabytes(10))));
+        Self { changes: links.chain([(8000, 2, Change::Home)]).collect(), ..Self::narrower_home() }
+    }
+
     fn trickle() -> Self {
         let plan = Self::one_leader(0, (1000, 11_000), Vec::new());
         Self { home_zones: 3, shards: 3, value_bytes: 250, clients: quiet(900, 18), ..plan }
@@ -213,8 +224,8 @@ impl Scenario {
                 vec![(0, 0, Sending(megabytes(link))), (3000, 2, Isolate), (4000, 2, change), (4000, 2, Return)];
             Plan::one_leader(20_000, (4000, 24_000), changes)
         };
-        let overload_ends = |link, measured| {
-            let rates = [(0, 2, 2), (0, 1, 8), (6000, 1, link)];
+        let overload_ends = |slower, link, measured| {
+            let rates = [(0, 2, slower), (0, 1, 8), (6000, 1, link)];
             Plan::one_leader(10_000, measured, rates.map(|(at, zone, it)| (at, zone, Receiving(megabytes(it)))).into())
         };
         match self {
@@ -238,8 +249,9 @@ impl Scenario {
             Self::CatchUpByLog => catch_up(48, Return),
             Self::CatchUpOverloaded => catch_up(30, Return),
             Self::CatchUpBySnapshot => catch_up(48, Wipe),
-            Self::OverloadEnds => overload_ends(24, (10_000, 16_000)),
-            Self::OverloadBarelyEnds => overload_ends(12, (50_000, 56_000)),
+            Self::OverloadEnds => overload_ends(2, 24, (10_000, 16_000)),
+            Self::OverloadBarelyEnds => overload_ends(2, 12, (50_000, 56_000)),
+            Self::SlowerVoter => overload_ends(8, 13, (32_000, 38_000)),
             Self::Flood => {
                 let clients = [vec![loud(100_000)], quiet(1_000, 3_000)].concat();
                 Plan { clients, ..Plan::one_leader(0, (3000, 6000), narrow(0, 20)) }
@@ -251,6 +263,7 @@ impl Scenario {
                 Plan { shards: 2, keys: 8, value_bytes: 1 << 20, clients: vec![loud(30)], ..plan }
             }
             Self::NarrowerHome => Plan::narrower_home(),
+            Self::FullLinksHome => Plan::full_links_home(),
             Self::Trickle => Plan::trickle(),
             Self::Calm => {
                 let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
