@@ -94,6 +94,7 @@ Each page begins where the one before fell short.
 - [Priorities on a busy thread](priorities-on-a-busy-thread.md): writers take turns, and a backlog waits for replication.
 - [Overload in the simulator](overload-in-the-simulator.md): flow control over narrow links, the 2.2 s stall again, and five things that it had wrong.
 - [Pacing to the slower follower](pacing-to-the-slower-follower.md): why a follower stayed behind under a flood, and what it costs to wait for one.
+- [Going home in a flood](going-home-in-a-flood.md): handovers and snapshots behind full links, and a load that stayed paced for ever.
 - [One flow control](one-flow-control.md): excess writes wait at their client. It supersedes the mechanisms of the next three pages.
 - [Catching up in an overload](catching-up-in-an-overload.md): windows narrow while a follower is behind.
 - [Making room on a crowded network](making-room-on-a-crowded-network.md): the beat slows when commits do, and returning nodes take turns.

@@ -1041,12 +1041,14 @@ where the limit on bytes in flight was tiny (`--replay 4654`), so a part has at 
 With sorted sets and values near 1 MiB, a request passed the limit on work. The store changed nothing and said so, but the simulated client looked only for `DISKFULL`,
 and recorded a put (`edkv-sim feed --replay 6173`). The client now takes that error for a refusal too. The checks are unchanged.
 
-## Not fixed: with the feed on, a restarted node does not catch up in `slow-handovers`
+## Flow: with the feed on, a restarted node did not catch up in `slow-handovers`
 
 `edkv torture slow-handovers --short --feed --replicas 3` failed in its one run, on a machine with a load average near 100. Every promise and both claims about the feed held,
 but the restarted node was not given shard 0 back within 90 s. Without the feed that shard has 256 KiB of state, so a snapshot brings a follower level at once. With the feed it has 16 MiB.
 The likely cause, not confirmed: with flushes of 250 ms a snapshot moves 1 MiB in each flush and the flood 2 MiB, and the flood's writers are not paced, because each put has a new connection.
-If so, 16 MiB of plain keys would fail alike. The scenario is unchanged. Its form with the feed is not among those that CI runs.
+If so, 16 MiB of plain keys would fail alike.
+
+[Going home in a flood](going-home-in-a-flood.md) has the fix, with two more failures of flow control. The scenario is unchanged, and CI now runs its form with the feed.
 
 ## Raft: a leader whose round trips took just over a lease led for ever
 

@@ -40,6 +40,8 @@ These are the tests in `floods.rs`, on real processes (`cargo xtask slow floods`
 
 ## What is not mended
 
+[Going home in a flood](going-home-in-a-flood.md) later mended this, and measured the load that stays paced.
+
 `edkv home` did not finish behind full links, because no follower responded to an append within half a lease. `871ff9d6` compares a follower with the quorum
 instead, which mends the simulator's `narrow-handover`. On real processes, with six shards, values of 1 MiB and links of 5 MB/s, the command **still does not finish in 90 s**. We saw four causes.
 
