@@ -73,7 +73,7 @@ enum Task {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Suite {
-    /// The main figures, in four minutes. Give the path of a valkey-server to run every row
+    /// The published figures. Give a section (compare, chart or targets), and the path of a valkey-server
     Summary,
     /// Against a null server, Redis and an older edkv, whose path you give: 20 minutes
     Compare,
