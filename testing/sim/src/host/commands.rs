@@ -52,8 +52,11 @@ impl Connection {
                     .collect(),
             };
         })?;
-        // The checks treat these like any other refusal of a write. Replacing a megabyte of members is too much work.
-        if [&b"-DISKFULL"[..], b"-ERR too much work"].iter().any(|error| out.as_bytes().starts_with(error)) {
+        // The checks treat these like any other refusal of a write. Replacing a megabyte of members is too much work,
+        // but nothing else that a client sends here may be.
+        let is_error = |error: &[u8]| out.as_bytes().starts_with(error);
+        let has_sorted_set = self.sorted_sets && steps.iter().any(|step| step.key() >= FIRST_HASH);
+        if is_error(b"-DISKFULL") || (has_sorted_set && is_error(b"-ERR too much work")) {
             return Err(Refusal::WindowFull);
         }
 
