@@ -20,6 +20,10 @@ Each cell is one run of `edkv-sim overload`, seed 0: thousands of puts carried, 
 Only the last design catches up in all three, because only that design waits for the follower's own responses. It is the worst of the four in `busy-cores`.
 A full window now counts as an overload too. [Flow control](../docs/internals/flow-control.md#the-rules) has the rule.
 
+The two workloads changed while these designs were tried: from 60,000 puts a second for 10 s, to 40,000, and then, with the last design and its test, to 100,000 for 15 s.
+The test asks for 25%, and the longer run matters. Over 10 s the last design gave 3% and 23% at 100,000, 3% and 46% at 40,000, and 44% and 51% at 60,000. The follower always caught up, after 3.6 to 9.1 s.
+The first workload is tested again, as `briefly-busy-cores` and `briefly-shared-cores`.
+
 These are the tests in `floods.rs`, on real processes (`cargo xtask slow floods`). The machine was shared and very busy, so the rates are rough.
 
 | | Before | After |

@@ -129,7 +129,9 @@ fn the_backlog_that_pacing_causes_does_not_keep_pacing_going() {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_slower_follower_catches_up_and_keeps_up_in_a_flood_that_fills_the_cores() {
-    for scenario in [Scenario::BusyCores, Scenario::SharedCores] {
+    for scenario in
+        [Scenario::BusyCores, Scenario::SharedCores, Scenario::BrieflyBusyCores, Scenario::BrieflySharedCores]
+    {
         let outcome = run(scenario);
         assert!(outcome.ready_percent() > 25);
         // The return needs one for each of the six shards.

@@ -46,6 +46,10 @@ pub enum Scenario {
     BusyCores,
     /// The same, but other programs take half of each core, so no node counts as busy.
     SharedCores,
+    /// `busy-cores` with a flood of 60,000 puts a second in place of 100,000, for 10 s in place of 15.
+    BrieflyBusyCores,
+    /// `shared-cores` with that smaller flood.
+    BrieflySharedCores,
     /// The shards' home changes, while both followers' links are far too narrow for values of 1 MiB.
     NarrowHandover,
     /// The same with six shards, and the new home's link is the narrower. Clients fill that link too, until its
@@ -144,7 +148,7 @@ impl Plan {
     }
 
     /// Three nodes lead six shards, under more puts than their cores take. The slowest node is away for 1.5 s.
-    fn full_cores(stolen: f32) -> Self {
+    fn full_cores(stolen: f32, puts: u64, seconds: u64) -> Self {
         let core = |zone, speed| (0, zone, Change::Processor(Rate { packets: 50_000, ..megabytes(speed) }, stolen));
         let changes =
             vec![core(0, 100), core(1, 100), core(2, 80), (2000, 2, Change::Isolate), (3500, 2, Change::Return)];
@@ -153,7 +157,7 @@ impl Plan {
             shards: 6,
             keys: 2500,
             value_bytes: 4000,
-            ..Self::one_leader(100_000, (3500, 18_500), changes)
+            ..Self::one_leader(puts, (3500, 3500 + 1000 * seconds), changes)
         }
     }
 
@@ -256,8 +260,10 @@ impl Scenario {
                 let clients = [vec![loud(100_000)], quiet(1_000, 3_000)].concat();
                 Plan { clients, ..Plan::one_leader(0, (3000, 6000), narrow(0, 20)) }
             }
-            Self::BusyCores => Plan::full_cores(0.0),
-            Self::SharedCores => Plan::full_cores(0.5),
+            Self::BusyCores => Plan::full_cores(0.0, 100_000, 15),
+            Self::SharedCores => Plan::full_cores(0.5, 100_000, 15),
+            Self::BrieflyBusyCores => Plan::full_cores(0.0, 60_000, 10),
+            Self::BrieflySharedCores => Plan::full_cores(0.5, 60_000, 10),
             Self::NarrowHandover => {
                 let plan = Plan::one_leader(0, (4000, 14_000), [narrow(2000, 4), vec![(4000, 2, Home)]].concat());
                 Plan { shards: 2, keys: 8, value_bytes: 1 << 20, clients: vec![loud(30)], ..plan }
