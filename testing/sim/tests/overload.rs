@@ -1,5 +1,5 @@
 //! What flow control must achieve in each scenario. The times are simulated, so they are the same on any machine.
-//! `journal/overload-in-the-simulator.md` has the same figures for the mechanisms that flow control replaced.
+//! `journal/084-overload-in-the-simulator.md` has the same figures for the mechanisms that flow control replaced.
 
 use std::time::Duration;
 

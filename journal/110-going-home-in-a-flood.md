@@ -1,0 +1,55 @@
+# Going home in a flood
+
+2027-01-05
+
+[Pacing to the slower follower](098-pacing-to-the-slower-follower.md) left two failing fault tests and one unmeasured risk. No answer was wrong in any of the three.
+All runs on real processes were made on a shared machine, with a load average of 70 or more.
+
+## `edkv home` behind full links
+
+The test has six shards, values of 1 MiB, links of 5 MB/s, and three changes of home. It is restored unchanged, as `shards_go_to_a_new_home_while_a_flood_fills_every_link`.
+A trace of each leader's view of its followers showed six causes. Most had one root: a timeout measured how *late* a message was, where it should have asked whether messages still *arrive*.
+
+| Cause | Change |
+|---|---|
+| The home always had a backlog | In an overload, a new home gives heavy writers no credit until it has taken over |
+| The home's responses waited behind the entries of the shards that it already led | A follower with the whole log is fit, and any follower may get a snapshot, while responses keep arriving |
+| The release waited behind other shards' entries, and the old leader was elected again | Once the successor holds the log, repeats of the release use the control connection |
+| The term was released when the *other* follower committed the tail | The successor must still be close at the release |
+| With round trips of 2 s, every snapshot timed out at its first chunk | The timeout grows by the time that appends queue |
+| A shard lost its limit, apparently on moving to another thread, took 15 MiB at once, and its leader resigned | A blocked writer keeps its thread overloaded |
+
+| Design | Runs that passed | One change of home |
+|---|---|---|
+| Pace to the home, one byte for two (removed in `5775b73a`) | 1 of 6 | |
+| The first two changes | 0 of 1 | |
+| The first three | 1 of 1 | 2 to 16 s |
+| The first four, stopping writers for at most 10 s and not for a snapshot | 0 of 1 | |
+| **All six, for at most 30 s** | 5 of 5 | 1 to 15 s |
+
+The simulator's new `full-links-home` has six elections for six shards. Without the first change, three shards move in 20 s.
+
+The wait is for a *change* of home only. A home that lost the lead is probably faulty, and stopping writers for it would turn one bad node into an outage.
+The shard's typical writer is frozen during the wait, or billing would become the typical writer and wait too. So a flood of small values is only halved.
+
+**`narrower-home` is not mended, and is worse.** There the clients fill the home's own link until every packet queues for 350 ms, so that node cannot keep a lease of 200 ms.
+Handovers to it now begin more readily, and the lead then comes back. Seeds 0 to 2 had 6, 1 and 4 elections before, and 8, 14 and 12 after, with no shard at home and outages of 10 to 17 s instead of 2 to 5. Backing off between failed handovers might help, and was not tried.
+
+## A snapshot that never caught up
+
+`edkv torture slow-handovers --short --feed --replicas 3` failed again at `68a2884c`. We changed two things together, so their shares are not known.
+
+- A snapshot had at most 1 MiB in flight, and entries 2 MiB. With slow flushes a follower that needed a snapshot was thus never *over* half as fast as the quorum. A chunk may now have 512 KiB.
+- A new connection has written nothing, so it was light, and a flood of new connections was never paced. Now a large request waits for a follower's credit.
+  It still passes the quorum's limit, where the window bounds the harm. The scenario relies on that to fill the window.
+
+## A load that stayed paced
+
+The risk was real. In the simulator's new `slower-voter`, an overload ends after 6 s. The load is then 10 MB/s, the quorum's link 13 and the other voter's 8. Half a minute later
+29% of the puts were still not carried. Pacing builds a backlog at the clients, and one unpaced lease cannot tell a backlog from a flood.
+
+No signal in the leader can, until the backlog is gone. So an overload is now unpaced for 10 s when it is 20, 40, 80 s old, and so on. The same run then holds no put.
+A fixed period was the alternative, and was not built: a follower that needs longer than the period would never catch up.
+
+The costs: in a true flood the slower follower falls behind during those 10 s, and a load may stay paced for as long as its overload had already lasted.
+A load so near the quorum's capacity that 10 s do not clear its backlog still stays paced.
