@@ -94,10 +94,11 @@ mod tests {
     use clap::{Args, FromArgMatches};
 
     use super::*;
+    use crate::Options;
 
     fn parse(flags: &str) -> Workload {
-        let matches = Workload::augment_args(clap::Command::new("bench")).get_matches_from(flags.split_whitespace());
-        Workload::from_arg_matches(&matches).unwrap()
+        let matches = Options::augment_args(clap::Command::new("bench")).get_matches_from(flags.split_whitespace());
+        Options::from_arg_matches(&matches).unwrap().workload
     }
 
     fn assert_about(flags: &str, op: Op, millis: std::ops::Range<u128>, expected: f64) {
