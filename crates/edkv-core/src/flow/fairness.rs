@@ -7,6 +7,9 @@
 //!
 //! A connection's last write always counts in full. Otherwise a writer of large values would become light by waiting
 //! briefly, and could then exceed any limit.
+//!
+//! One large write can be hundreds of times the limit. So smaller writes may follow it without waiting, up to half of
+//! its size. Otherwise their share would be one limit for each large write.
 
 use ed_raft::Time;
 
@@ -48,6 +51,8 @@ impl WriteRate {
 pub(crate) struct Writers {
     /// The average [`WriteRate`] of the shard's recent writes, weighted by their bytes.
     typical: f32,
+    /// The bytes that smaller writes may still add behind a large one.
+    allowance: u64,
 }
 
 impl Writers {
@@ -60,8 +65,14 @@ impl Writers {
         writer.request_bytes >= self.typical / 2.0
     }
 
+    /// Whether the request that is about to run may follow a larger write without waiting.
+    pub(crate) fn has_allowance_for(&self, writer: &WriteRate) -> bool {
+        writer.request_bytes.max(writer.last_write_bytes) < self.allowance as f32
+    }
+
     /// Records a write of `bytes`. The average covers about the last `span` bytes.
     pub(crate) fn note(&mut self, writer: &WriteRate, bytes: u64, span: u64) {
+        self.allowance = self.allowance.saturating_sub(bytes).max(bytes / 2);
         self.typical += (writer.bytes - self.typical) * bytes as f32 / (bytes + span) as f32;
     }
 }

@@ -90,6 +90,8 @@ impl Shard {
         let bottleneck = self.bottleneck(now)?;
         if self.flow.writers.is_light(rate) {
             self.flow.credits.exhausted(self.flow.unsent).filter(|_| self.flow.writers.is_large_request(rate))
+        } else if self.flow.draining_for.is_none() && self.flow.writers.has_allowance_for(rate) {
+            None
         } else {
             Some(bottleneck)
         }

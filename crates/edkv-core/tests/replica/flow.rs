@@ -26,7 +26,12 @@ struct Client {
 impl Client {
     /// Sends so many puts, unless one of them has to wait.
     fn send(&mut self, group: &mut Group, puts: u32) {
-        let (set, args, now) = (edkv_store::lookup(b"set").unwrap(), [b"set", &b"k"[..], &VALUE], group.now);
+        self.send_values(group, puts, &VALUE);
+    }
+
+    fn send_values(&mut self, group: &mut Group, puts: u32, value: &[u8]) {
+        let (set, args, now) = (edkv_store::lookup(b"set").unwrap(), [b"set", &b"k"[..], value], group.now);
+        self.rate.set_request_bytes(value.len());
         for _ in 0..puts {
             let admitted = group.shards[0].admit(now, &mut self.rate, |shard| {
                 shard.execute(now, &mut Writer::default(), |keys, out| keys.run(set, &args, out))
@@ -83,6 +88,34 @@ fn floods_share_what_is_carried_whichever_comes_first() {
     (first.taken, second.taken) = (0, 0);
     run(&mut group, 1000, &mut [(&mut first, 200), (&mut second, 200)]);
     assert!(3 * second.taken > first.taken, "{} against {}", second.taken, first.taken);
+}
+
+#[test]
+fn large_puts_do_not_starve_a_steady_client_even_if_each_has_a_new_connection() {
+    for (bytes, reconnects) in [(1 << 20, true), (1 << 20, false), (128 << 10, true)] {
+        let (mut group, value) = (with_narrow_disks(&[1, 2]), vec![0; bytes]);
+        let (mut large, mut steady, mut most_waiting) = (Client::default(), Client::default(), 0);
+        // The steady client has two more puts in each millisecond, and sends all that are waiting. Like our
+        // clients, it pauses after a refusal.
+        let mut resumes_at = 0;
+        for ms in 0..10_000 {
+            if reconnects {
+                large.rate = WriteRate::default();
+            }
+            large.send_values(&mut group, 1, &value);
+            let waiting = 2 * ms - steady.taken;
+            run(&mut group, 1, &mut [(&mut steady, if ms < resumes_at { 0 } else { waiting })]);
+            if std::mem::take(&mut steady.refused) > 0 {
+                resumes_at = ms + 50;
+            }
+            most_waiting = most_waiting.max(waiting);
+        }
+        let outcome = format!("{bytes}, {reconnects}: {} large puts, a wait of {} ms", large.taken, most_waiting / 2);
+        assert!(
+            most_waiting < 2 * 1500 && u64::from(large.taken) * bytes as u64 > 5 * DISK_BYTES_PER_SECOND,
+            "{outcome}"
+        );
+    }
 }
 
 #[test]
