@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::raft_core::RaftCore;
-use crate::{Body, DiskState, Header, NodeId, RequestVote, Time, WriteId};
+use crate::{Body, DiskState, Header, NodeId, Release, RequestVote, Time, WriteId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
@@ -66,6 +66,15 @@ impl Candidate {
         let statuses = membership.voters().filter_map(|member| vote_of(member.id)).map(|disk_state| disk_state.status);
         core.election.data_lost = 2 * statuses.filter(|it| it.has_lost_data()).count() >= membership.voters().count();
         !core.election.data_lost
+    }
+}
+
+/// Tells a candidate of a release that matches the end of its log. A vote would carry the release too, but the only
+/// replicas that know of a handover may refuse theirs.
+pub(crate) fn share_release(core: &mut RaftCore, candidate: NodeId, request: &RequestVote) {
+    let release = Release(request.last);
+    if core.hard.release == Some(release) && request.release < Some(release) {
+        core.send(candidate, Body::Release { release, successor: Some(core.id), may_overtake: true });
     }
 }
 

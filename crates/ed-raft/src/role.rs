@@ -62,6 +62,9 @@ impl Role {
         }
         // A release is true in every later term too.
         core.learn(message.body.release().filter(|_| is_own_history));
+        if let (Body::RequestVote(request), true) = (&message.body, is_own_history) {
+            candidate::share_release(core, header.from, request);
+        }
         if matches!((&message.body, &*self), (Body::RequestVote(_), Self::Leader(leader)) if !leader.is_handing_over())
         {
             return;

@@ -67,6 +67,8 @@ pub(super) struct Progress {
     pub(super) reported: Option<Reported>,
     /// Whether the follower gets no entries, because a stalled leader keeps its link for a quorum.
     pub(super) is_left_behind: bool,
+    /// When the follower was last not [only flushing](Self::is_only_flushing).
+    pub(super) disk_kept_up_at: Time,
     /// The bytes that the follower reported receiving while entries or a snapshot were in flight to it.
     pub(super) bytes_received: u64,
 }
@@ -99,6 +101,7 @@ impl Progress {
             transfer: None,
             reported: None,
             is_left_behind: false,
+            disk_kept_up_at: Time::ZERO,
             bytes_received: 0,
         }
     }

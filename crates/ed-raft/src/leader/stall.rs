@@ -175,8 +175,9 @@ impl Leader {
             inquiry.has_lagged && has_passed && now - inquiry.slow_commit_at < lease
         });
         // The followers that have been sent most stay ahead, for as long as they respond and their disks keep up.
+        self.followers.values_mut().filter(|it| !it.is_only_flushing()).for_each(|it| it.disk_kept_up_at = now);
         let can_take =
-            |it: &Progress| it.answered.is_some_and(|round| now - round.sent < lease) && !it.is_only_flushing();
+            |it: &Progress| it.answered.is_some_and(|round| now - round.sent.min(it.disk_kept_up_at) < lease);
         let rank = |it: &Progress| (can_take(it), it.sent, it.round_trip);
         // The leader counts towards the quorum only for what it has flushed.
         let own = (core.disk.flushed() == core.log.last().index, Index(u64::MAX), Duration::ZERO);
