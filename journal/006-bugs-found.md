@@ -1149,19 +1149,43 @@ Found by reading, and reproduced on a cluster. Held by `on_a_full_node_an_idle_f
 
 Found by reading, and reproduced on a cluster. Held by `an_element_that_a_command_names_twice_is_removed_once`.
 
-## Not fixed: rare seeds in which the rule for stalls misjudges
+## Raft: a leader on a narrow link resigned with a tail that was nearly across
 
-No answer was wrong in these. The seeds have shifted since.
+One `raft` seed of 115,000 lost three puts under `planned`. The leader's link needed about 15 leases for a window, and the leader resigned after 12. We first blamed the handover, but in four traced
+seeds none was under way. Now a tail in danger [goes only to a quorum](111-a-slow-tail-goes-to-a-quorum.md). Reading the rule also showed that a *draining* leader had no exemption at all, and now it keeps any tail that moves.
+Held by `a_tail_in_danger_goes_only_to_a_quorum` and `a_handover_keeps_a_tail_that_moves_at_all`.
 
-- **`needless-election`**, in one `node` seed of 100,000 and two `raft` seeds of 115,000. Every disk wrote equally slowly. A health probe flushes only a few bytes, so it passes on a follower whose disk is idle for a moment.
-- **`planned`**, in one `raft` seed of 115,000. The leader's link needed about 15 leases for a window, beside a fast follower. The leader resigned after 12, and lost three puts. The trial allows 16 leases to drain, and the rule 11.
-- **`progress`**, in one `node` seed. A paused process got its `SIGTERM` only after the simulator had waited for all stops to end. That stop took its full 10 s, which is all that the rule allows for recovery. Why it took so long is not traced.
+The first form of that change (`4519cc43`) had two bugs of its own, which broke `outage` within 7,500 seeds. A leader with a hung disk counted itself in the quorum, and so stopped its own commits. And bytes that
+reached a follower which was sent no entries passed for progress. Both are fixed in `4b613ff8`, and held by `a_leader_whose_disk_hangs_leaves_no_follower_behind` and
+`bytes_that_reach_a_follower_that_was_left_behind_are_no_progress`.
 
-## Not fixed: two failures after the sweep's fixes
+## Raft: slow disks passed for a slow link
 
-- **The full form of `greedy`** (3 replicas, a release build shortly before `9bf0ab6e`, a shared machine) failed "While memory is full, only puts are refused": 28,690 of 9,061,501 calls. The one that it printed was a put that
-  waited 5 s and got "the window is full" instead of `OOM`. The promises were kept, no election was held, and the peak was 2,446 MiB of 4,096. Not traced.
-- **`node` seed 37,776 at `9bf0ab6e`, `planned`.** A rolling restart with flushes of 80 ms cut an epoch, though no put was lost. Not traced. It resembles the duel of slow disks above, which is therefore not wholly fixed.
+With every disk equally slow, three seeds of 215,000 held a needless election. Few bytes arrived because the followers were flushing, and a probe passed while their disks were idle for a moment.
+Now time in which a quorum holds all that was sent does not count against the link. One `raft` seed was traced, and the other two were not. Held by `links_that_wait_for_the_followers_disks_are_no_stall`.
+
+## Raft: handovers among slow disks ended in duels, and some in cuts
+
+No put was lost, but a sync would have failed. There were three causes.
+
+- **A replica whose vote was waiting for its disk granted a rival's pre-vote,** even the successor itself. With flushes of 350 ms, one stop began nine terms in 7 s. Held by `a_slow_handover_is_not_undone_by_the_third_voter`.
+- **A deposed leader told nobody where its term had ended** (`node` seed 37,776 at `9bf0ab6e`). Held by `a_deposed_leader_tells_its_followers_where_its_term_ended`.
+- **Only the successor was sent the release.** Three of five voters could elect a leader that had never heard of it. Held by `a_refused_candidate_is_still_told_of_the_release`.
+
+Duels are rarer, and not gone: an old leader that keeps running still campaigns a lease after its early vote. A replica also stores only its latest release, so a restart during a duel can still turn a whole epoch into a cut one.
+
+## Raft: a stop waited 10 s for a split vote
+
+A retiring candidate waited out its whole backoff for its voters' disks. Only a handover's successor needs to. Found by `edkv-sim node`, under `progress`. Held by `a_retiring_candidate_gives_up_unless_it_is_a_successor`.
+
+## Flow control: large puts starved a shard's other writers
+
+The full form of `greedy` failed "While memory is full, only puts are refused" with 28,690 of 9 million calls. Memory was not the cause. The record shows that all were calls to the filled shard, from 43 to 63 s, and
+memory was full only from 68 s. Each put of 1 MiB took the tail far over its limit, and the steady writers got about one limit, as little as 4 KiB, for each such put.
+Now smaller writes may follow a large one, up to half of its size. Held by `large_puts_do_not_starve_a_steady_client_even_if_each_has_a_new_connection`, whose steady client waited 7.4 s before and 0.8 s after.
+
+The rest of that wait is a full window, since a large put on a new connection still passes the quorum's limit. Making it wait too kept commits under 0.1 s. But `slow-handovers` fills its window in just that way,
+and then failed for want of a full window, so that change was not kept. Holding such puts only after the window had filled gained nothing.
 
 ## Clients: two syncs that succeeded after a loss
 

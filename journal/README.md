@@ -39,6 +39,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - 037 [Stopping a whole cluster](037-stopping-a-whole-cluster.md): leaders end their terms while there is still a majority to hear it. Its time limits are superseded by the next.
 - 070 [Draining before a handover](070-draining-before-a-handover.md): no planned work gives up at a fixed time, and only five replicas pay a round trip for it.
 - 071 [Replacing a leader that makes no progress](071-replacing-a-stalled-leader.md) (its floor for a lone entry is [superseded](064-simulating-half-broken-machines.md#a-lone-entry-on-a-crawling-link)): only if a follower has rehearsed a commit without it.
+- 111 [A slow tail goes to a quorum](111-a-slow-tail-goes-to-a-quorum.md): a stalled leader halves its traffic, so that it need not choose between its tail and 3 s.
 - 011 [Admissions live in the roster](011-admissions-in-the-roster.md): a replica is not believed when it says that its disk is good.
 - 013 [Stopping when data is known to be lost](013-stopping-when-data-is-known-to-be-lost.md): with half of its disks empty, a shard waits for an operator. Its founded entry is [superseded](072-one-identity-for-a-cluster.md).
 - 032 [How long a lease](032-how-long-a-lease.md): 200 ms, since a shorter one turns stalls into elections.
