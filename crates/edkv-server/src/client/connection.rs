@@ -171,9 +171,7 @@ impl<'a> Connection<'a> {
         let began = Instant::now();
         let consumed = self.session.run(self.input.unread(), permit.is_some());
         let took = began.elapsed();
-        if consumed > 0 {
-            count_running(took);
-        }
+        count_running(if consumed > 0 { took } else { Duration::ZERO }, self.session.reads_feed());
         self.session.count_run(&self.input.unread()[..consumed], took);
         self.input.consume(consumed);
         is_waiting
