@@ -171,7 +171,9 @@ impl<'a> Connection<'a> {
         let began = Instant::now();
         let consumed = self.session.run(self.input.unread(), permit.is_some());
         let took = began.elapsed();
-        count_running(if consumed > 0 { took } else { Duration::ZERO }, self.session.reads_feed());
+        if consumed > 0 {
+            count_running(took);
+        }
         self.session.count_run(&self.input.unread()[..consumed], took);
         self.input.consume(consumed);
         is_waiting

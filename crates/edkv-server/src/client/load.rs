@@ -9,21 +9,10 @@ use edkv_core::flow::tuning::{LONGEST_POLL, MOST_RUNNING, SHORTEST_BATCH};
 thread_local! {
     /// The time that the current poll has spent running commands, as opposed to reading and writing.
     static RUNNING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-    /// The pool that suits the latest command of the connection that is being polled.
-    static POOL: Cell<Pool> = const { Cell::new(Pool::Clients) };
 }
 
-/// One of the two pools of threads that serve connections.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Pool {
-    Clients,
-    /// For connections that do nothing but read the feed.
-    Consumers,
-}
-
-/// Adds `time` to the current poll's time in commands. The latest command was an `XREAD` if it `reads_feed`.
-pub(crate) fn count_running(time: Duration, reads_feed: bool) {
-    POOL.set(if reads_feed { Pool::Consumers } else { Pool::Clients });
+/// Adds `time` to the current poll's time in commands.
+pub(crate) fn count_running(time: Duration) {
     RUNNING.set(RUNNING.get() + time);
 }
 
@@ -35,7 +24,6 @@ pub(super) struct PollTime {
     /// The estimated time if requests were batched. A few clients that pipeline keep a thread busy with system calls,
     /// and would gain nothing from a second thread.
     needed: Duration,
-    pool: Pool,
 }
 
 impl PollTime {
@@ -48,7 +36,7 @@ impl PollTime {
         if !running.is_zero() {
             *served_at = ended;
         }
-        Self { ended, worked, needed: if_batched.max(running.div_f32(MOST_RUNNING)), pool: POOL.get() }
+        Self { ended, worked, needed: if_batched.max(running.div_f32(MOST_RUNNING)) }
     }
 }
 
@@ -57,7 +45,6 @@ pub(super) struct Meter {
     since: Instant,
     worked: Duration,
     needed: Duration,
-    pool: Pool,
 }
 
 /// A [`Meter`]'s result for one period.
@@ -68,26 +55,21 @@ pub(super) struct Reading {
     pub(super) share: f32,
     /// The same fraction by [`PollTime::needed`]. It is at most `share`.
     pub(super) need: f32,
-    /// [`Pool::Consumers`] if that pool suited every poll of the period.
-    pub(super) pool: Pool,
 }
 
 impl Meter {
     pub(super) fn new(since: Instant) -> Self {
-        Self { since, worked: Duration::ZERO, needed: Duration::ZERO, pool: Pool::Consumers }
+        Self { since, worked: Duration::ZERO, needed: Duration::ZERO }
     }
 
     /// Adds `poll`. Once [`Scaler::REPORT_EVERY`] has passed, returns a reading and starts a new period.
     pub(super) fn count(&mut self, poll: PollTime) -> Option<Reading> {
         self.worked += poll.worked;
         self.needed += poll.needed;
-        if poll.pool == Pool::Clients {
-            self.pool = Pool::Clients;
-        }
         let span = poll.ended - self.since;
-        let Self { worked, needed, pool, .. } =
+        let Self { worked, needed, .. } =
             (span >= Scaler::REPORT_EVERY).then(|| std::mem::replace(self, Self::new(poll.ended)))?;
         let [share, need] = [worked, needed.min(worked)].map(|time| time.div_duration_f32(span));
-        Some(Reading { share, need, pool })
+        Some(Reading { share, need })
     }
 }

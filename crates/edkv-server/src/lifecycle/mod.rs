@@ -131,8 +131,7 @@ fn start(
     let (received, cores) = (leak(peer::ReceivedBytes::default()), options.cores);
     let replication = Replication { cluster, replicas, workers, control, log, disk, memory, metrics, received, cores };
     let peer_threads = replication.start(&client_threads, control_receiver)?;
-    let feed_threads = EventLoop::start_many("feed", feed_threads(options), Slice::BACKGROUND)?;
-    let pool = ClientPool::start(&client_threads, &feed_threads, options.busy_poll);
+    let pool = ClientPool::start(&client_threads, options.busy_poll);
 
     let Listeners { client: Some(client_listener), peer: Some(peer_listener), http: http_listener } = listeners else {
         unreachable!("every node has a client address and a peer address")
@@ -184,9 +183,4 @@ fn recover(host: LocalHost, memory: &Memory, options: &Options) -> Result<(Log, 
         threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })?;
     Ok((log, reconciler))
-}
-
-/// The most threads that serve consumers of the feed. On one core another thread would only add a wait for the scheduler.
-fn feed_threads(options: &Options) -> usize {
-    if options.cores == 1 { 0 } else { options.threads.get().div_ceil(2) }
 }

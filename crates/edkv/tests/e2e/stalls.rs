@@ -1,5 +1,5 @@
 //! A node whose replication workers are stalled keeps its leaders for a limited time, through its control thread. A
-//! node whose disk has stopped is not ready. Consumers of the feed and other clients do not wait for each other's threads.
+//! node whose disk has stopped is not ready.
 //!
 //! A signal would stop the whole process, so the tests stop only those threads, with `ptrace`. Only on x86-64 does the
 //! kernel then report which system call a thread was in.
@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::Feed;
 use edkv_lab::{Cluster, Node, Options, Threads, wait_for};
 use edkv_wire::Receipt;
 use nix::libc::{SYS_epoll_pwait, SYS_epoll_wait, SYS_fdatasync};
@@ -73,13 +72,9 @@ fn threads_named(prefix: &str, node: &Node) -> Result<Vec<Pid>> {
     Ok(threads)
 }
 
-fn stall(prefix: &str, node: &Node) -> Result<Vec<Held>> {
-    let hold = |thread| wait_for("a thread to be idle", || Held::while_idle(thread));
-    threads_named(prefix, node)?.into_iter().map(hold).collect()
-}
-
 fn stall_workers(node: &Node) -> Result<Vec<Held>> {
-    stall("replication-", node)
+    let stall = |worker| wait_for("a worker to be idle", || Held::while_idle(worker));
+    threads_named("replication-", node)?.into_iter().map(stall).collect()
 }
 
 /// A cluster in which `a0` leads every shard, with two workers, and in which [`KEY`] is durably "old".
@@ -165,24 +160,4 @@ fn a_follower_whose_flush_hangs_is_not_ready_and_says_why() -> Result<()> {
     assert!(problem.contains("disk"), "{problem}");
     drop(log_thread);
     cluster.wait_ready()
-}
-
-#[test]
-fn a_connection_is_on_a_feed_thread_only_while_it_reads_the_feed() -> Result<()> {
-    let cluster = start(Options { feed: Feed { keep: 1 << 20 }, ..led_by_a0() })?;
-    let feed = Router::new(&cluster).call(&["ED.FEED", KEY])?;
-    let name = feed.as_array().and_then(|feed| feed.first()?.as_str()).context("ED.FEED gave no name")?;
-    let (a0, read, put) = (cluster.node("a0"), ["XREAD", "STREAMS", name, "$"], ["SET", KEY, "new"]);
-
-    let mut connection = a0.connect()?;
-    for (request, other_threads) in [(&read[..], "client-"), (&put[..], "feed-")] {
-        // A connection moves when a whole period of its meter has passed.
-        for _ in 0..4 {
-            connection.call(request)?;
-            thread::sleep(Duration::from_millis(20));
-        }
-        let _held = stall(other_threads, a0)?;
-        connection.call(request).with_context(|| format!("{request:?} needs a {other_threads} thread"))?;
-    }
-    Ok(())
 }
