@@ -46,12 +46,25 @@ pub(crate) async fn serve(
     let who = Who::at(stream.socket().peer_addr()?);
     let session = Session::new(context, who, stream.socket().local_addr()?, account.clone());
 
-    let mut connection =
-        Connection { stream, input, session, account, pacer, queued: None, thread: None, at_end: false };
+    let mut connection = Connection {
+        stream,
+        input,
+        session,
+        account,
+        pacer,
+        queued: None,
+        thread: None,
+        at_end: false,
+        has_turn: false,
+    };
     loop {
         match poll_fn(|cx| connection.poll_within_budget(cx)).await? {
             Next::YieldWithBacklog => priority::yield_with_backlog().await,
             Next::YieldAfterWrite => priority::yield_after_write().await,
+            Next::TakeTurn => {
+                priority::take_turn().await;
+                connection.has_turn = true;
+            }
             Next::Close => return Ok(()),
         }
     }
@@ -69,12 +82,15 @@ struct Connection<'a> {
     thread: Option<ThreadId>,
     /// The client has shut down its side. It may still be waiting for replies.
     at_end: bool,
+    /// The next poll follows [`priority::take_turn`].
+    has_turn: bool,
 }
 
 /// What to do after a poll that has nothing to wait for.
 enum Next {
     YieldWithBacklog,
     YieldAfterWrite,
+    TakeTurn,
     Close,
 }
 
@@ -117,6 +133,10 @@ impl<'a> Connection<'a> {
 
         if self.session.is_killed() {
             return Poll::Ready(Ok(Next::Close));
+        }
+
+        if !std::mem::take(&mut self.has_turn) && self.session.reads_feed() {
+            return Poll::Ready(Ok(Next::TakeTurn));
         }
 
         let mut has_read_enough = false;

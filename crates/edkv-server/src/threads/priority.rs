@@ -2,7 +2,8 @@
 //! wait behind a whole flood at each of its steps.
 //!
 //! 1. A connection that has been idle, or that only reads and syncs, runs at once.
-//! 2. Connections that keep writing take turns, a few at a time: see [`yield_after_write`].
+//! 2. Connections that keep writing take turns, a few at a time: see [`yield_after_write`]. So do consumers of
+//!    the feed: see [`take_turn`].
 //! 3. On a node with one core, replication *shares* the thread. It yields after each short [`TimeSlice`].
 //! 4. There, a connection with a backlog runs last: see [`yield_with_backlog`]. So the node takes writes only as fast as
 //!    it replicates them, and the core is never idle while a flood lasts.
@@ -19,7 +20,7 @@ use tokio::task::yield_now;
 
 use super::Slice;
 
-/// Where one thread's connections with a backlog wait. A connection can move to another thread while it waits.
+/// Where one thread's consumers, and its connections with a backlog, wait. A connection can move to another thread while it waits.
 #[derive(Default)]
 struct Gate {
     /// Connections pass one at a time, so that the thread polls its peers between any two.
@@ -27,6 +28,8 @@ struct Gate {
     /// How many of the thread's replication tasks have work in progress.
     open_slices: AtomicUsize,
     last_slice_closed: Notify,
+    /// The queue for [`take_turn`]. Until this time, consumers pass without yielding.
+    turn_ends: Mutex<Option<Instant>>,
 }
 
 thread_local! {
@@ -67,6 +70,21 @@ pub(crate) async fn yield_after_write() {
     let writers = WRITERS.with(Arc::clone);
     let _turn = writers.acquire().await;
     yield_now().await;
+}
+
+/// Waits until a consumer of the feed may run.
+///
+/// A round commits many shards at once, and so wakes all their consumers together. The thread polls its sockets between
+/// them, so that a put waits for about one reply. Consumers then run for as long as that yield took, so that a flood
+/// cannot starve them.
+pub(crate) async fn take_turn() {
+    let gate = GATE.with(Arc::clone);
+    let mut turn_ends = gate.turn_ends.lock().await;
+    let began = Instant::now();
+    if turn_ends.is_none_or(|ends| began >= ends) {
+        yield_now().await;
+        *turn_ends = Some(Instant::now() + began.elapsed());
+    }
 }
 
 /// One piece of replication work, from its beginning until this is dropped.
@@ -152,6 +170,24 @@ mod tests {
             }
         };
         tokio::spawn(other_task).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn consumers_yield_one_at_a_time_and_then_run_for_as_long_as_others_did() {
+        let mut cx = Context::from_waker(Waker::noop());
+        let (mut first, mut second) = (pin!(take_turn()), pin!(take_turn()));
+        assert!(first.as_mut().poll(&mut cx).is_pending());
+        assert!(!finishes(second.as_mut()));
+
+        let others = Duration::from_millis(50);
+        std::thread::sleep(others);
+        let resumed = Instant::now();
+        assert!(finishes(first));
+        assert!(second.poll(&mut cx).is_ready() || resumed.elapsed() >= others);
+
+        let ends = GATE.with(|gate| gate.turn_ends.try_lock().unwrap().unwrap());
+        std::thread::sleep(ends - Instant::now());
+        assert!(pin!(take_turn()).poll(&mut cx).is_pending());
     }
 
     #[tokio::test]
