@@ -135,7 +135,8 @@ impl<'a> Connection<'a> {
             return Poll::Ready(Ok(Next::Close));
         }
 
-        if !std::mem::take(&mut self.has_turn) && self.session.reads_feed() {
+        // A consumer that is behind is never blocked, so it does not lose time here.
+        if !std::mem::take(&mut self.has_turn) && self.session.awaits_changes() {
             return Poll::Ready(Ok(Next::TakeTurn));
         }
 

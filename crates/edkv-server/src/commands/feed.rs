@@ -81,11 +81,6 @@ impl Session {
         outcome
     }
 
-    /// Whether the latest command was an `XREAD`.
-    pub(crate) fn reads_feed(&self) -> bool {
-        self.counting.command == "xread"
-    }
-
     /// Whether an `XREAD` is blocked. It may stay so for ever, so the connection must watch for the client to leave.
     pub(crate) fn awaits_changes(&self) -> bool {
         self.blocked_read.is_some()

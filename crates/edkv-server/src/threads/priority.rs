@@ -72,7 +72,7 @@ pub(crate) async fn yield_after_write() {
     yield_now().await;
 }
 
-/// Waits until a consumer of the feed may run.
+/// Waits until a consumer whose `XREAD` was blocked may run.
 ///
 /// A round commits many shards at once, and so wakes all their consumers together. The thread polls its sockets between
 /// them, so that a put waits for about one reply. Consumers then run for as long as that yield took, so that a flood
