@@ -1,6 +1,6 @@
 # Consumers of the feed take turns
 
-With every shard followed at Kestrel's load, put p99 should rise by under 10%. It rose by about 50%. It now rises by about 20%, so **the target is still missed.**
+With every shard followed at Kestrel's load, put p99 should rise by under 10%. It rose by about 50%. It now rises by 13% to 30%, depending on the series, so **the target is still missed.**
 
 ## What a put waited for
 
@@ -30,18 +30,30 @@ A first guess was that more rounds were the cause. Halving them did nothing for 
 
 ## Which polls take a turn
 
-This series had a busier host. Sync p99 was 9.9 to 10.8 in the chosen row, and a change's p99 was 3.8 to 4.2 more, which meets that target of 5.
+This series had a busier host. Sync p99 was 10.6 to 12.9 in the chosen row, and a change's p99 was 3.1 to 3.9 more, which meets that target of 5.
 
 | | Put p99 in each run |
 |---|---|
 | Feed off | 0.41, 0.41, 0.42, 0.46, 0.71, 1.79 |
 | No turns | 0.62, 0.67, 0.83 |
-| Only a blocked `XREAD` | 0.51, 0.54, 0.72 |
-| **Every poll of a consumer** | 0.48, 0.50, 0.51, 0.55, 0.55, 0.66 |
+| **Only a blocked `XREAD`** | 0.51, 0.54, 0.72 |
+| Every poll of a consumer | 0.48, 0.50, 0.51, 0.55, 0.55, 0.66 |
 | The same, with strictly one consumer between two polls of the sockets | 0.47, 0.54, 0.65 |
 
-These runs do not tell the last three apart. We chose by reasoning: the next requests also come in a burst, and a strict turn would give a consumer one reply
+These runs do not tell the last three apart. A strict turn would give a consumer one reply
 for every 21 passes of a flooded thread. So consumers run for as long as the last yield took. Overloaded nodes of one core showed no such starvation with either rule.
+
+We first chose every poll, and `edkv torture greedy --short --feed --replicas 3` then failed: the consumer of the shard that is filled with values of 1 MiB got `STALE`.
+A consumer that is behind should lose no time, so now only a blocked one takes turns.
+
+| Server, on an overloaded machine | Runs with `STALE` |
+|---|---|
+| Without either design | 0 of 7 |
+| Threads for consumers | 1 of 4 |
+| A turn before every poll | 2 of 5 |
+| A turn only when blocked | 0 of 5 |
+
+So few runs do not prove the cause. That shard keeps only about 4 MiB of changes, so the scenario may still fail in this way.
 
 ## What is left
 
