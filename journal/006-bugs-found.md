@@ -1187,6 +1187,18 @@ Now smaller writes may follow a large one, up to half of its size. Held by `larg
 The rest of that wait is a full window, since a large put on a new connection still passes the quorum's limit. Making it wait too kept commits under 0.1 s. But `slow-handovers` fills its window in just that way,
 and then failed for want of a full window, so that change was not kept. Holding such puts only after the window had filled gained nothing.
 
+## Not fixed: the full form of `greedy` has not passed since that change
+
+It ran twice more, with 3 replicas, at load averages of 60 to 150 on 32 cores. The cluster then carried only 88,000 and 100,000 of its 150,000 puts a second, and calls to many shards took seconds.
+So neither run shows whether the change is enough. Both kept the five promises and `max_memory`.
+
+| Build | Failed before the filling | Failed during it | Also |
+|---|---|---|---|
+| Before the change, release | 191,267 of 23.4 million | 98,714 of 6.9 million, on 19 shards | An election in the greedy clients' shard lost 140 puts. Not traced. |
+| After it, development | 444,050 of 17.5 million | 14,599 of 10.6 million, on 3 shards, 10,664 of them on the filled one | One shard held an election, and nothing was lost. Not traced. |
+
+The short forms of `greedy`, `slow-handovers` and `sick-leader` passed with 3 replicas, once each, with that change but before the pacing of new connections was merged.
+
 ## Clients: two syncs that succeeded after a loss
 
 - **A durable write that was lost did not fail its scope, in Rust.** A scope took `LOST` from `put_if_equal` with `durable` for an ordinary failure, which the caller had seen. With no other

@@ -683,3 +683,9 @@ The runs are few, and builds from before `de39c74` had failed on a busier machin
 
 The same checker, unchanged, ran on the code of `bcf2403`, which only leaves more slack in `max_memory`. The author of that change started it. No answer was wrong in 11.4 million operations with 545 cuts, and 31 of 33
 scenarios passed. `flood-catch-up` failed as before. In `narrow-handovers`, `edkv home` did not finish in 90 s, as had happened twice on earlier commits. `flood` passed this time, which does not clear its failure.
+
+## A second reading of the check on a leader's wall time
+
+`9711b7e1` and `ea5d9a19` were read by someone who did not write them, with the simulator's check after each event. No defect was found. The check only adds to the rule `expiry`, and changes no limit, load or seed.
+It has two gaps: it runs only in seeds where every clock is right, and only for the machine that has just handled an event. After a lease is shortened, the slack stays wide until the term ends, so a small error in a clock goes unnoticed for that long.
+The lost seed that reported `history` is still only inferred to be one of these bugs.
