@@ -25,7 +25,14 @@ A trace of each leader's view of its followers showed six causes. Most had one r
 | The first two changes | 0 of 1 | |
 | The first three | 1 of 1 | 2 to 16 s |
 | The first four, stopping writers for at most 10 s and not for a snapshot | 0 of 1 | |
-| **All six, for at most 30 s** | 5 of 5 | 1 to 15 s |
+| **All six, for at most 30 s** | 11 of 14 | 1 to 19 s |
+| The same, and a new home's tail is capped for its first 2 s (not kept) | 14 of 18 | 2 to 19 s |
+
+**The test does not pass reliably.** No change of home timed out in those 32 runs, most of which ran five to ten at once. The seven failures:
+
+- Six ended with a cut epoch, so the last sync rightly said `LOST`. We have logs of two. In one the leader's process had stalled for 296 ms on the busy machine. In the other **the new home resigned as stalled**, with a tail.
+  Probably late responses held its rate below what a follower's probe had shown. That is not fixed.
+- In one, the order did not become durable within the tool's 5 s. The meta group's entries queue behind the flood, here for about 2.5 s, and the machine's disk was slow then. Not traced. The meta group's entries could go first.
 
 The simulator's new `full-links-home` has six elections for six shards. Without the first change, three shards move in 20 s.
 
@@ -53,3 +60,8 @@ A fixed period was the alternative, and was not built: a follower that needs lon
 
 The costs: in a true flood the slower follower falls behind during those 10 s, and a load may stay paced for as long as its overload had already lasted.
 A load so near the quorum's capacity that 10 s do not clear its backlog still stays paced.
+
+## Ordinary load beside a slow follower
+
+`edkv bench --start --puts 50000 --keys 100000 --duration 12s` ran on eight cores, with `--event slow-disks` and `hiccups` (both with `--leader-zones a,b`) and `wipe`. With the data in memory (`--data /dev/shm/...`),
+no write was held or refused. An earlier run had its data on a disk that other programs were filling: 2,530 writes met a full window in `slow-disks` and 83 in `hiccups`, and 70 and 28 were throttled.

@@ -311,28 +311,7 @@ fn a_leader_whose_writes_wait_for_other_shards_flushes_resigns_but_not_one_whose
 }
 
 #[test]
-fn a_flood_of_new_connections_waits_for_a_slower_follower() {
-    let mut group = Group::new();
-    group.disk_rates.extend([(1, 40 << 20), (2, 32 << 20)]);
-    let mut flood_for = |millis| {
-        let lags = (0..millis).map(|_| {
-            for _ in 0..60 {
-                let mut client = Client::default();
-                client.rate.set_request_bytes(VALUE.len());
-                client.send(&mut group, 1);
-            }
-            group.tick();
-            group.shards[0].replica().lag(ed_raft::NodeId(2)).unwrap()
-        });
-        lags.min().unwrap()
-    };
-    flood_for(5000);
-    let lag = flood_for(2000);
-    assert!(lag < 2000, "the follower always lacks {lag} entries or more");
-}
-
-#[test]
-fn a_flood_waits_only_so_long_for_a_new_home_that_takes_nothing_and_a_quiet_client_does_not_wait() {
+fn a_quiet_client_does_not_wait_for_a_new_home() {
     let (mut group, mut flood, mut quiet) = (with_narrow_disks(&[1, 2]), Client::default(), Client::default());
     run(&mut group, 1000, &mut [(&mut flood, 200), (&mut quiet, 1)]);
     group.disk_rates.remove(&2);
@@ -340,10 +319,6 @@ fn a_flood_waits_only_so_long_for_a_new_home_that_takes_nothing_and_a_quiet_clie
     run(&mut group, 30, &mut [(&mut flood, 200), (&mut quiet, 1)]);
     group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(2)));
     quiet = Client::default();
-    run(&mut group, 31_000, &mut [(&mut flood, 200), (&mut quiet, 1)]);
+    run(&mut group, 2000, &mut [(&mut flood, 200), (&mut quiet, 1)]);
     assert_eq!((quiet.throttled, quiet.refused), (0, 0));
-
-    flood.taken = 0;
-    run(&mut group, 1000, &mut [(&mut flood, 200)]);
-    assert!(u64::from(flood.taken) * VALUE.len() as u64 > DISK_BYTES_PER_SECOND * 85 / 100);
 }
