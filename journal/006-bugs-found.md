@@ -1172,6 +1172,8 @@ No put was lost, but a sync would have failed. There were three causes.
 - **A deposed leader told nobody where its term had ended** (`node` seed 37,776 at `9bf0ab6e`). Held by `a_deposed_leader_tells_its_followers_where_its_term_ended`.
 - **Only the successor was sent the release.** Three of five voters could elect a leader that had never heard of it. Held by `a_refused_candidate_is_still_told_of_the_release`.
 
+The first form of the last fix also answered a deferred request, at every tick, so two replicas could answer each other without end (`node` seed 2,081,502 at `a505b6b4`, `no-panic`). No script holds that.
+
 Duels are rarer, and not gone: an old leader that keeps running still campaigns a lease after its early vote. A replica also stores only its latest release, so a restart during a duel can still turn a whole epoch into a cut one.
 
 ## Raft: a stop waited 10 s for a split vote
@@ -1197,7 +1199,11 @@ So neither run shows whether the change is enough. Both kept the five promises a
 | Before the change, release | 191,267 of 23.4 million | 98,714 of 6.9 million, on 19 shards | An election in the greedy clients' shard lost 140 puts. Not traced. |
 | After it, development | 444,050 of 17.5 million | 14,599 of 10.6 million, on 3 shards, 10,664 of them on the filled one | One shard held an election, and nothing was lost. Not traced. |
 
-The short forms of `greedy`, `slow-handovers` and `sick-leader` passed with 3 replicas, once each, with that change but before the pacing of new connections was merged.
+The short forms of `greedy`, `slow-handovers` and `sick-leader` passed with 3 replicas, twice each, with that change.
+
+## Not fixed: `cluster` seed 2,070,301, `repair`
+
+"b3 is not ready": after a recovery of every group, a node gets its earlier volume back, and does not become ready. The seed fails alike at `68a2884c` and `a505b6b4`. Not traced.
 
 ## Clients: two syncs that succeeded after a loss
 

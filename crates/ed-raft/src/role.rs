@@ -62,15 +62,16 @@ impl Role {
         }
         // A release is true in every later term too.
         core.learn(message.body.release().filter(|_| is_own_history));
-        if let (Body::RequestVote(request), true) = (&message.body, is_own_history) {
-            candidate::share_release(core, header.from, request);
-        }
         if matches!((&message.body, &*self), (Body::RequestVote(_), Self::Leader(leader)) if !leader.is_handing_over())
         {
             return;
         }
         if now < core.may_act_at(&message) {
             return core.defer(message);
+        }
+        // Only after the deferral, since every tick steps the deferred messages again.
+        if let (Body::RequestVote(request), true) = (&message.body, is_own_history) {
+            candidate::share_release(core, header.from, request);
         }
         if self.shares_term(core, now, header) {
             self.step_in_term(core, now, message, is_own_history);
