@@ -21,23 +21,17 @@ pub enum BadFrame {
     Undecodable(#[from] Undecodable),
 }
 
-/// Why bytes that passed their checksum cannot be decoded.
+/// Bytes passed their checksum, and cannot be decoded. Another build wrote them: nothing tells a changed field from
+/// nonsense, so no reader may drop such bytes or call them damage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Undecodable {
-    /// There is a variant, a setting or a trailing field that this build does not know.
-    #[error("has a part that is unknown to this build; run a newer edkv")]
-    Newer,
-    /// No build writes these bytes.
-    #[error("is malformed")]
-    Malformed,
-}
+#[error("has a part that is unknown to this build; run a newer edkv")]
+pub struct Undecodable;
 
 /// Decodes all of `bytes`. Unlike `postcard::from_bytes`, this never ignores bytes at the end.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Undecodable> {
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
-        Ok(_) | Err(postcard::Error::SerdeDeCustom) => Err(Undecodable::Newer),
-        Err(_) => Err(Undecodable::Malformed),
+        _ => Err(Undecodable),
     }
 }
 
@@ -71,7 +65,8 @@ impl Header {
 
     /// Verifies and decodes `body`, the bytes that followed this header.
     pub fn decode_body<T: DeserializeOwned>(&self, body: &[u8]) -> Result<T, BadFrame> {
-        if crc32fast::hash(body) != self.checksum {
+        // No frame is empty, and a header of zeros would pass as one.
+        if body.is_empty() || crc32fast::hash(body) != self.checksum {
             return Err(BadFrame::Checksum);
         }
         Ok(decode(body)?)

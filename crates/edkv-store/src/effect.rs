@@ -16,8 +16,8 @@ pub const MAX_EFFECT_BYTES: usize = 16 << 20;
 /// An effect or chunk could not be decoded. No part of it was applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    /// No build writes these bytes.
-    #[error("malformed effect or snapshot chunk")]
+    /// A change has a known kind, and a form that this build does not write.
+    #[error("a change has a form that is unknown to this build; run a newer edkv")]
     Malformed,
     /// A change has a kind that this build does not know.
     #[error("a change of kind {0} is unknown to this build; run a newer edkv")]

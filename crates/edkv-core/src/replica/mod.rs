@@ -415,16 +415,10 @@ impl Shard {
         validate_entries(&append.entries).map_err(|error| self.refuse_undecodable(error)).is_ok()
     }
 
-    /// Drops malformed bytes from a peer as bad input. A change from a newer build halts the replica instead, because
-    /// the replica could never get past that change.
+    /// Halts the replica, which could never get past a change that it cannot decode.
     fn refuse_undecodable(&mut self, error: DecodeError) {
-        match error {
-            DecodeError::Malformed => {}
-            DecodeError::UnknownKind(_) => {
-                self.unreadable = Some(error);
-                self.schedule(Urgency::Immediate);
-            }
-        }
+        self.unreadable = Some(error);
+        self.schedule(Urgency::Immediate);
     }
 }
 

@@ -113,7 +113,7 @@ pub enum RecoveryError {
 impl RecoveryError {
     /// Whether a newer build wrote the data, which is then not damaged.
     pub fn is_from_newer_build(&self) -> bool {
-        matches!(self, Self::Record(Undecodable::Newer) | Self::Keys(DecodeError::UnknownKind(_)))
+        matches!(self, Self::Record(_) | Self::Keys(_))
     }
 }
 

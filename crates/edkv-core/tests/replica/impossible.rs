@@ -41,16 +41,19 @@ fn an_effect_that_no_store_can_read_is_kept_out_of_the_log() {
 }
 
 #[test]
-fn an_effect_from_a_newer_build_halts_the_replica_and_malformed_bytes_do_not() {
-    for (effect, expected) in [(&b"\x63\x01k\0\0"[..], Some(DecodeError::UnknownKind(99))), (b"\0\x09k", None)] {
+fn an_effect_that_cannot_be_decoded_halts_the_replica() {
+    let unknown_kind = (&b"\x63\x01k\0\0"[..], DecodeError::UnknownKind(99));
+    // An edit of a sorted set, and a part of a feed, of forms that this build lacks. Then a string that is cut short.
+    let known_kinds = [&b"\x06\x01z\0\x03\x01a\x02"[..], b"\x07\0\0\x01\x02", b"\0\x09k"];
+    for (effect, expected) in known_kinds.map(|it| (it, DecodeError::Malformed)).into_iter().chain([unknown_kind]) {
         let (mut group, mut output) = (Group::new(), Output::default());
         let message = append(&group, 0, 1, data(group.shards[0].replica().term(), effect));
         group.shards[1].receive(group.now, NodeId(0), message);
         group.shards[1].poll_ready(group.now, true, &mut group.limits[1], &mut output);
-        assert_eq!(output.unreadable, expected);
+        assert_eq!(output.unreadable, Some(expected));
         group.set(0, b"k", b"v").unwrap();
         group.wait();
-        assert_eq!(group.shards[1].store().is_empty(), expected.is_some());
+        assert!(group.shards[1].store().is_empty());
     }
 }
 

@@ -33,8 +33,8 @@ pub enum Error {
     Open(PathBuf, bootstrap::Error),
     /// A shard cannot be rebuilt from the data directory.
     #[error(
-        "cannot recover shard {0}: {1}. If a newer edkv has run here, run that one. Otherwise, if the other nodes serve \
-         every shard, move the data directory away to rebuild this node from them"
+        "cannot recover shard {0}: {1}. If the other nodes serve every shard, move the data directory away to rebuild \
+         this node from them"
     )]
     Recover(u32, RecoveryError),
     /// The node has met something that only a newer build can read.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ed_raft::NodeId;
 use edkv_core::Frame;
-use edkv_core::framing::{BadFrame, Undecodable};
+use edkv_core::framing::BadFrame;
 use edkv_secure::Stream;
 use parking_lot::Mutex;
 
@@ -80,7 +80,7 @@ pub(crate) async fn receive_from(
 
 /// A bad frame ends the connection. A frame from a newer build also stops the node, which could never get past it.
 fn refuse_frame(host: LocalHost, caller: NodeId, bad: BadFrame) -> io::Error {
-    if let BadFrame::Undecodable(Undecodable::Newer) = bad {
+    if let BadFrame::Undecodable(_) = bad {
         let peer = host.cluster.placement().node(caller.0).map(|peer| peer.id.clone());
         host.cluster.stop_for(format!("cannot follow {}: {bad}", peer.unwrap_or_default()));
     }

@@ -9,7 +9,7 @@ use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use edkv_cluster::ClusterId;
-use edkv_core::framing::{self, BadFrame, HEADER_BYTES, Header, Undecodable};
+use edkv_core::framing::{self, BadFrame, HEADER_BYTES, Header};
 use edkv_core::replica::Export;
 use edkv_log::{RealDisk, TempFile};
 use edkv_wire::{MAX_REQUEST_BYTES, Receipt, Version};
@@ -191,7 +191,7 @@ impl<R: Read> Reader<R> {
 
 fn read_frame<T: DeserializeOwned>(input: &mut impl Read) -> io::Result<T> {
     let damaged = |bad: BadFrame| match bad {
-        BadFrame::Undecodable(Undecodable::Newer) => io::Error::new(io::ErrorKind::Unsupported, bad),
+        BadFrame::Undecodable(_) => io::Error::new(io::ErrorKind::Unsupported, bad),
         _ => damage(&format!("it is damaged: {bad}")),
     };
     let mut header = [0; HEADER_BYTES];

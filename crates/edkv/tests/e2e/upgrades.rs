@@ -165,11 +165,17 @@ fn an_unknown_message_stops_a_node_if_it_comes_from_a_member() -> Result<()> {
     }
     a0.check_ready()?;
 
-    let ((mut stream, answer), mut unknown_variant) = (call("2-3", &id)?, Vec::new());
-    assert!(answer.starts_with("welcome"), "{answer}");
-    framing::encode(&99u32, &mut unknown_variant);
-    stream.write_all(&unknown_variant)?;
-    check_it_stops(a0, "cannot follow b0")
+    // A variant that this build lacks, and then a known variant that lacks this build's fields.
+    for variant in [99u32, 0] {
+        let ((mut stream, answer), mut frame) = (call("2-3", &id)?, Vec::new());
+        assert!(answer.starts_with("welcome"), "{answer}");
+        framing::encode(&variant, &mut frame);
+        stream.write_all(&frame)?;
+        check_it_stops(a0, "cannot follow b0")?;
+        a0.start()?;
+        wait_for("a0 to be ready", || a0.check_ready())?;
+    }
+    Ok(())
 }
 
 #[test]
