@@ -1230,3 +1230,15 @@ Held by `the_example_charges_a_rider_whose_dispatcher_died_after_the_match`. Bil
 ## Not fixed: `edkv home` behind full links sometimes ends an epoch cut
 
 `shards_go_to_a_new_home_while_a_flood_fills_every_link` fails in about one run of five on a very busy machine. No answer was wrong. [Going home in a flood](110-going-home-in-a-flood.md) has what is known.
+
+## A follower dropped an entry that it could not decode
+
+Only an unknown *kind* of change stopped a node. An entry of a known kind with a body of an unknown form was dropped as bad input, with no message, so the follower never caught up. A frame of a known
+variant only ended its connection, and the same bytes in a log or a backup were called damage. A newer build that adds a case inside a body would have met all three. Nothing tells such bytes from
+nonsense, so now any bytes that pass their checksum and cannot be decoded stop the node. The price is that a leader with a bug in its encoding stops its followers, where it used to stall one shard.
+Held by `an_effect_that_cannot_be_decoded_halts_the_replica` and `an_unknown_message_stops_a_node_if_it_comes_from_a_member`.
+
+## Import: a collection that expired on the way left the old value
+
+With `--replace`, a hash or sorted set that had expired by edkv's clock was never renamed over the old value. If edkv's clock was ahead, within the allowed 2 s, the source still had the key, so `--delete`
+kept it too. The import exited with 0, and edkv held the old value for ever. The old value is now deleted. Held by `a_value_that_expires_while_it_is_copied_still_replaces_the_old_value`.

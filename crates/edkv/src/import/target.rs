@@ -67,8 +67,10 @@ impl Target {
                 }
                 self.client.sync(mark.receipt).await?;
                 match self.client.command(if may_replace { "RENAME" } else { "RENAMENX" }, &temporary, &[key]).await {
-                    // The collection has just expired.
-                    Err(Error::Rejected(error)) if error.to_string() == "ERR no such key" => Ok(()),
+                    // The collection has just expired. It must still replace the old value, as a `SET` would.
+                    Err(Error::Rejected(error)) if error.to_string() == "ERR no such key" => {
+                        if may_replace && expires_at.is_some() { self.delete(&[key.to_vec()]).await } else { Ok(()) }
+                    }
                     outcome => Ok(outcome.map(drop)?),
                 }
             }

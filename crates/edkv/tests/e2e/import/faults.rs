@@ -245,3 +245,22 @@ fn full_memory_stops_the_import_until_there_is_room() -> Result<()> {
     Import::start(&cluster, &redis, &["--rate", "1GB"])?.expect(0)?.says("1500 keys are verified");
     Ok(())
 }
+
+/// The new values have expired by edkv's clock, and not yet by the source's, so `--delete` keeps their keys.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_value_that_expires_while_it_is_copied_still_replaces_the_old_value() -> Result<()> {
+    let cluster = start(single())?;
+    cluster.node("a0").set_clock_offset(1)?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    redis.populate(2)?;
+    Import::start(&cluster, &redis, &[])?.expect(0)?;
+
+    let (mut router, keys) = (Router::new(&cluster), ["string:1", "hash:1", "zset:1"]);
+    keys.iter().try_for_each(|key| redis.call(&["PEXPIRE", key, "990"]).map(drop))?;
+    Import::start(&cluster, &redis, &["--replace", "--delete"])?.expect(0)?;
+    for key in keys {
+        assert_eq!(router.call(&["EXISTS", key])?, Reply::Int(0), "{key}");
+    }
+    Ok(())
+}
