@@ -1242,3 +1242,22 @@ Held by `an_effect_that_cannot_be_decoded_halts_the_replica` and `an_unknown_mes
 
 With `--replace`, a hash or sorted set that had expired by edkv's clock was never renamed over the old value. If edkv's clock was ahead, within the allowed 2 s, the source still had the key, so `--delete`
 kept it too. The import exited with 0, and edkv held the old value for ever. The old value is now deleted. Held by `a_value_that_expires_while_it_is_copied_still_replaces_the_old_value`.
+
+## Blocked consumers that left together took quadratic time
+
+Each closed connection searched all of its shard's waiters, under the shard's lock. A shard now notes the client, and its next poll removes all such waiters in one pass. We closed 8,000 connections
+at once, three times each, on a shared machine:
+
+| The connections were | The leader's user time | The slowest durable put |
+|---|---|---|
+| Blocked in `XREAD`, before | 120-160 ms | 115-142 ms |
+| Blocked in `XREAD`, after | 70-100 ms | 84-111 ms |
+| Idle, with either build | 40-80 ms | 43-133 ms |
+
+We had expected the search to be most of the delay. Closing the sockets costs as much, and that delay remains. Held by `one_poll_ends_the_waits_of_every_client_that_has_left`.
+
+## Not fixed: feeds can leave an empty node too full for a large write
+
+A feed shrinks to its part of memory only when the node has no room at all. With a `max_memory` of 256 MiB and 64 shards, a write and a delete of 4 MB in each of 37 shards left no keys, and about 2 MB free.
+Every later write of 4 MB got `OOM`. Small writes succeed, and the feeds shrink once those have filled the node. Shrinking sooner would make consumers stale on a node that still has room.
+A `feed.keep` of 0 drops the kept changes at once.

@@ -26,6 +26,7 @@ mod status;
 mod waiting;
 mod wall_clock;
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::task::Waker;
 
@@ -190,6 +191,8 @@ pub struct Shard {
     chunk_counts: ChunkCounts,
     /// The blocked clients.
     waiters: Vec<Waiter>,
+    /// The clients that have cancelled their waits since the last pass over `waiters`.
+    cancelled: BTreeSet<u64>,
     /// The output gathered since the last poll.
     output: Output,
     last_write: WriteId,

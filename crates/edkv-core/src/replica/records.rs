@@ -252,6 +252,7 @@ impl Shard {
             postponed: None,
             chunk_counts: Default::default(),
             waiters: Vec::new(),
+            cancelled: Default::default(),
             output: Output::default(),
             last_write: WriteId::default(),
             uncommitted_on_disk: 0,

@@ -110,15 +110,20 @@ impl Shard {
         self.waiters.iter().any(|waiter| matches!(waiter.awaited, Awaited::Admission))
     }
 
-    /// Drops the wakers of a disconnected client.
+    /// Ends a client's waits by the next poll. Thousands of clients may disconnect together, and one pass over the waiters
+    /// then finds them all.
     pub fn cancel_waits(&mut self, client: u64) {
-        self.waiters.retain(|waiter| waiter.client != client);
+        self.cancelled.insert(client);
+        self.schedule(Urgency::Writes);
     }
 
     /// Wakes the clients whose wait is over. Returns the earliest deadline of the remaining clients.
     pub(super) fn wake_waiters(&mut self, now: Now) -> Time {
         let (mut waiters, mut woken) = (std::mem::take(&mut self.waiters), std::mem::take(&mut self.output.woken));
-        let over = waiters.extract_if(.., |it| now.time >= it.until || self.is_wait_over(now, it.awaited));
+        let cancelled = std::mem::take(&mut self.cancelled);
+        let over = waiters.extract_if(.., |it| {
+            now.time >= it.until || cancelled.contains(&it.client) || self.is_wait_over(now, it.awaited)
+        });
         woken.extend(over.map(|waiter| waiter.waker));
         (self.waiters, self.output.woken) = (waiters, woken);
         self.waiters.iter().map(|waiter| waiter.until).min().unwrap_or(Time::NEVER)

@@ -6,8 +6,10 @@ use std::task::Wake;
 
 use ed_raft::{Boot, Config, NodeId, Time};
 use edkv_core::flow::Limits;
-use edkv_core::replica::{Awaited, DurabilityQuery, Now, Output, Shard, Start, Wait};
+use edkv_core::replica::{Awaited, DurabilityQuery, Now, Output, Shard, Start, Urgency, Wait};
 use edkv_log::Batch;
+
+use crate::group::Group;
 
 #[derive(Default)]
 struct Alarm(AtomicBool);
@@ -42,4 +44,24 @@ fn a_sync_at_a_closed_leader_that_is_still_settling_does_not_spin() {
     shard.wake_for(0, Awaited::EndOf(refusal), Time::NEVER, alarm.clone().into());
     collect(&mut shard, now);
     assert!(!alarm.0.load(Relaxed), "it was woken, only to be refused again");
+}
+
+#[test]
+fn one_poll_ends_the_waits_of_every_client_that_has_left() {
+    let mut group = Group::new();
+    let alarms = [(); 4].map(|()| Arc::new(Alarm::default()));
+    let leader = &mut group.shards[0];
+    leader.set_cluster_version(edkv_wire::Version::SECOND);
+    leader.configure_feed(edkv_store::FeedSetting { keep: 1000, version: 1 });
+    group.wait();
+    let end = group.shards[0].store().feed().end();
+    for (client, alarm) in (0..).zip(&alarms) {
+        group.shards[0].wake_for(client, Awaited::Feed(Some(end)), Time::NEVER, alarm.clone().into());
+    }
+    group.wait();
+
+    [1, 3].into_iter().for_each(|client| group.shards[0].cancel_waits(client));
+    assert!(group.shards[0].urgency() > Urgency::Idle, "an idle shard would keep the wakers");
+    group.turn(0);
+    assert_eq!(alarms.each_ref().map(Arc::strong_count), [2, 1, 2, 1]);
 }
