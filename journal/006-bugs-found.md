@@ -1261,3 +1261,8 @@ We had expected the search to be most of the delay. Closing the sockets costs as
 A feed shrinks to its part of memory only when the node has no room at all. With a `max_memory` of 256 MiB and 64 shards, a write and a delete of 4 MB in each of 37 shards left no keys, and about 2 MB free.
 Every later write of 4 MB got `OOM`. Small writes succeed, and the feeds shrink once those have filled the node. Shrinking sooner would make consumers stale on a node that still has room.
 A `feed.keep` of 0 drops the kept changes at once.
+
+## Not fixed: a consumer that leaves behind a long pipeline keeps its connection
+
+A connection with a blocked `XREAD` reads at most 32 KiB more, and only a read shows that the client has closed. Twenty clients sent `XREAD BLOCK 0` and 40 kB of other requests, and closed. Three seconds later the node
+still counted all twenty as blocked.
