@@ -7,6 +7,7 @@ use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::status::NodeStatus;
 use edkv_wire::{NodeInfo, ShardInfo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 /// A longer reply is treated as a corrupt stream.
 const MAX_REPLY_BYTES: usize = 512 << 20;
@@ -30,7 +31,12 @@ impl Connection {
 
     /// Like [`open`](Self::open), but dials `route`. The node's certificate must still match `address`.
     pub(crate) async fn open_by(address: &str, route: &str, credentials: &Credentials) -> io::Result<Self> {
-        let mut connection = Self { stream: credentials.dial(address, route).await?, inbox: Vec::new() };
+        Self::open_over(address, TcpStream::connect(route).await?, credentials).await
+    }
+
+    /// Like [`open`](Self::open), over a TCP connection that is already open.
+    pub(crate) async fn open_over(address: &str, tcp: TcpStream, credentials: &Credentials) -> io::Result<Self> {
+        let mut connection = Self { stream: credentials.handshake(address, tcp).await?, inbox: Vec::new() };
         if let Some(password) = &credentials.password
             && let Reply::Error(error) = connection.call(&[b"AUTH", password.reveal()]).await?
         {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -14,6 +15,7 @@ use crate::router::{BATCH_BYTES, Dial, RETRY, Router, TICK};
 use crate::{Connection, Credentials, seeds};
 
 /// The kernel resends a lost SYN only after a second, and then backs off. A new dial finds a healed network sooner.
+/// The limit leaves out TLS and `AUTH`, because a busy machine would be just as slow with them on a new dial.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most seeds that are queried at once in a fallback. `SEED_TIMEOUT` bounds each query, with its name lookup.
 const SEEDS_AT_ONCE: usize = 3;
@@ -74,8 +76,8 @@ async fn run_link(router: Arc<Mutex<Router>>, dial: Dial) {
 
 /// Sends requests and reads replies until the connection fails or the router closes the link.
 async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
-    let mut connection =
-        within(DIAL_TIMEOUT, Connection::open_by(&dial.address, &dial.route, &dial.credentials)).await?;
+    let tcp = within(DIAL_TIMEOUT, TcpStream::connect(&dial.route)).await?;
+    let mut connection = within(dial.time_limit, Connection::open_over(&dial.address, tcp, &dial.credentials)).await?;
     // Closing must discard unsent bytes: once a write is reported as unknown, the kernel must stop trying to deliver
     // it.
     connection.stream.socket().set_zero_linger()?;

@@ -46,7 +46,11 @@ impl Credentials {
     /// Dials `route` to reach the node whose advertised `host:port` is `address`. The node's certificate must name that
     /// host.
     pub async fn dial(&self, address: &str, route: &str) -> io::Result<Stream> {
-        let tcp = TcpStream::connect(route).await?;
+        self.handshake(address, TcpStream::connect(route).await?).await
+    }
+
+    /// Like [`dial`](Self::dial), over a TCP connection that is already open.
+    pub async fn handshake(&self, address: &str, tcp: TcpStream) -> io::Result<Stream> {
         tcp.set_nodelay(true)?;
         match &self.tls {
             Some(tls) => tls.connect(host_of(address), tcp).await,

@@ -45,7 +45,7 @@ pub(crate) struct Dial {
     /// The address to dial.
     pub(crate) route: String,
     pub(crate) credentials: Credentials,
-    /// How long to wait for the reply to the greeting, `ED.HOLD 0`.
+    /// How long to wait for TLS and `AUTH`, and then for the reply to the greeting, `ED.HOLD 0`.
     pub(crate) time_limit: Duration,
     /// Notified when the link has requests to send, and when the router closes the link.
     pub(crate) wakeup: Arc<Notify>,

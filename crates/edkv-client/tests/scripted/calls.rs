@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use edkv_client::{Cause, Client, Error, ErrorReply, Options, Put, Reply};
+use edkv_client::{Cause, Client, Credentials, Error, ErrorReply, Options, Put, Reply};
+use edkv_secure::Password;
 
-use crate::fake::{Fake, X, Y, Z, patient, receipt};
+use crate::fake::{Fake, PATIENCE, X, Y, Z, patient, receipt};
 
 #[tokio::test]
 async fn calls_are_pipelined_to_the_leader_and_nobody_else_is_dialled() {
@@ -210,4 +211,14 @@ async fn the_node_is_told_to_resume_before_the_first_write_and_after_each_round_
     for put in puts {
         put.await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_connection_is_kept_while_its_node_is_slow_to_check_the_password() {
+    let credentials = Credentials { password: Some(Password::new("secret")), tls: None };
+    let (mut fake, client) = Fake::with_client(Options { credentials, ..patient() }).await;
+    fake.delay_logins(Duration::from_millis(1200));
+    let put = client.put(X, "1");
+    tokio::time::timeout(PATIENCE / 4, fake.next()).await.expect("no login was waited for").succeed("0-1-1");
+    put.await.unwrap();
 }

@@ -38,6 +38,8 @@ struct World {
     /// How often a node has been asked for the list of every shard.
     whole_maps: usize,
     resumptions: usize,
+    /// How long a node takes to answer `AUTH`.
+    login_delay: Duration,
     /// The node of every connection so far.
     dialled: Vec<String>,
     to_test: mpsc::UnboundedSender<Asked>,
@@ -72,8 +74,9 @@ impl Fake {
             ShardInfo { shard, slots, epoch: 1, leader, home_zone: "a".into(), replicas: ids.to_vec() }
         };
         let shards = (0..shards).map(shard).collect();
-        let (nodes, paused, crashed, always, dialled) = Default::default();
-        let world = World { nodes, shards, paused, crashed, always, whole_maps: 0, resumptions: 0, dialled, to_test };
+        let (nodes, paused, crashed, always, dialled, whole_maps, resumptions, login_delay) = Default::default();
+        let world =
+            World { nodes, shards, paused, crashed, always, whole_maps, resumptions, login_delay, dialled, to_test };
         let fake = Self { world: Arc::new(Mutex::new(world)), asked };
         for id in &ids {
             fake.add_node(id).await;
@@ -143,6 +146,10 @@ impl Fake {
         let mut world = self.world.lock();
         let place = world.nodes.iter().position(|node| node.id == id).unwrap();
         world.nodes[place].address = format!("127.0.0.{}:1", place + 1);
+    }
+
+    pub(crate) fn delay_logins(&self, delay: Duration) {
+        self.world.lock().login_delay = delay;
     }
 
     pub(crate) fn always(&self, command: &str, reply: &str) {
@@ -246,6 +253,10 @@ async fn read_requests(
                 continue;
             }
             holds &= args != ["ED.HOLD", "0"];
+            if args[0] == "AUTH" {
+                let delay = world.lock().login_delay;
+                tokio::time::sleep(delay).await;
+            }
             let mut world = world.lock();
             if world.crashed.contains(&node) {
                 return;
@@ -263,7 +274,7 @@ impl World {
     fn serve(&mut self, asked: Asked, holds: bool) {
         let mut out = Writer::default();
         match asked.args[0].as_str() {
-            "ED.HOLD" => out.ok(),
+            "AUTH" | "ED.HOLD" => out.ok(),
             // Answer as a node too old to know the command would.
             "ED.RESUME" => {
                 self.resumptions += 1;
