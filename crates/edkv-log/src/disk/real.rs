@@ -64,12 +64,21 @@ impl RealDisk {
     }
 }
 
+/// Closing would not release the lock while a child process, between its fork and its exec, has a copy of the descriptor.
+struct DirectoryLock(fs::File);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl Disk for RealDisk {
     /// Locks the directory itself, because a lock file could be deleted while locked.
     fn lock(&self) -> io::Result<Option<Lock>> {
         let directory = fs::File::open(self.checked_path()?).map_err(context("open", &self.path))?;
         match directory.try_lock() {
-            Ok(()) => Ok(Some(Box::new(directory))),
+            Ok(()) => Ok(Some(Box::new(DirectoryLock(directory)))),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(context("lock", &self.path)(error)),
         }
