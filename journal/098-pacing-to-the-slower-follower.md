@@ -59,3 +59,19 @@ instead, which mends the simulator's `narrow-handover`. On real processes, with 
 We tried pacing to a new home at any speed, and tolerating its late responses. Three changes of home finished in 4 runs of 15 over six variants, and in 1 of the last 6.
 Tolerating late responses from every paced follower, with no credit for the home, caused 39 elections in `narrower-home`. The commit "flow: remove the pacing to a new home"
 takes all of that out, with its failing test. `edkv-sim overload narrower-home` still shows the failure. A cure probably has to send responses and releases ahead of entries.
+
+## Later the same day: one byte for every three
+
+`briefly-shared-cores` began to fail after unrelated changes, with all replicas ready for 20% of the time where the test asks for 25%. Twelve seeds showed the same spread before and after
+those changes. So the test had passed by luck, and catching up was too slow. Each cell gives the range over seeds 0 to 11 of `edkv-sim overload SCENARIO --seed N`.
+
+| | `briefly-shared-cores`: ready | Carried, thousands | `briefly-busy-cores`: ready | Carried |
+|---|---|---|---|---|
+| One byte for every two | 8 to 56% | 193 to 202 | 20 to 63% | 143 to 153 |
+| **One for every three** | 35 to 55% | 196 to 201 | 18 to 71%, with one seed under 29 | 139 to 146 |
+| One for every four | 36 to 71% | 193 to 203 | 31 to 72% | 135 to 143 |
+| One for every eight, only during a snapshot | 30 to 68% | 193 to 203 | 0 to 70% | 144 to 152 |
+| Keep pacing down to an eighth of the quorum's speed | 8 to 63% | 193 to 203 | 0 to 69% | 142 to 152 |
+| Begin pacing at a quarter of the quorum's speed | 17 to 51% | 193 to 199 | 0 to 63% | 144 to 151 |
+
+One for every four paused a shard for 506 ms in `catch-up-overloaded`, which allows 500. With three, a flood loses about 4% while a follower catches up, and one run of 24 is still too slow. Each loser was one changed number, and is not committed.

@@ -1,7 +1,7 @@
 //! A shard's part of [`Pacing`](crate::flow::Pacing): how much heavy writers may add for each follower that they wait for.
 //!
 //! A follower that keeps up gives *credit* for the room under its own limit, as a quorum does. A follower with a backlog
-//! beyond that gives one byte for every two that its responses let through, so the backlog shrinks whatever the
+//! beyond that gives one byte for every three that its responses let through, so the backlog shrinks whatever the
 //! bottleneck is. That holds for a snapshot too, so the log that the follower needs afterwards is still in memory.
 //! A new home that the shard [drains for](Shard::drain_for_home) gives no credit.
 
@@ -58,7 +58,7 @@ impl Shard {
                 None if snapshot_bytes.is_none() => continue,
                 _ => {
                     let earlier = old.bytes.iter().find(|(id, _)| *id == after.id).map_or(0, |&(_, credit)| credit);
-                    earlier + sent as i64 / 2 - written as i64
+                    earlier + sent as i64 / 3 - written as i64
                 }
             };
             self.flow.credits.bytes.push((after.id, credit));
