@@ -21,6 +21,8 @@ pub(crate) struct Follower {
     round_id: RoundId,
     /// Whether a response is due. One response covers many appends.
     owes_response: bool,
+    /// The flushed index that a [stalled](Self::on_stalled) leader was last told.
+    told_stalled_leader: Index,
     /// The leader's commit index, which may be ahead of `held`.
     leaders_commit: Index,
     /// See [`AppendEntries::floor`].
@@ -49,7 +51,7 @@ impl Follower {
         // Entries committed here are in every later leader's log, so they need no consistency check.
         if append.previous.index > core.log.commit() && !core.log.holds(append.previous) {
             let outcome = Outcome::Missing(core.log.last_possible_match(append.previous));
-            let response = AppendResponse { round_id, phase: core.phase(now), outcome };
+            let response = AppendResponse { round_id, phase: core.phase(now), outcome, may_overtake: false };
             return core.send(leader, Body::AppendResponse(response));
         }
 
@@ -89,9 +91,26 @@ impl Follower {
 
     pub(crate) fn poll_response(&mut self, core: &RaftCore, now: Time) -> Option<Message> {
         let leader = self.leader.filter(|_| std::mem::take(&mut self.owes_response))?;
-        let outcome = Outcome::Matched { held: self.held, flushed: self.held.min(core.disk.flushed()) };
-        let response = AppendResponse { round_id: self.round_id, phase: core.phase(now), outcome };
-        Some(core.message(leader, Body::AppendResponse(response)))
+        Some(core.message(leader, Body::AppendResponse(self.response(core, now))))
+    }
+
+    /// Tells a stalled leader of any newly flushed entries, on the control connection. The usual response may be queued
+    /// behind the entries of groups that this node leads. The leader's own link would then be idle, and seem faulty.
+    pub(crate) fn on_stalled(&mut self, core: &mut RaftCore, now: Time) {
+        let flushed = self.flushed(core);
+        if let Some(leader) = self.leader.filter(|_| flushed > self.told_stalled_leader) {
+            self.told_stalled_leader = flushed;
+            core.send(leader, Body::AppendResponse(AppendResponse { may_overtake: true, ..self.response(core, now) }));
+        }
+    }
+
+    fn response(&self, core: &RaftCore, now: Time) -> AppendResponse {
+        let outcome = Outcome::Matched { held: self.held, flushed: self.flushed(core) };
+        AppendResponse { round_id: self.round_id, phase: core.phase(now), outcome, may_overtake: false }
+    }
+
+    fn flushed(&self, core: &RaftCore) -> Index {
+        self.held.min(core.disk.flushed())
     }
 
     /// Whether the log holds everything that the leader had committed at its last append. Lease probes carry no commit

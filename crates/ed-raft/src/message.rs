@@ -113,7 +113,7 @@ impl Body {
             Self::Stalled | Self::StallReport(_) => true,
             // Followers that miss the release until their follower leases end would record a cut.
             Self::Release { successor, may_overtake, .. } => successor.is_none() || *may_overtake,
-            Self::AppendResponse(response) => response.outcome == Outcome::Present,
+            Self::AppendResponse(response) => response.outcome == Outcome::Present || response.may_overtake,
             Self::AppendEntries(_)
             | Self::EarlyVote { .. }
             | Self::ShutdownAck
@@ -189,6 +189,9 @@ pub struct AppendResponse {
     pub phase: Phase,
     /// Whether the logs matched.
     pub outcome: Outcome,
+    /// Whether the response should go ahead of other groups' entries. Only the sender's host reads this.
+    #[serde(skip)]
+    pub may_overtake: bool,
 }
 
 /// Whether a replica is starting, running or stopping.

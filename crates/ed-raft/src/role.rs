@@ -96,7 +96,8 @@ impl Role {
                 }
                 self.follow(core, now, header);
                 let round_id = RoundId { lease: core.grant_lease(now, round_id.lease), ..round_id };
-                let response = AppendResponse { round_id, phase: core.phase(now), outcome: Outcome::Present };
+                let response =
+                    AppendResponse { round_id, phase: core.phase(now), outcome: Outcome::Present, may_overtake: false };
                 core.send(header.from, Body::AppendResponse(response));
             }
             (Body::AppendResponse(response), Self::Leader(leader)) => {
@@ -112,7 +113,8 @@ impl Role {
             (Body::Release { release, successor, .. }, Self::Follower(_)) if is_own_history => {
                 self.on_release(core, now, release, successor)
             }
-            (Body::Stalled, Self::Follower(_)) => {
+            (Body::Stalled, Self::Follower(follower)) => {
+                follower.on_stalled(core, now);
                 core.probe(now);
                 core.yield_if_unfit(now);
                 let report = StallReport { received: core.received, probe_took: core.passed_probe(now) };

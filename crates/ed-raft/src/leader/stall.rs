@@ -29,7 +29,8 @@ const LEASES_OF_ASKING: u32 = 5;
 /// A probe must have passed this many leases ago. A fault that all replicas share may end slightly earlier for a
 /// follower.
 const LEASES_SINCE_THE_PROBE: u32 = 2;
-/// A leader whose tail is crossing at a fair rate resigns no sooner than this. Writes then resume within 15 leases.
+/// A leader whose tail is crossing at a fair rate, or was committing until a pause, resigns no sooner than this. Writes
+/// then resume within 15 leases.
 const LEASES_TO_DRAIN: u32 = 11;
 /// That fair rate, as the bytes of so many probes in five leases.
 const FAIR_PROBES: u64 = 4;
@@ -65,6 +66,10 @@ struct Inquiry {
     /// The bytes that were enough at `moved_at`. A higher bar applies only to the next period, so that the leader has
     /// time to [reach it](Leader::review_recipients).
     enough: u64,
+    /// Whether the period that ended at `moved_at` brought enough bytes in time.
+    has_kept_up: bool,
+    /// The commit index when the inquiry began.
+    first_commit: Index,
     /// Whether the bytes have fallen short of the rate that prevents a resignation, while a follower's probe passed.
     has_lagged: bool,
     /// When commits were last slow. Until then, the followers' disks were no better than the leader's.
@@ -82,13 +87,15 @@ pub(super) struct Reported {
 }
 
 impl Inquiry {
-    fn begin(now: Time) -> Self {
+    fn begin(now: Time, first_commit: Index) -> Self {
         Self {
             next_question: now,
             reviewed_at: now,
             moved_at: now,
             moved: 0,
             enough: u64::MAX,
+            has_kept_up: false,
+            first_commit,
             has_lagged: false,
             slow_commit_at: Time::ZERO,
         }
@@ -141,7 +148,7 @@ impl Leader {
 
         let is_draining = self.probes_moved(core, now) >= FAIR_PROBES && commit_wait < lease * LEASES_TO_DRAIN;
         let are_links_idle = self.quorum_value(core, true, |it| Some(it.is_only_flushing()));
-        let inquiry = self.stall.inquiry.get_or_insert(Inquiry::begin(now));
+        let inquiry = self.stall.inquiry.get_or_insert(Inquiry::begin(now, core.log.commit()));
         inquiry.note_links(now, are_links_idle == Some(true));
         if commit_wait >= lease * LEASES_BEFORE_ASKING {
             inquiry.slow_commit_at = now;
@@ -150,7 +157,10 @@ impl Leader {
             inquiry.next_question = now + lease / 2;
             self.followers.keys().for_each(|&id| core.send(id, Body::Stalled));
         }
-        let is_link_stalled = now - inquiry.moved_at >= lease * LEASES_OF_ASKING && !is_draining;
+        // On links that have just worked, one pause is no fault: a process may have waited for a core.
+        let was_advancing = inquiry.has_kept_up && core.log.commit() > inquiry.first_commit;
+        let period = lease * if was_advancing { LEASES_TO_DRAIN } else { LEASES_OF_ASKING };
+        let is_link_stalled = now - inquiry.moved_at >= period && !is_draining;
         let is_disk_alone = now - inquiry.slow_commit_at >= lease * LEASES_OF_ASKING;
         // A follower whose round trips are as long would have no lease either.
         let lease_wait = if self.quickest_probe() < lease / 2 { lease_wait } else { Duration::ZERO };
@@ -194,7 +204,9 @@ impl Leader {
     pub(crate) fn probation(&self, core: &RaftCore, now: Time) -> Option<Probation> {
         let is_again = core.prober.probation.is_some() && now - self.elected_at < core.config.grace_period();
         let probation = if is_again { Probation::Yields(now) } else { Probation::MayCampaign };
-        (!core.log.is_all_committed() && !self.is_handing_over()).then_some(probation)
+        // A leader that is deposed before any quorum could respond has only lost a race between candidates.
+        let has_lost_a_race = self.confirmed.is_none() && now < self.step_down_at(core);
+        (!core.log.is_all_committed() && !self.is_handing_over() && !has_lost_a_race).then_some(probation)
     }
 
     /// Whether the leader is asking for stall reports. It then ignores health probes, which must pass without it.
@@ -220,6 +232,7 @@ impl Leader {
         let Some(inquiry) = &mut self.stall.inquiry else { return };
         inquiry.moved = moved.unwrap_or(0);
         if inquiry.moved >= enough.min(inquiry.enough) {
+            inquiry.has_kept_up = now - inquiry.moved_at < core.config.lease * LEASES_OF_ASKING;
             (inquiry.moved_at, inquiry.moved, inquiry.enough) = (now, 0, enough);
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
             reports.for_each(|reported| reported.baseline = reported.received);

@@ -7,12 +7,13 @@ use ed_raft::{Body, NodeId};
 use crate::host::Packet;
 
 /// The kinds of packet that a script can name.
-const KINDS: [&str; 15] = [
+const KINDS: [&str; 16] = [
     "messages",
     "entries",
     "heartbeats",
     "lease_probes",
     "append_responses",
+    "queued_responses",
     "pre-vote_requests",
     "vote_requests",
     "pre-votes",
@@ -78,7 +79,13 @@ pub(crate) fn kind_named(name: &str) -> &'static str {
 }
 
 pub(crate) fn is_a(kind: &str, packet: &Packet) -> bool {
-    kind == "messages" || kind == kind_of(packet)
+    let is_control = matches!(packet, Packet::Message(message) if message.body.is_control());
+    match kind {
+        "messages" => true,
+        // The responses that share a connection with entries.
+        "queued_responses" => kind_of(packet) == "append_responses" && !is_control,
+        _ => kind == kind_of(packet),
+    }
 }
 
 fn kind_of(packet: &Packet) -> &'static str {

@@ -15,14 +15,15 @@ use super::addresses::take_announcement;
 use crate::clock;
 
 use crate::net::buffer::ReadBuffer;
-use crate::state::{LocalHost, MAX_WORKERS, Workers};
+use crate::state::{LocalHost, Workers};
 use crate::threads::priority::TimeSlice;
 
 const READ_BYTES: usize = 256 << 10;
 
-/// How many bytes each of this node's workers has read from each peer.
+/// How many bytes this node's workers have read from each peer. The connections are counted together, because a shard's
+/// next entries may be queued on any of them.
 #[derive(Default)]
-pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<[AtomicU64; MAX_WORKERS]>>>);
+pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<AtomicU64>>>);
 
 /// Dispatches each frame from `caller` until the connection ends. `worker` is the reading thread, or `None` for the
 /// control thread.
@@ -40,8 +41,8 @@ pub(crate) async fn receive_from(
     placements.mark_changed();
     let received = counters.0.lock().entry(caller).or_default().clone();
     while let read @ 1.. = input.fill(&mut stream).await? {
-        if let Some(worker) = worker {
-            received[worker].fetch_add(read as u64, Relaxed);
+        if worker.is_some() {
+            received.fetch_add(read as u64, Relaxed);
         }
         // Disconnect a peer that has been removed from the cluster since its handshake.
         if placements.has_changed().is_ok_and(|it| it) && placements.borrow_and_update().node(caller.0).is_none() {
@@ -57,7 +58,7 @@ pub(crate) async fn receive_from(
                     if let Some(worker) = worker.filter(|_| !is_control) {
                         workers.note_received_on(shard, worker);
                     }
-                    let received = received[workers.received_on(shard)].load(Relaxed);
+                    let received = received.load(Relaxed);
                     host.replicas.submit(shard, true, move |shard| {
                         shard.note_received(received);
                         shard.receive(now, caller, peer_message);
