@@ -210,6 +210,9 @@ impl Worker {
             self.number
         } else if wants_transfer {
             transfer_worker
+        } else if number == self.shared.cluster.meta_group_number() {
+            // The last worker is the last to get shards, so an operator's orders seldom queue behind a flood.
+            workers.count() - 1
         } else {
             workers.assigned_to(number, round.workers_in_use)
         })
