@@ -1227,9 +1227,10 @@ expiries already were, and a key is exact from its last read on. The same snapsh
 Only the dispatcher that won a rider wrote the fare. If it died after the match, the second delivery of the request found the rider taken, and nobody was charged. Now both write the fare, with `NX`.
 Held by `the_example_charges_a_rider_whose_dispatcher_died_after_the_match`. Billing also skipped charged fares only in snapshots, and would have charged a fare that was written again after a restore.
 
-## Not fixed: `edkv home` behind full links sometimes ends an epoch cut
+## `edkv home` behind full links sometimes lost puts, or did not finish
 
-`shards_go_to_a_new_home_while_a_flood_fills_every_link` fails in about one run of five on a very busy machine. No answer was wrong. [Going home in a flood](110-going-home-in-a-flood.md) has what is known.
+`shards_go_to_a_new_home_while_a_flood_fills_every_link` failed in about one run of five on a very busy machine. No answer was wrong. Leaders whose links worked resigned as stalled,
+and an order could time out. [Going home in a flood](110-going-home-in-a-flood.md#the-failures-that-remained) has the five causes, their fixes and what is left.
 
 ## A follower dropped an entry that it could not decode
 

@@ -28,11 +28,11 @@ A trace of each leader's view of its followers showed six causes. Most had one r
 | **All six, for at most 30 s** | 11 of 14 | 1 to 19 s |
 | The same, and a new home's tail is capped for its first 2 s (not kept) | 14 of 18 | 2 to 19 s |
 
-**The test does not pass reliably.** No change of home timed out in those 32 runs, most of which ran five to ten at once. The seven failures:
+**The test did not yet pass reliably.** No change of home timed out in those 32 runs, most of which ran five to ten at once. The seven failures:
 
 - Six ended with a cut epoch, so the last sync rightly said `LOST`. We have logs of two. In one the leader's process had stalled for 296 ms on the busy machine. In the other **the new home resigned as stalled**, with a tail.
-  Probably late responses held its rate below what a follower's probe had shown. That is not fixed.
-- In one, the order did not become durable within the tool's 5 s. The meta group's entries queue behind the flood, here for about 2.5 s, and the machine's disk was slow then. Not traced. The meta group's entries could go first.
+  Probably late responses held its rate below what a follower's probe had shown.
+- In one, the order did not become durable within the tool's 5 s. The meta group's entries queue behind the flood, here for about 2.5 s, and the machine's disk was slow then.
 
 The simulator's new `full-links-home` has six elections for six shards. Without the first change, three shards move in 20 s.
 
@@ -41,6 +41,40 @@ The shard's typical writer is frozen during the wait, or billing would become th
 
 **`narrower-home` is not mended, and is worse.** There the clients fill the home's own link until every packet queues for 350 ms, so that node cannot keep a lease of 200 ms.
 Handovers to it now begin more readily, and the lead then comes back. Seeds 0 to 2 had 6, 1 and 4 elections before, and 8, 14 and 12 after, with no shard at home and outages of 10 to 17 s instead of 2 to 5. Backing off between failed handovers might help, and was not tried.
+
+Its step-downs in seed 0 all come one and a half leases after the last response from a quorum. None is a resignation, so the changes below do not help: 17, 12 and 9 elections, and outages of 7 to 13 s.
+
+## The failures that remained
+
+We ran 12 to 16 copies of the test at once, and each stalled leader printed its measurements. There were five causes. The test is unchanged.
+
+| Cause | Change |
+|---|---|
+| The followers' responses queued behind the entries of shards that their own nodes led. The leader's link was idle, and seemed slow | A follower also tells a stalled leader of newly flushed entries on the control connection |
+| A follower counted bytes on the connection where it last heard from the shard. The shard had moved to another thread, and so to another connection | A follower counts all of the leader's connections for entries |
+| One pause of 270 ms left a leader with 974 KiB of the 1,024 that it needed. It resigned just after a commit | A leader that met the bar in the last period, and has committed meanwhile, has eleven leases to meet the bar again |
+| The new home won its election late, and was deposed before anybody responded. It went on probation, its own flood failed every probe, and `edkv home` never finished | Losing a race between candidates starts no probation |
+| The order queued behind the flood, usually for 2 to 4 s of the tool's 5 | The meta group is led on the last replication thread, which has its own connections. An order now needs about five attempts, where it needed about 120 |
+
+| Code | Runs that passed | The failures |
+|---|---|---|
+| Before | 7 of 12 | Three runs had resignations, and two a probation |
+| The first, third and fourth change, without the third's need for a commit | 11 of 12 | The wrong connection |
+| The first four | 15 of 16 | The order timed out |
+| **All five** | 41 of 41, at a load average of up to 190 | |
+
+Not built:
+
+- *Never resign while commits advance.* Small entries also commit over a crawling link, and such a leader must be replaced within 3 s.
+- *Send the meta group's entries on the control connection.* A large placement would then delay every shard's lease probes.
+- *Name the shard's connection in the leader's question.* That is exact, but needs a new message.
+
+What is left:
+
+- One connection that crawls, beside others that carry enough, no longer causes a resignation. TCP still closes a connection that is silent for 2 s.
+- An order still queues if shards use every replication thread, as on a node that has only one.
+- A home that is rightly on probation cannot pass a probe while its other shards fill its links.
+- A process that is kept off its core for longer than a lease loses the lead and its tail, as in any pause.
 
 ## A snapshot that never caught up
 
