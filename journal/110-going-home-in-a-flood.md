@@ -61,7 +61,7 @@ We ran 12 to 16 copies of the test at once, and each stalled leader printed its 
 | Before | 7 of 12 | Three runs had resignations, and two a probation |
 | The first, third and fourth change, without the third's need for a commit | 11 of 12 | The wrong connection |
 | The first four | 15 of 16 | The order timed out |
-| **All five** | 41 of 41, at a load average of up to 190 | |
+| **All five** | 53 of 53, at a load average of up to 190 | |
 
 Not built:
 
