@@ -1272,3 +1272,5 @@ still counted all twenty as blocked.
 
 `small_disks_refuse_growth_restart_and_take_it_again_after_deletes` failed once, at a load average of about 130. `DISKFULL` came after 420 values of 64 KiB, and the test expects over 450.
 Six more runs did not repeat the failure, and it was not traced.
+Reading found a race that would explain it: a review read the used bytes before the free space, so a checkpoint written between the two readings counted as neither. A write is now counted before it is made,
+and the larger of two readings is taken. The failure was not reproduced, so the cause is inferred.

@@ -82,9 +82,10 @@ impl Reserve {
     pub(crate) fn measure(&self) -> io::Result<Option<Measurement>> {
         let Some(state) = self.0.state.try_lock() else { return Ok(None) };
         self.0.was_used.store(false, Relaxed);
-        // A file deleted between the two readings counts as both used and free, which is harmless until the next
-        // review.
-        let (used, mut capacity) = (self.0.used.load(Relaxed), self.0.disk.capacity()?);
+        // Other threads write and delete meanwhile. Their bytes may count as both used and free, which is harmless until
+        // the next review. Bytes that counted as neither would make the disk look full.
+        let (used_before, mut capacity) = (self.0.used.load(Relaxed), self.0.disk.capacity()?);
+        let used = used_before.max(self.0.used.load(Relaxed));
         let size = self.0.disk.open(FILE_NAME).and_then(|file| file.size()).unwrap_or(0);
         if state.was_refused {
             capacity.free = 0;
@@ -253,6 +254,12 @@ struct ReservedFile {
 }
 
 impl ReservedFile {
+    /// Counts the file's new `end` as used before `write` takes the space, so that a measurement never misses it.
+    fn grow(&self, end: u64, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.recount(|size| size.max(end));
+        write().inspect_err(|_| self.recount(|size| self.size().unwrap_or(size)))
+    }
+
     fn recount(&self, new_size: impl FnOnce(u64) -> u64) {
         if let Some(counted) = &self.size {
             let size = new_size(counted.load(Relaxed));
@@ -272,13 +279,11 @@ impl File for ReservedFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let length = bytes.len() as u64;
-        let outcome = self.reserve.retry(length, self.kind, || self.file.write_at(offset, bytes));
-        self.recount(|size| if outcome.is_ok() { size.max(offset + length) } else { self.size().unwrap_or(size) });
-        outcome
+        self.grow(offset + length, || self.reserve.retry(length, self.kind, || self.file.write_at(offset, bytes)))
     }
 
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
-        self.file.allocate(offset, length).inspect(|()| self.recount(|size| size.max(offset + length)))
+        self.grow(offset + length, || self.file.allocate(offset, length))
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
