@@ -1189,9 +1189,9 @@ Now smaller writes may follow a large one, up to half of its size. Held by `larg
 The rest of that wait is a full window, since a large put on a new connection still passes the quorum's limit. Making it wait too kept commits under 0.1 s. But `slow-handovers` fills its window in just that way,
 and then failed for want of a full window, so that change was not kept. Holding such puts only after the window had filled gained nothing.
 
-## Not fixed: the full form of `greedy` has not passed since that change
+## The full form of `greedy` passes only on a machine with room for its load
 
-It ran twice more, with 3 replicas, at load averages of 60 to 150 on 32 cores. The cluster then carried only 88,000 and 100,000 of its 150,000 puts a second, and calls to many shards took seconds.
+After that change it first ran twice, with 3 replicas, at load averages of 60 to 150 on 32 cores. The cluster then carried only 88,000 and 100,000 of its 150,000 puts a second, and calls to many shards took seconds.
 So neither run shows whether the change is enough. Both kept the five promises and `max_memory`.
 
 | Build | Failed before the filling | Failed during it | Also |
@@ -1200,6 +1200,9 @@ So neither run shows whether the change is enough. Both kept the five promises a
 | After it, development | 444,050 of 17.5 million | 14,599 of 10.6 million, on 3 shards, 10,664 of them on the filled one | One shard held an election, and nothing was lost. Not traced. |
 
 The short forms of `greedy`, `slow-handovers` and `sick-leader` passed with 3 replicas, twice each, with that change.
+
+The full form then passed all of three runs, with 3 replicas, in the release build, on 24 cores at load averages of 20 to 80: once at `f5411079`, and twice at `f5baaf31`. Each carried over 147,000 puts a second,
+and peaked at 2,478 to 2,864 MiB of 4,096. Those runs did not include 5 replicas.
 
 ## Not fixed: `cluster` seed 2,070,301, `repair`
 
@@ -1274,3 +1277,32 @@ still counted all twenty as blocked.
 Six more runs did not repeat the failure, and it was not traced.
 Reading found a race that would explain it: a review read the used bytes before the free space, so a checkpoint written between the two readings counted as neither. A write is now counted before it is made,
 and the larger of two readings is taken. The failure was not reproduced, so the cause is inferred.
+
+## The Rust client gave TLS and `AUTH` one second
+
+The short form of `certificates` failed with 5 replicas, at a load average of 150: one sync of 10,568 was refused after 5.3 s. Its shard kept its leader, and answered other clients' syncs all the while.
+The sync was that client's first to the node, so it needed a new connection, and the client's thread completed calls only in bursts, up to a second apart. The limit of 1 s on a dial is meant for a lost SYN, but it also covered
+the TLS handshake and `AUTH`, so a slow connection was dropped and begun again for ever. Those two now have `reply_timeout`. Held by `a_connection_is_kept_while_its_node_is_slow_to_check_the_password`.
+
+That this defect refused the sync is likely, and not proved: the record has no dials, and the run kept no logs.
+
+## Not fixed: `greedy` and `certificates` fail when the nodes get too little processor time
+
+The short form of `greedy` failed in the same minute, with 16,393 of 273,896 ordinary calls. No disk had stalled. The calls failed on all 14 busy shards, from 7 to 52 s, before any heavy command, and with no election.
+Until 55 s, a get from memory took a median of 54 to 95 ms, and afterwards 3 ms. In the same time 45 to 62% of syncs took over the window's 250 ms. So the windows were often full by age, and the clients' backlog grew to their timeout.
+Gets in `certificates` were about as slow, and recovered at the same time. In `greedy` some sync succeeded at least every 0.83 s, and in `certificates` every 0.32 s.
+
+These are all the runs that followed, of the short forms with 5 replicas. The machine was shared. Two runs in the first row, and one in each other row, had the fix above.
+
+| Conditions | `greedy` passed | `certificates` passed |
+|---|---|---|
+| 24 cores, load average 25 to 80 | 5 of 5 | 5 of 5 |
+| Both on 2 cores, with 8 busy loops | 2 of 2 | 2 of 2 |
+| Both on 2 cores, with 26 busy loops | 1 of 2 | 1 of 2 |
+
+In the starved runs whose metrics we read, windows were older than 250 ms while flow control held almost no write. The two failures kept the five promises. They came before the fix, which explains neither:
+
+- **`certificates`:** 11 syncs were refused while three shards changed leader, 4 to 9 s after their home had restarted. Two shards had no leader for about 4 s, with a lease of 3 s, and then the old leader served again.
+  That looks like a failed handover to the home. The logs do not say why the home did not take over.
+- **`greedy`:** the greedy clients' node fell up to 4 s behind on gets, during the half-sent requests and the filling, while another node answered in 20 ms. Calls failed on that node's shards only.
+  We did not find out whether the greedy clients took more than their share of its threads.
