@@ -1271,7 +1271,7 @@ A `feed.keep` of 0 drops the kept changes at once.
 A connection with a blocked `XREAD` reads at most 32 KiB more, and only a read shows that the client has closed. Twenty clients sent `XREAD BLOCK 0` and 40 kB of other requests, and closed. Three seconds later the node
 still counted all twenty as blocked.
 
-## Not fixed: a small disk once refused growth early
+## A small disk once refused growth early
 
 `small_disks_refuse_growth_restart_and_take_it_again_after_deletes` failed once, at a load average of about 130. `DISKFULL` came after 420 values of 64 KiB, and the test expects over 450.
 Six more runs did not repeat the failure, and it was not traced.
