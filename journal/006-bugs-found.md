@@ -850,6 +850,8 @@ Two later runs passed, at load averages of about 60 and 80, with 9 and 6 million
 
 ## Not fixed: a follower on one core falls behind under a pipelined flood
 
+**Since then,** [a backlog waits for replication](109-priorities-on-a-busy-thread.md), and [writers are paced to the follower](098-pacing-to-the-slower-follower.md).
+
 Under `benchmarks/per-core` with `-P 32`, followers fall behind the leader's buffer and are sent snapshots again and again. Each node peaked at 540 to 590 MiB. We guessed that the limit for catching up was too low, and that was wrong:
 in one traced run, on shared cores, the limit was mostly at its greatest, 2 MiB, with round trips of 50 to 140 ms. So the follower is short of processor. Writers are paced only while the quorum makes them wait.
 The cure is probably for a node's one thread to serve its peers before its clients. That was not built.
@@ -899,6 +901,8 @@ Found by `a_follower_that_is_short_of_disk_shows_and_stops_growth_only_while_it_
 Held by that test and by `a_disk_is_as_full_with_data_that_are_to_come_as_with_data_that_have_come`.
 
 ## Not fixed: `catch-up-overloaded` takes over 6 s in about one seed of eight
+
+**Since fixed** by [pacing](098-pacing-to-the-slower-follower.md): seeds 0 to 7 take 1.2 to 1.8 s.
 
 `a_follower_catches_up_although_writers_could_fill_its_link` runs seed 0, and failed with 7.5 s when the reports grew by a few bytes. It passes since the unrelated `6048879`, by chance.
 Seeds 0 to 7 take 2.4 to 6.2 s at that commit without the larger reports, and 2.5 to 6.4 s with them. The slow seeds are not traced.
@@ -960,6 +964,8 @@ The short form of `greedy` failed once in a whole run of the tests, with a peak 
 to nobody, and comes out of the keys' share. That covers a small overshoot, and not the peaks of 282 and 303 MiB above.
 
 ## Not fixed: followers lag for as long as a fast flood lasts
+
+**Since fixed** by [pacing](098-pacing-to-the-slower-follower.md).
 
 [The last independent check](023-independent-checks.md) saw third replicas up to 290,000 entries behind under a sustained flood on six shards, with no fault. The same happens if a node counts as busy by the
 older rule, so that rule is not the cause. A lag grows by a whole second of writes at a time, which suggests a follower that waits for a snapshot. Our guess, not traced: the log's buffer
