@@ -9,7 +9,7 @@ one put had five or more in a row, and it is applied three times and then copied
 
 All runs below are of 4,000,000 uneven keys with no gets, on 32 cores that also held the load and the relay. Each is a
 **single run** of 6 to 15 s. Machines differed from one group of runs to the next, so compare only within a table.
-[The performance page](../docs/operations/performance.md) has repeated runs of the outcome.
+[A later page](113-earlier-figures.md#the-figures-of-0a9bd3e) has repeated runs of the outcome.
 
 ## Options
 

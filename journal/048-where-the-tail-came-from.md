@@ -4,7 +4,7 @@
 
 Two tails were unexplained. Plain connections had one second of 17 to 140 ms in most runs, and at 1,000,000 puts a second p99
 was 2.5 to 3.2 ms though no thread looked full. Unless it says otherwise, each figure here is a single run of 6 to 20 s, and
-machines differed. [The performance page](../docs/operations/performance.md) has repeated runs of the outcome.
+machines differed. [A later page](113-earlier-figures.md#the-figures-of-0a9bd3e) has repeated runs of the outcome.
 
 ## The bad second was mostly the load's
 

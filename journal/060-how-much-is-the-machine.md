@@ -2,7 +2,7 @@
 
 2027-01-05
 
-[The figures of `0a9bd3e`](../docs/operations/performance.md) are far better than those that we had published for `f801fcc`. **That is no gain of ours.** Between the two we mended bugs and tidied, and did nothing
+[The figures of `0a9bd3e`](113-earlier-figures.md#the-figures-of-0a9bd3e) are far better than those that we had published for `f801fcc`. **That is no gain of ours.** Between the two we mended bugs and tidied, and did nothing
 for speed. The host of the virtual machine was quieter. These are the same commands, three runs each, with put p99 in ms:
 
 | | `f801fcc`, on a busy host | `0a9bd3e`, on a quiet one |

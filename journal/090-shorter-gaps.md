@@ -3,7 +3,7 @@
 2027-01-05
 
 A shard answered nobody for 280 ms after its leader's machine died, for up to a lease after a large process crashed, and for 16 to 21 ms in a handover.
-[The performance page](../docs/operations/performance.md#gaps) has the figures after this work. Every run here had eight cores, for the load and all three nodes, of a machine whose other cores
+[A later page](113-earlier-figures.md#gaps) has the figures after this work. Every run here had eight cores, for the load and all three nodes, of a machine whose other cores
 and one disk were overloaded with builds. The round trip between the two survivors is 8 ms, and between the two ends of the handover 4.
 
 The accounts below come from reading the code and from these runs. No build logged each step.

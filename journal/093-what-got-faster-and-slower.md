@@ -2,7 +2,7 @@
 
 2027-01-05
 
-The figures are in [docs/performance.md](../docs/operations/performance.md#the-latest-figures). They compare `bae0dd9` with `0699a59`, three runs each, in turn.
+The figures are in [the page of earlier figures](113-earlier-figures.md#the-figures-of-bae0dd9). They compare `bae0dd9` with `0699a59`, three runs each, in turn.
 
 ## The problem
 

@@ -26,4 +26,4 @@ The checker allows an expiry to be 5 ms early or 200 ms late. With 40,000 moves 
 After a failover, the checker cannot know which moves were lost, and accepts any older place. `dispatch_failovers.rs` covers that case: it changes a sorted set and a hash in each `MULTI`,
 and compares them through partitions, kills and a wiped disk. It failed when the undo of a move was made to remove the member.
 
-The figures are on [the performance page](../docs/operations/performance.md#dispatch).
+The figures are on [the page of earlier figures](113-earlier-figures.md#dispatch).

@@ -147,6 +147,8 @@ Each page begins where the one before fell short.
 - 050 [The core that the disk interrupts](050-the-core-that-the-disk-interrupts.md): the load keeps off it, and the floor polls.
 - 060 [How much is the machine](060-how-much-is-the-machine.md): the same code on a busy host and a quiet one, and a gain that we had overstated.
 - 101 [Counting commands](101-counting-commands.md): once for each run of a session, with the clock reads that were there already.
+- 113 [Earlier figures](113-earlier-figures.md): the performance page as it was, for `0a9bd3e`, `836008f` and `bae0dd9`.
+- 114 [The final figures, weighed](114-the-final-figures-weighed.md): what is worse than at `0699a59`, and why it stays.
 - 051 [A thousand nodes on one machine](051-a-thousand-nodes-on-one-machine.md): what an idle node costs, a relay that starved, and elections on slow disks.
 
 ## Checking the promises
