@@ -38,7 +38,7 @@ The aim is a change's p99 within 5 ms of a sync's, with put p99 under 10% higher
 
 Each row is one run, with the three nodes and the load on eight cores of a machine whose load average was near 90. Five is the longest interval that met the first aim.
 **No row meets the second aim there,** where even the row without the feed is twice the put's budget. At the full load those cores were saturated, though all 150,000 changes
-a second arrived and were right. [A quiet machine](111-consumers-take-turns.md) later showed the cause.
+a second arrived and were right. [A quiet machine](112-consumers-take-turns.md) later showed the cause.
 
 The first guess was 2.5 ms, on the view that syncs already cause rounds that often. But a round costs a message for each shard in it, and each commit costs a reply to `XREAD`.
 

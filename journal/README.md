@@ -29,7 +29,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - 055 [A sync trusts no clock](055-a-sync-trusts-no-clock.md) †: puts and gets rest on a lease, and a sync on a majority.
 - 057 [The log holds effects, not commands](057-effects-not-commands.md) †: the leader has answered before any follower runs anything.
 - 105 [The feed is replicated state](105-the-feed-is-replicated-state.md): where kept changes live, and how soon a followed shard sends.
-- 111 [Consumers of the feed take turns](111-consumers-take-turns.md): a put waited behind the replies for all 21 shards, and separate threads were no better than yielding.
+- 112 [Consumers of the feed take turns](112-consumers-take-turns.md): a put waited behind the replies for all 21 shards, and separate threads were no better than yielding.
 - 058 [One log for all of a node's shards](058-one-log-for-every-shard.md) †: one flush, however many there are.
 - 059 [Speaking Redis Cluster](059-speaking-redis.md) †: other people's clients and tests, at the price of replies in order.
 
