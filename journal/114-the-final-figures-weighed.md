@@ -52,3 +52,18 @@ We keep the code. Kestrel's load meets its budget when the cores are free, and a
 
 - The row for slow disks could never run, and a failed run printed zeros. We fixed both before these rounds.
 - Valkey 9's sync p99 was as low as 1.5, under the shortest round trip of 4. So its `WAIT` does not wait for the value that the `GET` read, as that of Redis 7.0 does. The documents now say that the two syncs are not comparable.
+
+## The final code, against `23c41c2`
+
+Afterwards we timed `f2379021`, which has every fix, in turn with `23c41c2`. That commit has the new flow control, but no pacing to followers, turns, sorted sets, feed or counting of commands.
+These are all four runs, of 5 s each, through our client. No answer was wrong.
+
+| | Put p99 | Sync p99 | Cores | Stolen |
+|---|---|---|---|---|
+| Kestrel's load, `f2379021` | 0.45, 0.58, 0.56, 0.41 | 10.3, 12.5, 12.2, 9.7 | 8.7, 8.7, 8.7, 7.7 | 0, 0.3, 0.4, 0 |
+| `23c41c2` | 0.45, 0.53, 0.47, 0.42 | 10.2, 13.1, 11.3, 10.5 | 8.7, 8.8, 8.6, 8.5 | 0, 0.3, 0.1, 0 |
+| 1,000,000 puts a second, `f2379021` | 252, 71, 60, 4.6 | 277, 90, 81, 26 | 16.3, 16.6, 17.0, 19.1 | 4.6, 3.9, 3.0, 0 |
+| `23c41c2` | 1,278, 107, 266, 4.5 | 440, 136, 264, 21 | 16.8, 15.0, 14.8, 18.8 | 1.5, 6.1, 6.5, 0.2 |
+
+So the later features cost Kestrel's load nothing that these runs can show, and the loss at 1,000,000 is older than they are. The collapses came with stolen cores, when the load's own generators were late too,
+and `f2379021` throttled no write in them. With nothing stolen, put p99 is still 4.6 ms.
