@@ -5,7 +5,7 @@ Begun on 2027-01-04, and added to since.
 `edkv torture` and the simulator share their authors' picture of the system. So the promises were also judged by a second
 checker, written apart from the code, from the five promises and the documents. It has its own RESP client, relay and faults,
 and is kept out of this repository so that it stays apart. The first check went up to `ce4b094`. It has been
-repeated after each round of fixes, [most lately on `30ded81`](#the-last-check-at-30ded81).
+repeated after each round of fixes, [most lately on `2da41c77`](#two-more-checks-up-to-2da41c77).
 
 ## What it found
 
@@ -689,3 +689,41 @@ scenarios passed. `flood-catch-up` failed as before. In `narrow-handovers`, `edk
 `9711b7e1` and `ea5d9a19` were read by someone who did not write them, with the simulator's check after each event. No defect was found. The check only adds to the rule `expiry`, and changes no limit, load or seed.
 It has two gaps: it runs only in seeds where every clock is right, and only for the machine that has just handled an event. After a lease is shortened, the slack stays wide until the term ends, so a small error in a clock goes unnoticed for that long.
 The lost seed that reported `history` is still only inferred to be one of these bugs.
+
+## Two more checks, up to `2da41c77`
+
+2027-01-05. Someone who had not written the code listed the promises afresh, and wrote a new recorder and judge. Survival is read from the final data of every zone, and not from fates.
+A second such reader reviewed that checker's changes to its own tests, added nine scenarios and one phase, and repeated everything after the round's last fix.
+**No run broke one of the five promises, lost confirmed data or gave a wrong answer.** One scenario and one time limit fail.
+
+| Where | Commit | Scenarios or phases | Operations judged | Failed |
+|---|---|---:|---:|---|
+| One busy machine | `f42690e1` | 26 | 4,035,176 | Finding 1 |
+| | `4b613ff8` | 27 | 3,842,149 | Finding 1 |
+| | `81f298ed` | 27 | 3,827,096 | Finding 1 |
+| | `2da41c77` | 36 | 4,709,501 | Finding 1 |
+| Six nodes on separate machines, with losses of power that drop unflushed writes | `eed53784` | 7 | 4,033,172 | Finding 2 |
+| | `4b613ff8` | 1 | 843,780 | |
+| | `2da41c77` | 8 | 4,071,534 | Finding 2 |
+
+The scenarios cover kills, pauses, partitions, bad and full disks, values of 4 MB, half-broken links, floods, moves, repair, upgrades, operators' slips, backups, recovery, memory, the feed and `GEOSEARCH`.
+The separate machines add slow disks and clocks that jump. The additions cover partial backups, `recover --from`, interrupted restores and recoveries, `edkv import` through failovers, `WATCH`, `BITCOUNT`, the feed's `flush`,
+the Python client, and loss of power just after a backup, a restore and a recovery.
+
+**The judge can fail.** It catches all 35 falsified records, and each of the nine added scenarios fails when what it observed is falsified. With `fsync` disabled, one loss of power broke promise 1 over 10,000 times,
+at `eed53784` and at `2da41c77`. The older scenarios' direct checks, such as those of exit codes, were not falsified.
+
+1. **Intact disks that are put back do not bring a shard back,** once a majority has been started on old copies. The second reader judged the scenario's last demand wrong, and the system right: the marker then names a run that the intact disk
+   lacks, which is [a known loss](../docs/internals/storage.md#starting). But the guide had promised that the shard resumes, until `00c1fba4`, and "intact disks never need an operator" has this exception. The scenario is unchanged, and still fails. Two others check
+   [the guide's two cures](../docs/operations/troubleshooting.md#a-shard-has-lost-its-quorum), and neither cure lost a synced put.
+2. **Catching up is slow under a flood on disks of 10 MiB/s.** A node with about 17 MiB of keys, off for 3 s, was not ready within the checker's 15 s at either commit. A separate measurement gave 24 s at `eed53784`, and 15 s at `2da41c77`. Not mended.
+
+| Change to the checker | Verdict |
+|---|---|
+| A cluster with two old disks of three must stop, where it first had to resume | Right: the promises say that it stops |
+| A `MULTI` that deletes one key no longer excuses a nil for another | Stricter. Of 50 falsified reads, promise 4's rule caught none before and all now |
+| Two added scenarios write their large values with `DURABLE`. One had failed because a cut rightly lost such values before the backup | No second reader |
+| The Python scenario waits for a last key to reach the feed's reader. It had failed by taking 1.5 s of silence during a snapshot for the end. It also keeps 8 MiB of feed, not 512 KiB, and lets each snapshot finish | No second reader |
+
+**Not checked:** the Rust, asyncio and stock clients; TLS, passwords and RESP3; containers; `recover --empty`, except its refusals; an import from a Redis cluster, or across a loss of power; the targets for latency, throughput and replacing a sick leader;
+drifting clocks, torn writes and a real reboot. The judged load is some thousands of operations a second, and a flood's puts are only counted. The old build in upgrades is `cargo xtask previous`, and no release.
