@@ -13,6 +13,10 @@ use crate::hardware::Hardware;
 use crate::rng::RngExt;
 use crate::world::{Fault, Moment, Trial};
 
+/// The bytes of a set that one `MULTI` can replace. A load that is always refused as too much work would look like an
+/// outage.
+pub(crate) const LARGEST_SORTED_SET: u32 = 512 << 10;
+
 #[derive(Debug)]
 pub(crate) struct Scenario {
     /// Whether a node's last keys are sorted sets, and not hashes.
@@ -190,13 +194,14 @@ impl Scenario {
     }
 
     pub(crate) fn with_sorted_sets(self) -> Self {
-        Self { sorted_sets: true, ..self }
+        let cap = |it: Hardware| Hardware { largest_value: it.largest_value.min(LARGEST_SORTED_SET), ..it };
+        Self { sorted_sets: true, hardware: self.hardware.map(cap), ..self }
     }
 
     /// Switches the change feed on. The bits of `seed` choose the variants, so the rest is drawn as without the feed.
     pub(crate) fn with_feed(self, seed: u64) -> Self {
         let feed_keep = Some([300, 20 << 10, 1 << 20][(seed / 8 % 3) as usize]);
-        Self { feed_keep, sorted_sets: seed & 4 != 0, ..self }
+        Self { feed_keep, ..if seed & 4 != 0 { self.with_sorted_sets() } else { self } }
     }
 
     pub(crate) fn has(&self, fault: Fault) -> bool {

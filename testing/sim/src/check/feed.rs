@@ -14,6 +14,8 @@ use crate::{Count, Stats};
 /// The consumer of one history.
 pub(crate) struct Consumer {
     history: u64,
+    /// The epoch in which the feed was first found.
+    pub(crate) first_epoch: u64,
     /// The id at which the consumer began, followed by every change since.
     seen: Vec<Seen>,
     /// The value of each key.
@@ -43,8 +45,8 @@ pub(crate) struct Visit<'a> {
 
 impl Consumer {
     /// Begins at `end`, with the keys that `shard` has committed.
-    pub(crate) fn begin(shard: &Shard, history: u64, end: FeedId) -> Self {
-        Self { history, seen: vec![Seen { id: end, digest: 0, bytes: 0 }], copy: committed_values(shard) }
+    pub(crate) fn begin(shard: &Shard, history: u64, first_epoch: u64, end: FeedId) -> Self {
+        Self { history, first_epoch, seen: vec![Seen { id: end, digest: 0, bytes: 0 }], copy: committed_values(shard) }
     }
 
     /// Reads to the end of the feed, which is at `end`, and compares the copy with the shard.
@@ -60,7 +62,7 @@ impl Consumer {
                 .violations
                 .require(may_be_dropped, Rule::Feed, || format!("{from} is stale in a feed that ends at {end}"));
             visit.stats.count(Count::StaleConsumers);
-            return *self = Self::begin(visit.shard, self.history, end);
+            return *self = Self::begin(visit.shard, self.history, self.first_epoch, end);
         };
         new.iter().for_each(|_| visit.stats.count(Count::FeedChanges));
         self.seen.extend(new);

@@ -82,6 +82,10 @@ impl Cluster {
         if self.op.is_some() || !self.runs.is_empty() || !self.in_flight.is_empty() {
             return Some("an admin operation or a command has not finished".into());
         }
+        // The return of a volume is the second half of a fault: the node may by then run on another disk.
+        if let Some(machine) = self.machines.iter().find(|machine| machine.unmounted.is_some() && !machine.has_left) {
+            return Some(format!("{} has yet to get its volume back", machine.name));
+        }
         if latest.groups().any(|(_, placed)| placed.is_moving()) || latest.advance(|_, _| true).is_some() {
             return Some(format!("there is more to do after version {}", latest.version));
         }

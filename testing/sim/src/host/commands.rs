@@ -52,11 +52,10 @@ impl Connection {
                     .collect(),
             };
         })?;
-        // The checks treat these like any other refusal of a write. Replacing a megabyte of members is too much work,
-        // but nothing else that a client sends here may be.
+        // The checks treat a full disk like any other refusal of a write.
         let is_error = |error: &[u8]| out.as_bytes().starts_with(error);
-        let has_sorted_set = self.sorted_sets && steps.iter().any(|step| step.key() >= FIRST_HASH);
-        if is_error(b"-DISKFULL") || (has_sorted_set && is_error(b"-ERR too much work")) {
+        assert!(!is_error(b"-ERR too much work"), "{steps:?} is too much work");
+        if is_error(b"-DISKFULL") {
             return Err(Refusal::WindowFull);
         }
 
@@ -157,7 +156,8 @@ fn perform_on_sorted_set(step: Step, is_unchanged: bool, mut call: impl FnMut(&s
             None
         }
         Step::SetLarge(key, value, bytes) => {
-            let pad = |n| format!(" -1 {n:0NAME_BYTES$}");
+            let zeros = "0".repeat(NAME_BYTES - 4);
+            let pad = |n| format!(" -1 {zeros}{n:04}");
             call(&unpad);
             call(&format!("ZADD k{key}{}", (0..=bytes as usize / NAME_BYTES).map(pad).collect::<String>()));
             perform_on_sorted_set(Step::Set(key, value), is_unchanged, call)
@@ -194,5 +194,26 @@ fn number_in(reply: &[u8]) -> Option<i64> {
         Reply::Simple(word) if ["string", "hash", "zset"].contains(&word.as_str()) => Some(1),
         Reply::Nil | Reply::Simple(_) => None,
         reply => Some(reply.as_str().and_then(|text| text.parse().ok()).unwrap_or_else(|| panic!("got {reply:?}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::LARGEST_SORTED_SET;
+
+    #[test]
+    fn the_largest_sorted_sets_can_be_replaced_and_deleted() {
+        let mut store = Store::new(0);
+        let large = |key| vec![Step::SetLarge(key, 1, LARGEST_SORTED_SET)];
+        let transactions = [large(4), large(4), large(5), vec![Step::Delete(4), Step::Delete(5)]];
+        for (index, steps) in (1..).zip(transactions) {
+            let (room, memory_room, mut out) = (usize::MAX, usize::MAX, Writer::default());
+            let context = Context { now_ms: 0, uncertainty_ms: 0, index, room, memory_room, growth: Growth::ANY };
+            let outcome = store.execute_all(context, &mut out, |transaction, out| {
+                steps.iter().for_each(|&step| _ = perform_on_sorted_set(step, false, |it| call(transaction, it, out)));
+            });
+            assert!(outcome.is_ok() && !out.as_bytes().starts_with(b"-"), "{steps:?} is refused");
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! In runs with the change feed on: gives the hosts its setting, and lets a [`Consumer`] read from each leader.
 
 use ed_raft::{HistoryId, NodeId};
-use edkv_core::replica::FeedError;
+use edkv_core::replica::{FeedError, Now};
 use edkv_store::FeedSetting;
 
 use super::World;
@@ -15,6 +15,7 @@ impl<H: Host> World<H> {
     /// Call after each of the machine's inputs.
     pub(super) fn follow_feed(&mut self, id: NodeId, number: usize) {
         let Some(keep) = self.scenario.feed_keep else { return };
+        let present = self.clock_of(id);
         let Some(shard) = self.machines[id].process.as_mut().and_then(|it| it.host.as_shard(number)) else { return };
         // A process starts with a placement from before the feed was switched on, and may lead before it hears more.
         if self.io.rng.u32(..100) == 0 {
@@ -24,9 +25,13 @@ impl<H: Host> World<H> {
         let Ok(served) = shard.serving(now) else { return };
         let (history, end) = match shard.feed_end(now).expect("the replica serves") {
             Ok(found) => found,
-            // With a wild clock, a leader from before the feed began may still serve.
+            // A leader from before the feed began may still serve by a wild clock. It may also answer a late thread,
+            // whose reading of the clock, and so whose request, is from before the next epoch.
             Err(error @ (FeedError::Off | FeedError::Starting)) => {
-                let is_excused = self.scenario.wild_clocks || !record.consumers.contains_key(&served.history);
+                let is_late = shard.serving(Now { time: present, ..now }).is_err();
+                let consumer = record.consumers.get(&served.history);
+                let is_excused = self.scenario.wild_clocks
+                    || consumer.is_none_or(|consumer| is_late && served.epoch < consumer.first_epoch);
                 return self.violations.require(is_excused, Rule::Feed, || format!("the feed of n{id} is {error:?}"));
             }
             Err(error) => panic!("the end of a feed is {error:?}"),
@@ -36,7 +41,8 @@ impl<H: Host> World<H> {
         if !is_new_leader && self.io.rng.u32(..20) > 0 {
             return;
         }
-        let consumer = record.consumers.entry(history).or_insert_with(|| Consumer::begin(shard, history, end));
+        let consumer =
+            record.consumers.entry(history).or_insert_with(|| Consumer::begin(shard, history, served.epoch, end));
         let durable = Some(record.invariants.durable()).filter(|it| it.history() == Some(HistoryId(history)));
         let mut visit = Visit {
             shard,

@@ -54,7 +54,7 @@ impl<H: Host> World<H> {
     /// Waits for graceful stops, which count as faults until they end. Without a majority, a stop takes its whole time
     /// limit.
     fn wait_for_stops(&mut self) {
-        let limit = self.event_queue.now + LONGEST_STOP + self.scenario.config.lease * PATIENCE;
+        let limit = self.event_queue.now + LONGEST_STOP + self.longest_lease() * PATIENCE;
         while let Some(id) = self.scenario.machines().find(|&id| self.is_stopping(id)) {
             if self.event_queue.now >= limit {
                 return self.violations.report(Rule::Progress, || format!("n{id} does not stop"));
@@ -63,9 +63,15 @@ impl<H: Host> World<H> {
         }
     }
 
+    /// Every timeout of a replica is a multiple of its lease, and a changed lease outlasts the faults.
+    fn longest_lease(&self) -> Duration {
+        let replicas = self.scenario.machines().filter_map(|id| self.replica(id, 0));
+        replicas.map(|replica| replica.config().lease).fold(self.scenario.config.lease, Duration::max)
+    }
+
     /// Runs until `is_done`. If that takes more than [`PATIENCE`], reports that the shard failed at its `task`.
     pub(super) fn require_progress(&mut self, shard: usize, task: &str, mut is_done: impl FnMut(&mut Self) -> bool) {
-        let limit = self.event_queue.now + self.scenario.config.lease * PATIENCE;
+        let limit = self.event_queue.now + self.longest_lease() * PATIENCE;
         while self.event_queue.now < limit {
             self.run_for(self.scenario.config.lease / 2);
             if is_done(self) {

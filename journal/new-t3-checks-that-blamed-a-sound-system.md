@@ -1,0 +1,24 @@
+# Four checks of the simulator that blamed a sound system
+
+2027-01-05
+
+CI draws some of its seeds from the commit's hash, so a check that is wrong in one seed of 100,000 fails a commit now and then.
+Each seed below was traced at `89a44e3`. In each, the system did what its documents say.
+
+| Seeds | How it showed | The cause | The check now |
+|---|---|---|---|
+| `feed` 7021169 | "The feed of n1 is Off" | A leader was paused before it had logged the feed's setting. The check asked it with a late thread's reading of the clock, from 0.8 s before the next leader was elected. That answer was right for that time. | The answer is excused only if the replica's epoch is older than the first in which the feed was found, and it does not serve by its present clock. |
+| `feed` 910121468, `sorted-sets` 910252626 | `outage` in a trial, after minutes | With real sizes, a put replaced up to 10,000 members, and the store refused it as too much work. The host counted that as a full window, so the load could never make a write durable. | A set has at most 512 KiB, or 2,600 members, and the defects are drawn in proportion. A refusal as too much work now fails the run. |
+| `cluster` 2070301, 910151063 | "b3 is not ready", in a trial of repair | The cluster counted as converged while a volume was still unmounted. The volume came back, as an old disk, when the operator no longer watched. | A cluster has not converged until every volume is back. The deadline is the same. |
+| `sorted-sets` 910149950 | "Did not recover" | A fault had left the lease six times as long. A snapshot's timeout and a handover's wait, of ten leases each, outlasted 100 of the *old* leases. | The 100 leases are those that the replicas have. |
+
+`feed` 6213 broke no rule, but took over a minute, for the same sets of 10,000 members. It now takes 2 s. The two trials above still take 20 to 50 s on a busy core.
+
+## The tests
+
+None of these changes shifts a draw, except in seeds with sorted sets of real sizes. So the seeds were replayed on the same system with the new checks, and all pass.
+A seed means something else at the next commit, so the seeds are not kept as tests. `the_largest_sorted_sets_can_be_replaced_and_deleted` holds the bound on sets.
+
+## What it costs
+
+Nothing in the server. The simulator no longer builds sets of over 2,600 members, which about one seed in 1,000 did.
