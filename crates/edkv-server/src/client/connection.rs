@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
@@ -54,6 +54,7 @@ pub(crate) async fn serve(
         pacer,
         queued: None,
         thread: None,
+        task: Waker::noop().clone(),
         at_end: false,
         has_turn: false,
     };
@@ -80,6 +81,9 @@ struct Connection<'a> {
     queued: Option<Pin<Box<dyn Future<Output = Permit<'a>> + Send + 'a>>>,
     /// The thread that last polled this connection. The balancer may move the connection between polls.
     thread: Option<ThreadId>,
+    /// The task that the session and the account wake. Each move makes a new task, even if the connection comes back to
+    /// `thread` before it next runs.
+    task: Waker,
     /// The client has shut down its side. It may still be waiting for replies.
     at_end: bool,
     /// The next poll follows [`priority::take_turn`].
@@ -127,8 +131,11 @@ impl<'a> Connection<'a> {
         if std::mem::replace(&mut self.thread, thread) != thread {
             // If no file descriptor is free, the old thread keeps watching the socket. That only costs time.
             let _ = self.stream.move_here();
-            self.session.move_here(cx.waker().clone());
-            self.account.wake_through(cx.waker().clone());
+        }
+        if !self.task.will_wake(cx.waker()) {
+            self.task = cx.waker().clone();
+            self.session.move_here(self.task.clone());
+            self.account.wake_through(self.task.clone());
         }
 
         if self.session.is_killed() {
@@ -166,9 +173,8 @@ impl<'a> Connection<'a> {
             if self.at_end {
                 self.session.stop_awaiting_changes();
             }
-            // Only a read shows that the client of a blocked `XREAD` has left.
-            let may_have_left = self.session.awaits_changes() && self.input.unread().len() < READ_BYTES;
-            if self.at_end || !(self.session.wants_input() || may_have_left) {
+            // Only reading to the end shows that the client of a blocked `XREAD` has left. The account bounds the input.
+            if self.at_end || !(self.session.wants_input() || self.session.awaits_changes()) {
                 return Poll::Pending;
             }
             if has_written {

@@ -125,7 +125,7 @@ impl Session {
         }
     }
 
-    /// Call on each thread that the session moves to, and call [`Self::run`] next. `waker` is woken whenever `run` can
+    /// Call in each task that the session moves to, and call [`Self::run`] next. `waker` is woken whenever `run` can
     /// progress without new input, and when the session [is killed](Self::is_killed).
     pub(crate) fn move_here(&mut self, waker: Waker) {
         self.counting.thread = self.context.metrics.traffic.for_this_thread();
@@ -136,10 +136,9 @@ impl Session {
     /// Answers the waits that have ended, and runs the requests in `input`. Returns how many bytes were consumed. A
     /// session that [needs a permit](Self::needs_permit) runs requests only if it `has_permit`.
     pub(crate) fn run(&mut self, input: &[u8], has_permit: bool) -> usize {
-        if self.is_blocked || self.replies.has_waits() {
-            self.is_blocked &= !std::mem::take(&mut self.is_yielding);
-            self.handle_wakeups();
-        }
+        self.is_blocked &= !std::mem::take(&mut self.is_yielding);
+        // Also if nothing waits: a wakeup that is left lying would keep the next one from waking the task.
+        self.handle_wakeups();
         if input.is_empty() || !self.wants_input() || (self.needs_permit && !has_permit) {
             return 0;
         }

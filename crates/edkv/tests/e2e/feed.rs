@@ -164,6 +164,24 @@ fn xread_takes_redis_options_and_never_ends_inside_a_multi() -> Result<()> {
 }
 
 #[test]
+fn a_blocked_read_ends_when_its_client_leaves_behind_a_long_pipeline() -> Result<()> {
+    let cluster = start(with_feed(1 << 20, small()))?;
+    let (leader, consumer) = (cluster.wait_for_leader(0)?, Consumer::at_end(&cluster)?);
+    let long = "x".repeat(1 << 20);
+    let (mut left, mut stays) = (consumer.block_at(leader)?, consumer.block_at(leader)?);
+    left.send(&["ECHO", &long[..80_000]])?;
+    stays.send(&["ECHO", &long])?;
+    drop(left);
+    let blocked = || Ok(leader.connect()?.call(&["CLIENT", "LIST"])?.as_str().map(|it| it.matches("flags=b").count()));
+    wait_until("the node to close one connection", || blocked().map(|count| count == Some(1)))?;
+
+    Router::new(&cluster).call(&words("SET a 1"))?;
+    assert_eq!(changes_in(&stays.receive()?)?.len(), 1);
+    assert_eq!(stays.receive()?.as_str(), Some(long.as_str()));
+    Ok(())
+}
+
+#[test]
 fn a_blocked_read_ends_at_a_change_at_a_failover_and_when_its_client_leaves() -> Result<()> {
     let cluster = start(with_feed(1 << 20, small()))?;
     let (leader, mut consumer) = (cluster.wait_for_leader(0)?, Consumer::at_end(&cluster)?);

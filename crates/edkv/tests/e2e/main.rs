@@ -13,6 +13,7 @@ mod client_feed;
 mod clocks;
 mod command_line;
 mod containers;
+mod crowds;
 mod dev;
 mod disk;
 mod disk_space;
