@@ -4,14 +4,12 @@
 //! calls until every reply has arrived. The refused calls are then *requeued* at the head, in order.
 //!
 //! After refusing one write, a node refuses the connection's later writes to the shard until it receives `ED.RESUME`.
-//! An older node, or one that has just become leader, may accept a later write anyway. A refused call to the same key
+//! An older node may accept a later write anyway. A refused call to the same key
 //! then fails as [`Cause::Overtaken`], because resending the call would overwrite or read the later write.
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::time::Instant;
-
-use edkv_wire::ErrorReply;
 
 use super::CALL_KINDS;
 use super::backoff::Backoff;
@@ -72,7 +70,7 @@ pub(super) struct ShardQueue {
     unsent: VecDeque<Call>,
     /// The refused calls that will be resent, oldest first. Empty unless other calls are still in flight.
     requeued: Vec<Call>,
-    /// Whether a call has received `TRYAGAIN` since the last write was sent. If so, `ED.RESUME` precedes the next
+    /// Whether a node has refused a call since the last write was sent. If so, `ED.RESUME` precedes the next
     /// write.
     pub(super) must_resume: bool,
     /// How many calls await a reply. All of them were sent on `link`.
@@ -186,7 +184,7 @@ impl ShardQueue {
 
     /// Holds an in-flight call for resending. The call was certainly not applied.
     pub(super) fn requeue(&mut self, call: Call, cause: Cause) {
-        self.must_resume |= matches!(cause, Cause::Node(ErrorReply::TryAgain(_)));
+        self.must_resume |= matches!(&cause, Cause::Node(reply) if reply.is_refusal());
         self.last_refusal = Some(cause);
         self.requeued.push(call);
         self.after_reply();

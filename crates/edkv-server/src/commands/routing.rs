@@ -30,10 +30,9 @@ impl Session {
     /// Call when input arrives. `continues` means that the previous read ended in the middle of a request.
     pub(crate) fn begin_batch(&mut self, continues: bool) {
         if !continues || self.batch.began.is_some_and(|began| self.now.time - began > MAX_BATCH_AGE) {
-            // Drop redirections: they go stale, and the redirected client may never send `ED.RESUME` here.
-            let lasting = self.batch.refused.drain(..).filter(|(_, it)| !matches!(it, Refusal::NotLeader(_)));
+            let refused = self.batch.refused.drain(..);
             if let Some(unresumed) = &mut self.batch.unresumed {
-                unresumed.extend(lasting);
+                unresumed.extend(refused);
             }
         }
         if self.batch.refused.is_empty() {
@@ -65,10 +64,12 @@ impl Session {
         let (number, now) = (self.shard_of(slot), self.now);
         self.last_shard = number;
         self.has_written |= writes;
-        let mut refusals = self.batch.refused.iter().chain(self.batch.unresumed.iter().flatten());
-        let earlier = refusals.find(|(shard, _)| *shard == number).map(|&(_, refusal)| refusal);
-        if let Some(refusal) = earlier.filter(|_| writes) {
-            return Err(self.refusal_reply(slot, refusal).into());
+        let among = |refusals: &[(u32, Refusal)]| refusals.iter().find(|it| it.0 == number).map(|it| it.1);
+        let (in_batch, unresumed) = (among(&self.batch.refused), self.batch.unresumed.as_deref().and_then(among));
+        match (in_batch.or(unresumed).filter(|_| writes), in_batch) {
+            (Some(Refusal::NotLeader(_)), None) => return Err(self.reply_until_resumed(slot).into()),
+            (Some(refusal), _) => return Err(self.refusal_reply(slot, refusal).into()),
+            (None, _) => {}
         }
 
         let began = self.batch.began.unwrap_or(now.time);
@@ -99,10 +100,26 @@ impl Session {
         });
         match outcome.unwrap_or(Err(Refusal::NotLeader(None))) {
             Ok(answer) => answer.ok_or(Stop::Blocked),
-            Err(refusal) => {
-                self.batch.refused.extend(earlier.is_none().then_some((number, refusal)));
-                Err(self.refusal_reply(slot, refusal).into())
-            }
+            Err(refusal) => Err(self.refuse(slot, refusal)),
+        }
+    }
+
+    /// Refuses a command, and with it the connection's later writes to the same shard.
+    pub(super) fn refuse(&mut self, slot: u16, refusal: Refusal) -> Stop {
+        let (number, Batch { refused, unresumed, .. }) = (self.shard_of(slot), &mut self.batch);
+        if !refused.iter().chain(unresumed.iter().flatten()).any(|&(shard, _)| shard == number) {
+            refused.push((number, refusal));
+        }
+        self.refusal_reply(slot, refusal).into()
+    }
+
+    /// The reply to a write that follows a redirection of an earlier batch. That redirection may have gone stale.
+    fn reply_until_resumed(&self, slot: u16) -> ErrorReply {
+        let number = self.shard_of(slot);
+        match self.replicas.with_shard(number, |shard| shard.serving(self.now)) {
+            Some(Ok(_)) => ErrorReply::TryAgain(format!("shard {number}: an earlier command was refused").into()),
+            Some(Err(refusal)) => self.refusal_reply(slot, refusal),
+            None => self.refusal_reply(slot, Refusal::NotLeader(None)),
         }
     }
 

@@ -163,10 +163,8 @@ impl Session {
             self.last_shard = self.shard_of(slot);
             let serving = self.replicas.with_shard(self.last_shard, |shard| shard.serving(self.now));
             match serving {
-                None => return Err(self.refusal_reply(slot, Refusal::NotLeader(None)).into()),
-                Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => {
-                    return Err(self.refusal_reply(slot, refusal).into());
-                }
+                None => return Err(self.refuse(slot, Refusal::NotLeader(None))),
+                Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => return Err(self.refuse(slot, refusal)),
                 Some(_) => {}
             }
         }
@@ -237,6 +235,9 @@ impl Session {
 
     fn write_deferred(&mut self, part: &Deferred, receipts: Option<(Receipt, Receipt)>) {
         match (part, receipts) {
+            // An earlier element is missing, so the connection will be closed. A command that ran now would take the
+            // overflow for its own, and clear it.
+            _ if self.out().overflow().is_some() => {}
             (Deferred::Receipt, Some((receipt, _))) | (Deferred::Mark, Some((_, receipt))) => {
                 self.out().receipt(receipt)
             }

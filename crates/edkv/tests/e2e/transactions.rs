@@ -1,7 +1,7 @@
 //! `MULTI` and `WATCH`, in the cases that Redis's own tests do not cover.
 
 use anyhow::{Context, Result};
-use edkv_lab::Connection;
+use edkv_lab::{Connection, Options};
 use edkv_wire::resp::Reply;
 use edkv_wire::{shard_of, slot};
 
@@ -59,5 +59,27 @@ fn a_transaction_that_breaks_a_rule_changes_nothing() -> Result<()> {
         assert!(format!("{reply:?}").contains("EXECABORT"), "{} got {reply:?}", wrong[0]);
     }
     assert_eq!(client.call(&["DBSIZE"])?.as_int::<u8>().context("it is a number")?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_reply_that_outgrows_memory_never_loses_an_element() -> Result<()> {
+    let cluster = start(Options { max_memory: Some(8 << 20), ..single() })?;
+    let large = "x".repeat(7 << 20);
+    // Each of these replaces its own reply by an error if memory is short.
+    for (first, last) in [("PING", "CLIENT INFO"), ("PING", "CLIENT LIST"), ("GET key", "CLIENT INFO")] {
+        let mut client = cluster.node("a0").connect()?;
+        assert_eq!(client.call(&["MULTI"])?, ok());
+        for command in
+            [first.split(' ').collect(), vec!["ECHO", &large], vec!["ECHO", &large], last.split(' ').collect()]
+        {
+            assert_eq!(client.call(&command)?, Reply::Simple("QUEUED".to_owned()));
+        }
+        client.send_raw(b"EXEC\r\nECHO first\r\nECHO second\r\n")?;
+        // The node may hang up instead.
+        if let Ok(reply) = client.receive().and_then(|_| client.receive()) {
+            assert_eq!(reply, bulk("first"));
+        }
+    }
     Ok(())
 }

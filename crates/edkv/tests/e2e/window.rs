@@ -9,7 +9,7 @@ use edkv_lab::{Cluster, Congestion, Connection, Options, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard};
 
-use crate::support::{Router, ok, receipt, small, start};
+use crate::support::{Router, is_refusal, led_by_a0, ok, receipt, small, start, wait_until};
 
 /// No test gets near any of these bounds, so each test can lower just one.
 const WIDE: Window = Window { age: Duration::from_secs(600), entries: 100_000_000, bytes: 1 << 40 };
@@ -133,5 +133,39 @@ fn a_leader_that_is_stopped_without_a_majority_says_what_it_leaves_unreplicated(
     let log = cluster.home_node(0).log();
     let warnings: Vec<&str> = log.lines().filter(|line| line.contains("may be lost")).collect();
     assert!(matches!(warnings[..], [line] if line.contains("shard=0 writes=3")), "{log}");
+    Ok(())
+}
+
+/// A node that has stepped down knows no leader. It answers `CLUSTERDOWN`, or with a guess, which can be `TRYAGAIN`.
+#[test]
+fn a_refusal_from_a_node_that_did_not_lead_stands_until_the_client_resumes() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (node, key) = (cluster.node("a0"), key_for_shard(0, cluster.file().shards));
+    let (mut plain, mut clients) = (node.connect()?, Vec::new());
+    let mut refuse_one = |hold| {
+        let mut client = node.connect()?;
+        assert_eq!(client.call(&["ED.HOLD", hold])?, ok());
+        assert_eq!(client.call(&["ED.RESUME", "0"])?, ok());
+        let reply = client.call(&["SET", &key, "earlier"])?;
+        clients.extend(is_refusal(&reply).then_some(client));
+        anyhow::Ok(is_refusal(&reply))
+    };
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    assert_eq!(plain.call(&["ED.HOLD", "0"])?, ok());
+    wait_until("a0 to step down", || {
+        let reply = plain.call(&["GET", &key])?;
+        Ok(matches!(reply, Reply::Error(ErrorReply::ClusterDown(_) | ErrorReply::Moved { .. })))
+    })?;
+    assert!(refuse_one("0")? && refuse_one("200")?);
+
+    cluster.heal();
+    cluster.wait_ready()?;
+    wait_for("a0 to lead again", || receipt(&plain.call(&["ED.SET", &key, "", "DURABLE"])?))?;
+    for mut client in clients {
+        let reply = client.call(&["SET", &key, "later"])?;
+        assert!(matches!(reply, Reply::Error(ErrorReply::TryAgain(_))), "{reply:?}");
+        assert_eq!(client.call(&["ED.RESUME", "0"])?, ok());
+        assert_eq!(client.call(&["SET", &key, "earlier"])?, ok());
+    }
     Ok(())
 }
