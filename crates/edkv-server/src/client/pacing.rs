@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// Shorter pauses accumulate until they reach this, because tokio's timer cannot time them.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+/// No command takes this long. A longer time was spent frozen, as by SIGSTOP, and earns no longer pause.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// The queues for the [`Permit`].
 pub(crate) struct Pacer {
@@ -47,7 +49,8 @@ impl Pacer {
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        *self.pause_ends = self.began.max(*self.pause_ends) + 2 * self.began.elapsed();
+        let took = self.began.elapsed();
+        *self.pause_ends = self.began.max(*self.pause_ends) + took + took.min(LONGEST_PAUSE);
     }
 }
 
@@ -66,5 +69,15 @@ mod tests {
             drop(pacer.permit(0).await);
             assert!(began.elapsed() + SHORTEST_PAUSE >= 80 * length);
         }
+    }
+
+    #[tokio::test]
+    async fn a_freeze_of_the_process_is_not_followed_by_a_pause_as_long() {
+        let (pacer, frozen) = (Pacer::new(1), Duration::from_secs(60));
+        let mut permit = pacer.permit(0).await;
+        permit.began = permit.began.checked_sub(frozen).unwrap_or(permit.began);
+        *permit.pause_ends = permit.began;
+        drop(permit);
+        assert!(*pacer.node.lock().await <= Instant::now() + Duration::from_secs(1));
     }
 }
