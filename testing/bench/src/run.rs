@@ -59,6 +59,13 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
     if let Some(cluster) = cluster.filter(|_| !matches!(report.event, Some(Event::Kill | Event::Repair))) {
         cluster.check_none_exited()?;
     }
+    // A client that times out and reconnects would hide a node that never answers.
+    if let Some(cluster) = cluster.filter(|_| target == Target::Edkv) {
+        if report.event != Some(Event::Freeze) {
+            flood.iter().chain([&load]).try_for_each(|load| load.abandoned.wait_for_answers())?;
+        }
+        cluster.wait_until_no_client_waits()?;
+    }
     Ok(report)
 }
 

@@ -228,6 +228,19 @@ impl Cluster {
         Self::check_running(self.members())
     }
 
+    /// Fails if a running node still has a blocked or waiting connection. Call this once the clients have left: a client
+    /// that gives up on a silent connection and opens another would not notice that the node never answers.
+    pub fn wait_until_no_client_waits(&self) -> Result<()> {
+        self.nodes().iter().filter(|node| node.state() == State::Running).try_for_each(|node| {
+            wait_for(&format!("{} to answer every request", node.id()), || {
+                // A node that has not joined has no metrics, and no clients.
+                let waiting = node.metric("edkv_clients_blocked").unwrap_or_default();
+                ensure!(waiting == 0.0, "{waiting} connections are still waiting");
+                Ok(())
+            })
+        })
+    }
+
     fn check_running<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Result<()> {
         nodes.into_iter().try_for_each(|node| match node.state() {
             State::Exited(status) => bail!("{} has exited ({status}):\n{}", node.id(), node.log_tail()),

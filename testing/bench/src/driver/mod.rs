@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use self::client::Batching;
 pub(crate) use self::client::connect_client;
+pub(crate) use self::connection::Abandoned;
 pub(crate) use self::plain::Plain;
 use crate::load::{Key, Load, Workload};
 

@@ -2,18 +2,20 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Instant;
 
 use edkv_secure::Credentials;
 use tokio::sync::oneshot;
 
 use super::Miss;
-use super::connection::Connection;
+use super::connection::{Abandoned, Connection};
 use super::pool::{Call, Replies};
 
 pub(super) struct NodePool {
     pub(super) address: String,
     credentials: Credentials,
+    abandoned: Arc<Abandoned>,
     /// The connection that has been idle longest is used next, as if each belonged to a separate client.
     idle: RefCell<VecDeque<Connection>>,
     /// A channel to each idle caller task.
@@ -24,10 +26,11 @@ pub(super) struct NodePool {
 }
 
 impl NodePool {
-    pub(super) fn new(address: String, credentials: Credentials) -> Self {
+    pub(super) fn new(address: String, credentials: Credentials, abandoned: Arc<Abandoned>) -> Self {
         Self {
             address,
             credentials,
+            abandoned,
             idle: RefCell::default(),
             idle_callers: RefCell::default(),
             waiting: RefCell::default(),
@@ -36,7 +39,7 @@ impl NodePool {
 
     /// Opens a connection in advance. If that fails, a later call dials again, and counts as a miss if that fails too.
     pub(super) async fn open_spare(&self) {
-        let opened = Connection::open(&self.address, &self.credentials).await;
+        let opened = Connection::open(&self.address, &self.credentials, self.abandoned.clone()).await;
         self.idle.borrow_mut().extend(opened);
     }
 
@@ -68,7 +71,7 @@ impl NodePool {
         let mut connection = match idle {
             Some(connection) => connection,
             // Boxed, since the TLS handshake's state would enlarge every exchange's future.
-            None => Box::pin(Connection::open(&self.address, &self.credentials))
+            None => Box::pin(Connection::open(&self.address, &self.credentials, self.abandoned.clone()))
                 .await
                 .map_err(|_| Miss::refused("cannot connect"))?,
         };

@@ -7,6 +7,7 @@
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use edkv_wire::ErrorReply;
@@ -14,7 +15,7 @@ use edkv_wire::resp::Reply;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
-use super::connection::Command;
+use super::connection::{Abandoned, Command};
 use super::node_pool::NodePool;
 use super::{Done, Miss};
 use crate::layout::Layout;
@@ -42,6 +43,7 @@ pub(super) struct Call {
 
 pub(super) struct Pool {
     layout: Layout,
+    abandoned: Arc<Abandoned>,
     connections_per_node: usize,
     /// How long a call may wait for a connection, and then separately for its answer. A single limit would time out
     /// calls that had only just been sent, and an overloaded server would then be measured on accepting new
@@ -62,6 +64,7 @@ impl Pool {
         leaders.dedup();
         let pool = Rc::new(Self {
             layout: layout.clone(),
+            abandoned: load.abandoned.clone(),
             connections_per_node: clients.connections.div_ceil(load.generators() * leaders.len()).max(1),
             time_limit: workload.timeout,
             node_pools: RefCell::default(),
@@ -99,7 +102,7 @@ impl Pool {
             for _ in 0..self.connections_per_node {
                 spawn_local(self.clone().caller(all.len()));
             }
-            all.push(Rc::new(NodePool::new(address, self.layout.credentials.clone())));
+            all.push(Rc::new(NodePool::new(address, self.layout.credentials.clone(), self.abandoned.clone())));
             all.len() - 1
         })
     }

@@ -38,7 +38,7 @@ pub use self::keys::Part;
 pub(crate) use self::keys::{Key, LARGE_KEY_PREFIX};
 pub use self::workload::{Hot, Op, Workload};
 use crate::cores::{avoid_the_disk, confine_to};
-use crate::driver::DriverKind;
+use crate::driver::{Abandoned, DriverKind};
 use crate::layout::Layout;
 use crate::report::Stats;
 use crate::{Event, Options, Target};
@@ -108,6 +108,7 @@ pub(crate) struct Load {
     /// The shards that this process has keys in.
     pub(crate) shards_in_use: Vec<u16>,
     pub(crate) workload: Workload,
+    pub(crate) abandoned: Arc<Abandoned>,
     keys: Keys,
     /// Present in the dispatch workload.
     city: Option<City>,
@@ -138,6 +139,7 @@ impl Load {
             driver,
             clients: clients.clone(),
             workload: workload.clone(),
+            abandoned: Arc::default(),
             shards_in_use: keys.all.iter().map(|key| key.shard).collect::<BTreeSet<_>>().into_iter().collect(),
             keys,
             city: workload.dispatch.is_on.then(|| City::new(workload, target)),

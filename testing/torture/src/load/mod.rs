@@ -95,6 +95,8 @@ struct Shared {
     began: Instant,
     next_id: AtomicU32,
     stopped: AtomicBool,
+    /// How many connections were neither answered nor closed, within the workload's patience after the load had stopped.
+    hung: AtomicU32,
 }
 
 /// One thread's zone and share of the load.
@@ -129,6 +131,7 @@ impl Load {
             began: Instant::now(),
             next_id: AtomicU32::new(0),
             stopped: AtomicBool::new(false),
+            hung: AtomicU32::new(0),
         });
         let consumer = (!file.feed.is_off()).then(|| Consumer::start(shared.clone()));
         let spawn = |thread_share| {
@@ -158,7 +161,12 @@ impl Load {
     }
 
     /// Stops the load, waits for the calls in flight, and reads every key back.
-    pub fn finish(mut self, title: String) -> Result<Record> {
+    pub fn finish(self, title: String) -> Result<Record> {
+        self.finish_counting_hung(title).map(|(record, _)| record)
+    }
+
+    /// Like [`Self::finish`]. Also returns the number of connections that a node never answered.
+    pub(crate) fn finish_counting_hung(mut self, title: String) -> Result<(Record, u32)> {
         let shared = self.shared.clone();
         shared.stopped.store(true, Ordering::Relaxed);
         let mut record = Record {
@@ -178,7 +186,7 @@ impl Load {
             append(&mut record, reads?);
         }
         record.feeds = self.consumer.take().map_or(Ok(Vec::new()), Consumer::finish)?;
-        Ok(record)
+        Ok((record, shared.hung.load(Ordering::Relaxed)))
     }
 }
 
@@ -220,6 +228,14 @@ impl Shared {
 
     fn is_stopped(&self) -> bool {
         self.stopped.load(Ordering::Relaxed)
+    }
+
+    /// Returns when the load has been stopped for the workload's patience.
+    async fn out_of_patience(&self) {
+        while !self.is_stopped() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        tokio::time::sleep(self.workload.patience).await;
     }
 
     /// Divides the load among zones in proportion to their busy shards, since clients mostly use shards in their own

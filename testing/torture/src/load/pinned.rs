@@ -2,18 +2,20 @@
 //!
 //! The client library soon abandons a paused or partitioned node, and so would never catch that node serving stale
 //! data. Pinned clients keep sending. They speak RESP directly, so they also record each refusal that the library would
-//! retry.
+//! retry. A connection that they give up is read to its end, since a live node must answer every request.
 
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::rc::Rc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use edkv_cluster::Node;
+use edkv_secure::Stream;
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, encode_request};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::task::spawn_local;
 use tokio::time::{interval, sleep, timeout};
 
@@ -28,7 +30,7 @@ const IMMEDIATE_GAP: Duration = Duration::from_millis(4);
 const WAITING_GAP: Duration = Duration::from_millis(20);
 /// With more nodes than this in a zone, the gaps grow in proportion, so that pinned calls do not crowd out the others.
 const NODES_AT_FULL_RATE: usize = 4;
-/// A connection is closed when a call has waited this long. This also bounds the number of unanswered calls.
+/// A connection is given up when a call has waited this long. This also bounds the number of unanswered calls.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -104,7 +106,7 @@ impl Pinned {
                     is_flushed = outbox.is_empty();
                     outbox.drain(..written?);
                 }
-                read = reader.read_buf(&mut inbox) => if read? == 0 { break },
+                read = reader.read_buf(&mut inbox) => if read? == 0 { return Ok(()) },
             }
             while let Some((reply, length)) = Reply::parse(&inbox).map_err(io::Error::other)? {
                 inbox.drain(..length);
@@ -117,6 +119,13 @@ impl Pinned {
                 break;
             }
         }
+        let (recorder, owed) = (self.recorder.clone(), greetings + unanswered.len());
+        spawn_local(async move {
+            tokio::select! {
+                _ = read_owed((reader, inbox), (writer, outbox), owed) => {}
+                () = recorder.shared.out_of_patience() => drop(recorder.shared.hung.fetch_add(1, Ordering::Relaxed)),
+            }
+        });
         Ok(())
     }
 
@@ -178,6 +187,28 @@ impl Pinned {
         };
         Ok((found, receipt.as_str().and_then(|text| text.parse::<Receipt>().ok())))
     }
+}
+
+/// Sends the rest of the requests, and returns once `owed` more replies have come or the connection has ended.
+async fn read_owed(
+    (mut reader, mut inbox): (ReadHalf<Stream>, Vec<u8>),
+    (mut writer, outbox): (WriteHalf<Stream>, Vec<u8>),
+    mut owed: usize,
+) -> io::Result<()> {
+    let send = async {
+        writer.write_all(&outbox).await?;
+        writer.flush().await
+    };
+    let receive = async {
+        while owed > 0 && reader.read_buf(&mut inbox).await? > 0 {
+            while let Some((_, length)) = Reply::parse(&inbox).map_err(io::Error::other)? {
+                inbox.drain(..length);
+                owed = owed.saturating_sub(1);
+            }
+        }
+        Ok(())
+    };
+    tokio::try_join!(send, receive).map(drop)
 }
 
 /// Writes part of `outbox`, and returns the length written. If `outbox` is empty, flushes what TLS has buffered.

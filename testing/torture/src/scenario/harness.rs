@@ -44,13 +44,21 @@ impl<'a> Harness<'a> {
     pub(super) fn play(mut self, script: fn(&mut Harness) -> Result<()>, title: String) -> Result<Report> {
         thread::sleep(self.period);
         let played = script(&mut self);
-        let record = Record { faults: self.faults, ..self.load.finish(title)? };
+        let (record, hung) = self.load.finish_counting_hung(title)?;
+        let record = Record { faults: self.faults, ..record };
+        let waiting = self.cluster.wait_until_no_client_waits().err().map(|error| format!("{error:#}"));
+        let hung = Line::new(
+            "A live node answers every request",
+            hung == 0 && waiting.is_none(),
+            format!("{hung} connections of pinned clients hung"),
+        );
         let trouble = played.and_then(|()| self.cluster.check_none_exited()).err().map(|error| format!("{error:#}"));
         let faults = format!("{} faults", record.faults.len());
         let mended = Line::new("The cluster mends itself, and no node dies unasked", trouble.is_none(), faults);
 
         let mut report = Report::of(record);
         report.expectations.push(Line { counterexample: trouble, ..mended });
+        report.expectations.push(Line { counterexample: waiting, ..hung });
         for expectation in self.expectations {
             report.expectations.push(expectation(&report));
         }
