@@ -106,6 +106,7 @@ impl Leader {
     fn adopt(&mut self, core: &mut RaftCore, membership: Membership) {
         core.append(Payload::Membership(Box::new(membership)));
         self.track_members(core);
+        self.review_lease(core);
     }
 
     /// Adds and removes `Progress` records to match the latest membership.

@@ -84,7 +84,9 @@ pub(crate) struct Leader {
     round: u64,
     /// The latest round that a quorum has responded to.
     confirmed: Option<RoundId>,
-    /// When the leader's lease expires.
+    /// The leader's own answer to its last round, dated by the latest time at which it sent a round or got a response.
+    own_answer: RoundId,
+    /// When the leader's lease expires. It rests only on the latest membership and on `followers`, so it can move back.
     lease_end: Time,
     elected_at: Time,
     /// Whether the next round must go to every follower, even without entries.
@@ -109,6 +111,7 @@ impl Leader {
             followers: BTreeMap::new(),
             round: 0,
             confirmed: None,
+            own_answer: RoundId::default(),
             lease_end: Time::ZERO,
             elected_at: now,
             round_wanted: true,
@@ -142,8 +145,13 @@ impl Leader {
 
     pub(crate) fn serving(&self, core: &RaftCore, now: Time) -> Result<Receipt, Refusal> {
         let receipt = self.settled(core)?;
-        let has_lease = now < self.lease_end;
+        let has_lease = self.has_lease(now);
         if has_lease { Ok(receipt) } else { Err(Refusal::NoLease) }
+    }
+
+    /// A response that arrives after its grant has ended gives no lease, even to a thread that read `now` earlier.
+    fn has_lease(&self, now: Time) -> bool {
+        now.max(self.own_answer.sent) < self.lease_end
     }
 
     pub(crate) fn tail(&self, core: &RaftCore, now: Time) -> Tail {

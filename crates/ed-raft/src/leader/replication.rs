@@ -11,8 +11,8 @@ use crate::{
 impl Leader {
     /// Sends a round: new entries to each follower that has credit, and heartbeats if they are due or wanted.
     pub(crate) fn poll_messages(&mut self, core: &mut RaftCore, now: Time, out: &mut Vec<Message>) {
-        // A delayed host may have read `now` before the last lease probes. A later round must not get a shorter lease.
-        let now = now.max(self.probed_at);
+        // A delayed host may have read `now` before the last round. A later round must not get a shorter lease.
+        let now = now.max(self.own_answer.sent);
         self.review_handover(core, now);
         let is_heartbeat = now >= self.heartbeat_at;
         if is_heartbeat {
@@ -53,6 +53,7 @@ impl Leader {
 
     /// Sends a round of lease probes, if the heartbeat is overdue by a whole interval.
     pub(crate) fn send_lease_probes(&mut self, core: &mut RaftCore, now: Time) {
+        let now = now.max(self.own_answer.sent);
         let is_overdue = (core.config.heartbeat..core.config.grace_period()).contains(&(now - self.heartbeat_at));
         if is_overdue && now >= self.probed_at + core.config.heartbeat {
             self.probed_at = now;
@@ -137,9 +138,17 @@ impl Leader {
 
     /// Recomputes the lease and the confirmed round, which barriers wait for. `own` is the leader's own latest round.
     fn confirm(&mut self, core: &RaftCore, own: RoundId) {
+        self.own_answer = RoundId { sent: own.sent.max(self.own_answer.sent), ..own };
         self.confirmed = self.confirmed.max(self.quorum_value(core, own, |progress| progress.answered));
+        self.review_lease(core);
+    }
+
+    /// Computes the lease afresh from each voter's latest answer. A grant binds only the incarnation that gave it, and
+    /// stops an election only while that incarnation is a voter, so no earlier result may be kept.
+    pub(super) fn review_lease(&mut self, core: &RaftCore) {
+        let own = self.own_answer;
         let granted = self.quorum_value(core, own.lease_end(), |progress| progress.answered.map(RoundId::lease_end));
-        self.lease_end = self.lease_end.max(granted.unwrap_or(Time::ZERO));
+        self.lease_end = granted.unwrap_or(Time::ZERO);
     }
 
     /// The index after which entries must stay in memory, because a follower or the leader's own disk lacks them.

@@ -199,6 +199,8 @@ fn right_clocks_agree_while_a_longer_lease_than_the_configured_one_runs_out() {
         let config = ed_raft::Config { lease, ..group.shards[0].replica().config().clone() };
         group.shards.iter_mut().for_each(|shard| shard.configure(config.clone()));
         group.pass(Duration::from_millis(200));
+        // The followers' answers to the shorter lease would replace their longer grants.
+        group.cut_off.insert(0);
     }
     assert_exact_after(&group, 2000);
 }
