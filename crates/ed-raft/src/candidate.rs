@@ -87,7 +87,7 @@ pub(crate) fn grant_vote(core: &mut RaftCore, now: Time, candidate: Header, requ
     // A retiring replica votes only in a handover, which has no pre-vote. Any other term that needed this vote would
     // soon end in a cut.
     let is_retiring = request.pre && core.retiring;
-    if !is_free || is_retiring || request.last < core.log.last() {
+    if !is_free || is_retiring || request.last < core.log.last() || core.abstains_from(request.last) {
         return false;
     }
     if !request.pre {

@@ -55,6 +55,9 @@ pub enum Status {
     Empty,
     /// The disk is known to have lost data, and the replica has not been verified since.
     Damaged,
+    /// Only in messages: the replica is unverified, and cannot rule out that its leader has been replaced. It counts
+    /// in no quorum. See [`Replica::set_committed_elsewhere`](crate::Replica::set_committed_elsewhere).
+    Abstaining,
 }
 
 impl Status {
@@ -117,7 +120,8 @@ impl Membership {
         let reached_by_majority = |value: &T| verified.clone().filter(|other| other >= value).count() >= majority;
         let by_majority = verified.clone().filter(reached_by_majority).max();
         // A voter that has not responded gives `None`, which is less than any value.
-        let by_all = self.voters().map(|member| reported(member.id).map(|(_, value)| value)).min().flatten();
+        let counted = |id| reported(id).filter(|(disk_state, _)| disk_state.status != Status::Abstaining);
+        let by_all = self.voters().map(|member| counted(member.id).map(|(_, value)| value)).min().flatten();
         by_majority.max(by_all)
     }
 

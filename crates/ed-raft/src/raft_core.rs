@@ -42,6 +42,8 @@ pub(crate) struct RaftCore {
     pub(crate) received: u64,
     /// See [`Replica::note_disk_wait`](crate::Replica::note_disk_wait).
     pub(crate) disk_wait: Duration,
+    /// See [`Replica::set_committed_elsewhere`](crate::Replica::set_committed_elsewhere).
+    pub(crate) committed_elsewhere: Option<Position>,
     /// A release that matched the end of this log. Kept apart, because the release of a later term that never settled
     /// replaces `hard.release`.
     released_end: Option<Release>,
@@ -108,6 +110,7 @@ impl RaftCore {
             prober: Prober::default(),
             received: 0,
             disk_wait: Duration::ZERO,
+            committed_elsewhere: Some(Position::default()),
             released_end: None,
             stepped_down: None,
             quickest_message: Default::default(),
@@ -393,10 +396,22 @@ impl RaftCore {
         }
     }
 
+    /// Whether this replica must not help a log that ends at `last` to a quorum, because the log may lack committed
+    /// entries that this replica's own disk no longer shows.
+    pub(crate) fn abstains_from(&self, last: Position) -> bool {
+        !matches!(self.hard.disk_state.status, Status::Verified(_))
+            && self.committed_elsewhere.is_none_or(|committed| last < committed)
+    }
+
     // Messages.
 
     pub(crate) fn header(&self) -> Header {
-        Header { from: self.id, term: self.term(), disk_state: self.disk_state(), history: self.log.history() }
+        let mut disk_state = self.disk_state();
+        // A term's leader has every entry of that term, and every entry that was committed earlier.
+        if self.abstains_from(Position { term: self.term(), index: Index(u64::MAX) }) {
+            disk_state.status = Status::Abstaining;
+        }
+        Header { from: self.id, term: self.term(), disk_state, history: self.log.history() }
     }
 
     pub(crate) fn message(&self, to: NodeId, body: Body) -> Message {

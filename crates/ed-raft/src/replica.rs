@@ -308,6 +308,15 @@ impl Replica {
         within_term.wrapping_add(self.term().0)
     }
 
+    /// Reports the furthest entry that the group's present nodes have committed, or `None` while that is unknown. Until
+    /// it is verified, the replica helps no candidate or leader to a quorum whose log may lack that entry.
+    ///
+    /// A unanimous quorum relies on one of its members to refuse a short log. A host that deletes a removed member's
+    /// state, and later starts the member again, has taken that ability away, and must supply it with this call.
+    pub fn set_committed_elsewhere(&mut self, committed: Option<Position>) {
+        self.core.committed_elsewhere = committed;
+    }
+
     /// Begins a membership change. The change is done when [`committed_meta`](Self::committed_meta) shows it. A removed
     /// member is not notified, so its host must stop it.
     pub fn change(&mut self, now: Time, change: Change) -> Result<(), ChangeError> {
@@ -476,6 +485,11 @@ impl Replica {
     /// The last entry of the log.
     pub fn last(&self) -> Position {
         self.core.log.last()
+    }
+
+    /// The last entry that is on this replica's disk.
+    pub fn last_flushed(&self) -> Index {
+        self.core.disk.flushed()
     }
 
     /// Whether the whole log is known to be committed.

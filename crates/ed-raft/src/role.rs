@@ -311,6 +311,7 @@ impl Role {
             || now < core.free_at(pre)
             || (pre && core.retiring)
             || !core.log.membership().is_voter(core.id)
+            || core.abstains_from(core.log.last())
         {
             *self = Self::Follower(Follower::default());
             return core.await_campaign(now);

@@ -102,6 +102,11 @@ impl Group {
             ["add", member, "at", host] => self.ask(host, change(Change::Add(id(member)))),
             ["promote", member, "at", host] => self.ask(host, change(Change::Promote(id(member)))),
             ["remove", member, "at", host] => self.ask(host, change(Change::Remove(id(member)))),
+            ["tell", host, "nothing"] => _ = self.host(id(host)).call(|it, _| it.set_committed_elsewhere(None)),
+            ["tell", host, "the", "commit", "of", other] => {
+                let committed = self.replica(id(other)).committed_meta().last();
+                self.host(id(host)).call(|replica, _| replica.set_committed_elsewhere(Some(committed)));
+            }
             ["lag", member, "at", host] => {
                 let lag = self.replica(id(host)).lag(id(member)).expect("the host leads that member");
                 self.story.push(format!("{member} is known to lack {lag} of the committed entries"));

@@ -39,6 +39,7 @@ pub(crate) fn status(Process { replica, .. }: &Process) -> String {
         Status::Unverified => "unverified",
         Status::Empty => "empty",
         Status::Damaged => "damaged",
+        Status::Abstaining => "abstaining",
     };
     let alarm = if replica.suspects_data_loss() { ", suspects data loss" } else { "" };
     format!("{role} in term {}, {disk_state}{alarm}", replica.term())

@@ -80,8 +80,9 @@ fn apply_placement(shard: &mut Shard, placement: &Placement, home: &Node) {
     shard.configure_feed(feed_setting(placement, shard.number()));
     shard.set_cluster_version(placement.cluster_version);
     shard.set_home(NodeId(home.number));
-    let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
-    shard.set_target(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });
+    let (members, joining, leaving) = (ids(&placed.replicas), ids(&placed.joining), ids(&placed.leaving));
+    let rate = Some(placement.settings.move_rate);
+    shard.set_target(Target { members, joining, leaving, revision: placed.revision, rate });
 }
 
 /// The setting for the feed of `group`. The meta group has no feed.

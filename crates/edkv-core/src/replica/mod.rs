@@ -20,6 +20,7 @@ mod pacing;
 mod records;
 mod reports;
 mod restoring;
+mod roll_call;
 mod serving;
 mod snapshot_transfer;
 mod status;
@@ -56,6 +57,8 @@ use self::records::Record;
 pub use self::records::{FirstReplica, RecoveryError, Start, create_replicas};
 use self::reports::Reports;
 pub use self::reports::{Report, Shortage};
+use self::roll_call::RollCall;
+pub use self::roll_call::{CommitInfo, CommitQuery};
 use self::snapshot_transfer::{ChunkCounts, Incoming, Outgoing, Postponed};
 pub use self::snapshot_transfer::{SnapshotChunk, TransferId};
 use self::waiting::Waiter;
@@ -111,6 +114,10 @@ pub enum PeerMessage {
     HistoryQuery(Option<HistoryId>),
     /// The response to a `HistoryQuery`, sent only if the histories differ.
     HistoryInfo(HistoryInfo),
+    /// From a replica that may have missed a change of members: asks how far the receiver has committed.
+    CommitQuery(CommitQuery),
+    /// The response to a `CommitQuery`.
+    CommitInfo(CommitInfo),
 }
 
 impl PeerMessage {
@@ -175,6 +182,7 @@ pub struct Shard {
     fences_stored: u32,
     fences_flushed: u32,
     search: HistorySearch,
+    roll_call: RollCall,
     /// While set, another history has replaced this replica's, and the replica stores and sends nothing.
     is_superseded: bool,
     /// Set if a leader has sent a change that only a newer build can read. The replica then stores and sends nothing.
@@ -263,6 +271,8 @@ impl Shard {
             PeerMessage::GcAck(gc_ack) => self.on_gc_ack(now, gc_ack),
             PeerMessage::HistoryQuery(theirs) => self.on_history_query(from, theirs),
             PeerMessage::HistoryInfo(info) => self.on_history_info(now, from, info),
+            PeerMessage::CommitQuery(query) => self.on_commit_query(from, query),
+            PeerMessage::CommitInfo(info) => self.on_commit_info(from, info),
         }
         self.after_step(now, is_routine, slice);
     }
@@ -374,6 +384,7 @@ impl Shard {
 
     /// Runs the timers and gathers the output. Returns the next deadline.
     fn work(&mut self, now: Now, may_transfer: bool, limits: &mut Limits) -> Time {
+        let roll_call_at = self.call_roll(now);
         // A fenced replica never campaigns.
         if !self.is_fenced() {
             self.replica.note_disk_wait(self.disk_limits.pause.unwrap_or_default());
@@ -392,7 +403,7 @@ impl Shard {
         (self.output.messages, self.output.peer_messages) = (messages, peer_messages);
         let tick_at = if self.is_fenced() { Time::NEVER } else { self.replica.deadline() };
         let update_at = if self.is_store_current() { Time::NEVER } else { now.time };
-        tick_at.min(update_at).min(expire_at).min(next_chunk_at).min(self.query_histories(now))
+        tick_at.min(update_at).min(expire_at).min(next_chunk_at).min(roll_call_at).min(self.query_histories(now))
     }
 
     /// Whether the replica is waiting to be removed, reset or stopped, and so stores and sends nothing.

@@ -19,6 +19,8 @@ use super::{Now, PeerMessage, Shard, Urgency};
 pub struct Target {
     /// The desired voters.
     pub members: Vec<NodeId>,
+    /// The `members` that the shard is moving to.
+    pub joining: Vec<NodeId>,
     /// The nodes that the shard is moving from. They keep their replicas until the move ends, in case the move is
     /// reversed.
     pub leaving: Vec<NodeId>,
@@ -59,6 +61,7 @@ impl Shard {
     pub fn set_target(&mut self, target: Target) {
         if self.moving.target.as_ref() != Some(&target) {
             (self.moving.target, self.moving.copies_begun) = (Some(target), 0);
+            self.review_roll_call();
             self.schedule(Urgency::Immediate);
         }
     }
@@ -90,6 +93,16 @@ impl Shard {
     /// The target's members, and the nodes that the shard is moving from.
     pub(super) fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.moving.target.iter().flat_map(Target::holders)
+    }
+
+    /// Whether the target has this replica at either end of a move, or not at all.
+    pub(super) fn is_coming_or_going(&self) -> bool {
+        let id = self.replica.id();
+        self.moving.target.as_ref().is_some_and(|target| target.joining.contains(&id) || !target.members.contains(&id))
+    }
+
+    pub(super) fn target_revision(&self) -> u64 {
+        self.moving.target.as_ref().map_or(0, |target| target.revision)
     }
 
     /// The number of voters in the target.
@@ -185,14 +198,13 @@ impl Shard {
         }
     }
 
-    /// Whether every voter has flushed the last membership change. A deleted replica may be started again, empty. A
-    /// voter that still listed that replica would count a vote that can refuse no log, and one old disk could then win
-    /// a unanimous election.
+    /// Whether every voter, the leader included, has flushed the last membership change. Until then a restart could
+    /// leave a voter that lists the removed replica, and needs its vote and its log.
     fn is_change_on_all_voters(&mut self, term: Term, commit: Index) -> bool {
         self.moving.changed_by.take_if(|(led, _)| *led != term);
         let (_, changed_by) = *self.moving.changed_by.get_or_insert((term, commit));
         let mut lags = self.replica.membership().voters().filter_map(|voter| self.replica.lag(voter.id));
-        lags.all(|lag| lag <= commit.since(changed_by))
+        self.replica.last_flushed() >= changed_by && lags.all(|lag| lag <= commit.since(changed_by))
     }
 
     pub(super) fn on_gc_ack(&mut self, now: Now, GcAck { history, commit }: GcAck) {

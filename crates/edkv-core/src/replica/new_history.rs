@@ -92,6 +92,7 @@ impl Shard {
         self.output.garbage.push(Box::new((old_keys, self.incoming.take(), self.outgoing.take())));
         (self.instance, self.last_write, self.is_superseded) = (self.rng.u64(..), Default::default(), false);
         self.reset_leader_transfer();
+        self.review_roll_call();
         self.output.log.push(LogEntry::Forget);
         self.store_fence(self.fence);
         self.update_store(Work::UNLIMITED);

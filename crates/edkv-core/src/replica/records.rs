@@ -243,6 +243,7 @@ impl Shard {
             fences_stored: 0,
             fences_flushed: 0,
             search: HistorySearch::default(),
+            roll_call: Default::default(),
             is_superseded: false,
             unreadable: None,
             cluster_version: Versions::OF_BUILD.newest,

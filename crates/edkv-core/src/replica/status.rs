@@ -83,6 +83,10 @@ impl Shard {
             Err(Refusal::HandingOver) => "its leader is handing over; this should pass at once",
             // A removed member is not notified, so having no leader is normal here.
             Err(Refusal::NotLeader(None)) if self.is_unwanted() => return None,
+            Err(Refusal::NotLeader(None)) if self.awaits_roll_call() => {
+                "it has no leader, and this replica may have missed a change of members, so it votes only once every \
+                 node of the shard has answered: start or reconnect the missing nodes"
+            }
             Err(Refusal::NotLeader(None)) if replica.last().index.0 == 0 => {
                 "it has no leader, and this replica is empty, so it must be filled from another: \
                  start or reconnect the missing nodes"
@@ -100,7 +104,9 @@ impl Shard {
                 Status::Empty | Status::Damaged => {
                     "this replica is being rebuilt from its leader; stop no other node yet"
                 }
-                Status::Verified(_) | Status::Unverified => "this replica is catching up; stop no other node yet",
+                Status::Verified(_) | Status::Unverified | Status::Abstaining => {
+                    "this replica is catching up; stop no other node yet"
+                }
             },
         })
     }

@@ -14,7 +14,7 @@ use edkv_wire::resp::Writer;
 /// disks take none unless they are made slow.
 pub(crate) struct Group {
     pub(crate) shards: Vec<Shard>,
-    pub(crate) limits: [Limits; 4],
+    pub(crate) limits: Vec<Limits>,
     pub(crate) now: Now,
     pub(crate) cut_off: BTreeSet<u32>,
     /// If set, `GcAck` messages are kept here instead of being delivered.
@@ -28,6 +28,8 @@ pub(crate) struct Group {
     pub(crate) disk_rates: BTreeMap<u32, u64>,
     /// The flushes under way: on which node, and when each will end.
     pub(crate) flushes: Vec<(u32, Time, FlushToken)>,
+    /// The latest target.
+    pub(crate) target: Target,
 }
 
 impl Group {
@@ -48,7 +50,7 @@ impl Group {
         };
         let mut group = Self {
             shards: (0..4).map(start).collect(),
-            limits: Default::default(),
+            limits: (0..4).map(|_| Limits::default()).collect(),
             now,
             cut_off: BTreeSet::new(),
             held: None,
@@ -57,15 +59,44 @@ impl Group {
             slow_disks: BTreeMap::new(),
             disk_rates: BTreeMap::new(),
             flushes: Vec::new(),
+            target: Target::default(),
         };
         group.wait();
         group
     }
 
     pub(crate) fn set_target(&mut self, members: &[u32], leaving: &[u32]) {
-        let target = Target { members: ids(members), leaving: ids(leaving), revision: 1, rate: self.rate };
-        self.shards.iter_mut().for_each(|shard| shard.set_target(target.clone()));
+        self.announce(Target { members: ids(members), leaving: ids(leaving), revision: 1, ..Target::default() });
         self.wait();
+    }
+
+    /// Gives every node `target`, and lets no time pass.
+    pub(crate) fn announce(&mut self, target: Target) {
+        self.target = Target { rate: self.rate, ..target };
+        self.shards.iter_mut().for_each(|shard| shard.set_target(self.target.clone()));
+    }
+
+    /// Starts `node` as after a reboot, on `log` or else empty. The node may be one more than there are.
+    pub(crate) fn start(&mut self, node: u32, log: Option<&Recovered>) {
+        let fresh = self.now.time.0 + u64::from(node);
+        let boot = Boot { disk_incarnation: fresh, loss: None, seed: fresh };
+        let start = Start { shard: 0, node: NodeId(node), config: Config::default(), boot };
+        let mut shard = Shard::recover(start, log, || self.now).unwrap();
+        shard.set_home(NodeId(0));
+        if !self.target.members.is_empty() {
+            shard.set_target(self.target.clone());
+        }
+        if let Some(old) = self.shards.get_mut(node as usize) {
+            *old = shard;
+        } else {
+            self.shards.push(shard);
+            self.limits.push(Limits::default());
+        }
+    }
+
+    /// The nodes that would answer a client.
+    pub(crate) fn serving(&self) -> Vec<u32> {
+        (0..).zip(&self.shards).filter(|(_, shard)| shard.serving(self.now).is_ok()).map(|(node, _)| node).collect()
     }
 
     /// Lets ten leases pass.
@@ -77,7 +108,7 @@ impl Group {
     pub(crate) fn tick(&mut self) {
         self.now.time = self.now.time + Duration::from_millis(1);
         self.now.unix_ms += 1;
-        (0..4).for_each(|node| self.turn(node));
+        (0..self.shards.len() as u32).for_each(|node| self.turn(node));
     }
 
     pub(crate) fn clocks_of(&self, node: u32) -> Now {

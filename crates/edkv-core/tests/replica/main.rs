@@ -10,5 +10,6 @@ mod late;
 mod leader_transfer;
 mod moving;
 mod new_history;
+mod old_disks;
 mod reports;
 mod waiting;

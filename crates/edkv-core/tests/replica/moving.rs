@@ -55,6 +55,20 @@ fn a_replica_is_kept_while_a_voter_has_not_heard_of_its_removal() {
     assert!(group.shards[2].is_gone());
 }
 
+/// The followers commit the removal without the leader's disk, on which node 2 is still a voter.
+#[test]
+fn a_replica_is_kept_until_the_leader_too_has_flushed_its_removal() {
+    let mut group = Group::new();
+    group.slow_disks.insert(0, std::time::Duration::from_millis(1_000));
+    group.announce(Target { members: ids(&[0, 1, 3]), ..Target::default() });
+    while !group.shards[2].is_gone() {
+        assert!(group.now.time.0 < 20_000_000_000, "the replica is never deleted");
+        group.tick();
+    }
+    let leader = group.shards[0].replica();
+    assert_eq!((leader.leading().is_some(), leader.unflushed_bytes()), (true, 0));
+}
+
 #[test]
 fn a_late_gc_ack_does_not_delete_a_replica_that_votes_again() {
     let mut group = Group::new();
@@ -64,7 +78,12 @@ fn a_late_gc_ack_does_not_delete_a_replica_that_votes_again() {
     let late = group.held.take().unwrap().pop().unwrap();
 
     // The leader adds node 2 again, from a target that node 2 has not received.
-    group.shards[0].set_target(Target { members: ids(&[0, 1, 2]), leaving: ids(&[3]), revision: 2, rate: None });
+    group.shards[0].set_target(Target {
+        members: ids(&[0, 1, 2]),
+        leaving: ids(&[3]),
+        revision: 2,
+        ..Target::default()
+    });
     group.wait();
     group.shards[2].receive(group.now, NodeId(0), late);
     group.wait();

@@ -462,6 +462,8 @@ impl fmt::Display for Packet {
             PeerMessage::Raft(message, _) => Traced(message).fmt(f),
             PeerMessage::SnapshotChunk { number, .. } => write!(f, "chunk {number} of a snapshot"),
             PeerMessage::UnderReplicated(message) => write!(f, "under-replicated: {}", Traced(message)),
+            PeerMessage::CommitQuery(_) => write!(f, "asks what has committed"),
+            PeerMessage::CommitInfo(info) => write!(f, "{info:?}"),
             PeerMessage::HistoryQuery(_) => write!(f, "asks about histories"),
             PeerMessage::HistoryInfo(info) => write!(f, "{info:?}"),
             PeerMessage::ChunksStored { chunks, .. } => write!(f, "has stored {chunks} chunks of a snapshot"),

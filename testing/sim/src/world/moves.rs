@@ -33,7 +33,11 @@ impl Placements {
     }
 
     fn publish(&mut self, members: Vec<NodeId>, leaving: Vec<NodeId>) {
-        self.targets.push(Target { members, leaving, revision: self.targets.len() as u64, rate: None });
+        let before = self.latest();
+        let is_joining =
+            |id: &NodeId| !leaving.is_empty() && (before.joining.contains(id) || !before.members.contains(id));
+        let joining = members.iter().copied().filter(is_joining).collect();
+        self.targets.push(Target { members, joining, leaving, revision: self.targets.len() as u64, rate: None });
     }
 }
 

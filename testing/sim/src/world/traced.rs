@@ -28,6 +28,7 @@ impl Display for Traced<'_, DiskState> {
             Status::Unverified => f.write_str("unverified"),
             Status::Empty => f.write_str("empty"),
             Status::Damaged => f.write_str("damaged"),
+            Status::Abstaining => f.write_str("abstaining"),
         }
     }
 }

@@ -1,0 +1,104 @@
+//! The roll call, which keeps a membership that has been replaced from electing a leader.
+//!
+//! A unanimous election is safe because some voter's disk shows that the group has moved on. A replica that a
+//! [move](super::moving) deleted has lost that evidence without any fault. If a later move starts it again, empty, then
+//! one old disk and one removed member could elect a leader with its vote.
+//!
+//! So such a replica asks every other node in its target how far that node has committed. Until all have answered, the
+//! replica counts in no quorum. Afterwards it refuses any log that ends before the furthest answer. Nothing is stored,
+//! so the rule also holds on a node whose disk was replaced after the deletion. Being filled and verified by a leader
+//! needs no roll call.
+
+use std::collections::BTreeMap;
+
+use ed_raft::{NodeId, Position, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Now, PeerMessage, Shard};
+
+/// Asks how far the receiver has committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitQuery {
+    /// Distinguishes the asker from an earlier replica on its node, whose answers may still be in flight.
+    instance: u64,
+    /// The revision of the asker's target.
+    revision: u64,
+}
+
+/// The response to a [`CommitQuery`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommitInfo {
+    query: CommitQuery,
+    committed: Position,
+}
+
+#[derive(Default)]
+pub(super) struct RollCall {
+    next_query: Time,
+    /// Each node's latest answer. Only the target's nodes are kept.
+    answers: BTreeMap<NodeId, CommitInfo>,
+}
+
+impl Shard {
+    /// Whether the replica counts in no quorum because a node has not answered.
+    pub(super) fn awaits_roll_call(&self) -> bool {
+        self.needs_roll_call() && self.committed_elsewhere().is_none()
+    }
+
+    fn needs_roll_call(&self) -> bool {
+        self.replica.disk_state().status.has_lost_data() && self.is_coming_or_going()
+    }
+
+    /// Tells the protocol what the answers so far allow.
+    pub(super) fn review_roll_call(&mut self) {
+        let committed = if self.needs_roll_call() { self.committed_elsewhere() } else { Some(Position::default()) };
+        self.replica.set_committed_elsewhere(committed);
+    }
+
+    /// The furthest answer, if every other node has answered under the present target.
+    fn committed_elsewhere(&self) -> Option<Position> {
+        self.other_holders().try_fold(Position::default(), |furthest, id| {
+            let answer = self.roll_call.answers.get(&id).filter(|it| it.query == self.commit_query())?;
+            Some(furthest.max(answer.committed))
+        })
+    }
+
+    /// Asks once a lease, even after an answer: a node may since have given up a superseded history. Returns the next
+    /// query's time.
+    pub(super) fn call_roll(&mut self, now: Now) -> Time {
+        self.review_roll_call();
+        if !self.needs_roll_call() {
+            self.roll_call.answers.clear();
+            return Time::NEVER;
+        }
+        if now.time >= self.roll_call.next_query {
+            self.roll_call.next_query = now.time + self.replica.config().lease;
+            let (query, others) = (self.commit_query(), Vec::from_iter(self.other_holders()));
+            self.output.peer_messages.extend(others.into_iter().map(|id| (id, PeerMessage::CommitQuery(query))));
+        }
+        self.roll_call.next_query
+    }
+
+    /// An asker with an older target gets no answer, because the shard may be on nodes that it does not ask.
+    pub(super) fn on_commit_query(&mut self, from: NodeId, query: CommitQuery) {
+        if query.revision >= self.target_revision() {
+            let info = CommitInfo { query, committed: self.replica.committed_meta().last() };
+            self.output.peer_messages.push((from, PeerMessage::CommitInfo(info)));
+        }
+    }
+
+    pub(super) fn on_commit_info(&mut self, from: NodeId, info: CommitInfo) {
+        if info.query == self.commit_query() && self.other_holders().any(|id| id == from) {
+            self.roll_call.answers.insert(from, info);
+            self.review_roll_call();
+        }
+    }
+
+    fn commit_query(&self) -> CommitQuery {
+        CommitQuery { instance: self.instance, revision: self.target_revision() }
+    }
+
+    fn other_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.holders().filter(|&id| id != self.replica.id())
+    }
+}

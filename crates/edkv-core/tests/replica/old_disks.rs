@@ -1,0 +1,63 @@
+//! One old disk must not bring back a membership that has been replaced.
+
+use ed_raft::HistoryId;
+use edkv_core::replica::Target;
+
+use crate::group::{Group, first_log, ids};
+
+impl Group {
+    /// Moves the shard from node 2, which is cut off and never hears of it, to node 3. Then moves it from node 1 to
+    /// node 4, and commits a put.
+    fn move_away_from_two_nodes(&mut self) {
+        self.cut_off.insert(2);
+        self.set_target(&[0, 1, 3], &[2]);
+        self.announce(moving(&[0, 3, 4], &[4], &[1]));
+        self.start(4, None);
+        self.wait();
+        self.set_target(&[0, 3, 4], &[]);
+        assert!(self.shards[1].is_gone());
+        self.set(0, b"trip", b"paid").unwrap();
+        self.wait();
+    }
+}
+
+fn moving(members: &[u32], joining: &[u32], leaving: &[u32]) -> Target {
+    Target { members: ids(members), joining: ids(joining), leaving: ids(leaving), revision: 2, rate: None }
+}
+
+#[test]
+fn a_replica_that_was_deleted_and_started_again_elects_nobody_under_an_old_membership() {
+    let back_to_one = moving(&[0, 1, 3], &[1], &[4]);
+    let back_to_both = moving(&[0, 1, 2], &[1, 2], &[3, 4]);
+    let back_and_reversed = moving(&[0, 3, 4], &[4], &[1]);
+    for target in [back_to_one, back_to_both, back_and_reversed] {
+        let mut group = Group::new();
+        group.move_away_from_two_nodes();
+        group.cut_off = [3, 4].into();
+        group.announce(target.clone());
+        group.start(0, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+        group.start(1, None);
+        (0..5).for_each(|_| group.wait());
+        assert_eq!(group.serving(), [0; 0], "under {target:?}");
+
+        // The answers refuse the old log too.
+        group.cut_off.clear();
+        (0..5).for_each(|_| group.wait());
+        let leader = group.serving()[0];
+        assert_eq!(group.shards[leader as usize].count(group.now), Ok(1));
+    }
+}
+
+/// Node 3 is a voter, though the placement still has it joining. With node 1 rebooted, an election needs its vote.
+#[test]
+fn a_new_voter_that_loses_its_disk_before_the_move_has_ended_still_votes() {
+    let mut group = Group::new();
+    group.announce(moving(&[0, 1, 3], &[3], &[2]));
+    group.wait();
+    assert_eq!(group.voters(), [0, 1, 3]);
+    group.start(3, None);
+    group.start(1, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    group.shards[0].on_gossiped_leader(group.now, ed_raft::Term(9), ed_raft::NodeId(1));
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.serving(), [0]);
+}

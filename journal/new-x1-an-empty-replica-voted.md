@@ -1,0 +1,32 @@
+# A replica that was deleted and started again voted under an old membership
+
+2027-01-05
+
+## How it showed
+
+A shard on a0, b0 and c0 left c0 while c0 was down, left b0, and began to move back to b0. After a power cut, a0 alone came back on an old disk, and those three
+started first. They elected a leader unanimously, and a synced put was gone for good.
+
+## The cause
+
+A unanimous election tolerates one old disk because another voter refuses the short log. c0 had never heard of its removal. b0 had, but the move deleted its
+replica, and the next move started an empty one. The election counted that as one tolerable loss, though it was the second.
+
+## The fix
+
+[The roll call](../docs/internals/protocol.md#the-roll-call). An empty replica at either end of a move asks all the shard's other nodes what they have committed, and
+helps no shorter log to a quorum. That covers responses to a deposed leader as well as votes.
+
+Two other designs were weighed, and neither was built.
+
+- *No vote before the first snapshot.* A new voter can lose its disk before the placement ends the move. After a power cut its shard would then wait for ever.
+- *A tombstone.* It is lost if the node's disk is replaced at any time between the two moves, and it would keep a group in the log for ever.
+
+## The tests
+
+`a_replica_that_was_deleted_and_started_again_elects_nobody_under_an_old_membership`, and the script `members/a_member_that_was_deleted_confirms_no_deposed_leader`. Both fail without the fix.
+
+## The cost
+
+Two new peer messages, and a new status in the header of Raft's messages. A replica that is being filled sends one small query a lease to each of its shard's nodes.
+An election that needs the vote of a new voter that has lost its disk in mid-move also needs the nodes that the shard is leaving. Nothing was measured.
