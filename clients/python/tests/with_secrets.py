@@ -1,14 +1,16 @@
-"""Run against a real cluster, with its address, its password file and its authority's certificate."""
+"""Run against a real cluster, with its address, its password file, its authority's certificate, and another's."""
 
 import asyncio
+import os
 import sys
 import unittest
 from pathlib import Path
 
 import edkv
 
-seed, password_file, ca_file = sys.argv[1:]
+seed, password_file, ca_file, other_ca_file = sys.argv[1:]
 password, check = Path(password_file).read_text(), unittest.TestCase()
+os.environ["SSL_CERT_FILE"] = ca_file  # The system trusts the cluster's authority, which must count for nothing.
 
 with edkv.Client(seed, password=password, tls_ca=ca_file) as client:
     scope = client.scope()
@@ -23,6 +25,8 @@ with check.assertRaisesRegex(edkv.Unavailable, "Authentication required"):
     edkv.Client(seed, tls_ca=ca_file)
 with check.assertRaisesRegex(edkv.Unavailable, "mismatch"):
     edkv.Client(seed.replace("127.", "0177.", 1), password=password, tls_ca=ca_file)  # the same host by another name
+with check.assertRaisesRegex(edkv.Unavailable, "certificate verify failed"):
+    edkv.Client(seed, password=password, tls_ca=other_ca_file)
 
 
 async def with_asyncio():
@@ -32,6 +36,8 @@ async def with_asyncio():
         await edkv.AsyncClient(seed, password="guess", tls_ca=ca_file)
     with check.assertRaisesRegex(edkv.Unavailable, "mismatch"):
         await edkv.AsyncClient(seed.replace("127.", "0177.", 1), password=password, tls_ca=ca_file)
+    with check.assertRaisesRegex(edkv.Unavailable, "certificate verify failed"):
+        await edkv.AsyncClient(seed, password=password, tls_ca=other_ca_file)
 
 
 asyncio.run(with_asyncio())

@@ -1,14 +1,35 @@
 """The runtime of `AsyncClient`."""
 
 import asyncio
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, TypeVar
 
 import redis.asyncio
 
 from ._runtime import Args, Work
+from ._sockets import discard_on_close, trusting_only
 
 T = TypeVar("T")
+
+
+class BareConnection(redis.asyncio.Connection):
+    def __init__(self, tls_ca: str | None, **options: Any) -> None:
+        super().__init__(**options)
+        self._tls_ca = tls_ca
+
+    def _connection_arguments(self) -> Mapping[str, Any]:
+        return {**super()._connection_arguments(), "ssl": trusting_only(self._tls_ca) if self._tls_ca else None}
+
+    async def _connect(self) -> None:
+        await super()._connect()
+        if self._writer and (sock := self._writer.get_extra_info("socket")):
+            discard_on_close(sock)
+
+    async def disconnect(self, *args: Any, **keywords: Any) -> None:
+        # A transport that is merely closed goes on sending what it has buffered.
+        if self._writer and not self._writer.is_closing():
+            self._writer.transport.abort()
+        await super().disconnect(*args, **keywords)
 
 
 class Connection:
@@ -59,9 +80,11 @@ class Semaphore:
 class Asyncio:
     def __init__(self) -> None:
         self._turns: dict[Hashable, asyncio.Semaphore] = {}
+        self._orphans: set[asyncio.Task[None]] = set()
+        """The shielded tasks whose callers have been cancelled. Each ends by the client's own timeouts."""
 
-    def connection(self, tls: bool, **options: Any) -> Connection:
-        return Connection((redis.asyncio.SSLConnection if tls else redis.asyncio.Connection)(**options))
+    def connection(self, tls_ca: str | None, **options: Any) -> Connection:
+        return Connection(BareConnection(tls_ca, **options))
 
     def turn(self, queue: Hashable, limit: int) -> asyncio.Semaphore:
         if queue not in self._turns:
@@ -83,6 +106,20 @@ class Asyncio:
         for error in await asyncio.gather(*map(work, items), return_exceptions=True):
             if error:
                 raise error
+
+    async def shield(self, work: Work) -> None:
+        task = asyncio.create_task(work)
+        try:
+            await asyncio.shield(task)
+        except asyncio.CancelledError:
+            self._orphans.add(task)
+            task.add_done_callback(self._orphans.discard)
+            raise
+
+    async def stop_shielded(self) -> None:
+        for task in self._orphans:
+            task.cancel()
+        await asyncio.gather(*self._orphans, return_exceptions=True)
 
     def spawn(self, work: Work) -> Callable[[], object]:
         return asyncio.create_task(work).cancel

@@ -44,8 +44,8 @@ class AsyncClient(WriteCommands):
     - `reply_timeout`: how long a node may stay silent before a write sent to that node fails as `Unknown`.
     - `suspect_after`: how long a node may stay silent before the client asks other nodes for the leader.
     - `dial`: maps a node's advertised address to the address to dial.
-    - `tls_ca`: a PEM file of certificate authorities, which turns TLS on. A node's certificate must name the dialled
-      host.
+    - `tls_ca`: a PEM file of certificate authorities, which turns TLS on. No other authority is trusted, and a node's
+      certificate must name the dialled host.
     """
 
     _runtime_type: type[Runtime] = Asyncio
@@ -89,7 +89,8 @@ class AsyncClient(WriteCommands):
         return self
 
     async def close(self) -> None:
-        """Closes the idle connections."""
+        """Closes the connections that no call is waiting on."""
+        await self._runtime.stop_shielded()
         await self._pool.close()
 
     def scope(self) -> AsyncScope:

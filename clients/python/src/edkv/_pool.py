@@ -37,8 +37,15 @@ class Pool:
         self._lock = threading.Lock()
         self._idle: dict[str, list[Connection]] = {}
 
-    async def call(self, address: str, requests: Sequence[Args], give_up: GiveUp, blocks_for: float = 0.0) -> list[Any]:
-        """Sends the requests once, in one pipeline, and returns a reply for each.
+    async def call(
+        self,
+        address: str,
+        requests: Sequence[Args],
+        give_up: GiveUp,
+        blocks_for: float = 0.0,
+        may_send: Callable[[], bool] = lambda: True,
+    ) -> list[Any]:
+        """Sends the requests once, in one pipeline, and returns a reply for each. `may_send` is asked last of all.
 
         Error replies, `NotApplied` and `Unanswered` are returned, not raised. The node's silence counts only after
         `blocks_for`.
@@ -49,8 +56,13 @@ class Pool:
             return [NotApplied(f"{address}: {error}")] * len(requests)
         replies: list[Any] = []
         try:
-            await self._exchange(connection, requests, replies, give_up, blocks_for)
+            if may_send():
+                await self._exchange(connection, requests, replies, give_up, blocks_for)
+            else:
+                replies = [NotApplied("an earlier write to the key was cancelled, and may still land")] * len(requests)
         except redis.RedisError as error:
+            # The node may only be paused. It must answer a new dial before it gets a write that could overtake these.
+            await self.close(address)
             return replies + [Unanswered(f"{address}: {error}")] * (len(requests) - len(replies))
         with self._lock:
             idle = self._idle.setdefault(address, [])
@@ -84,16 +96,14 @@ class Pool:
 
     async def _dial(self, address: str, give_up: GiveUp) -> Connection:
         host, _, port = address.rpartition(":")
-        tls: dict[str, Any] = {"ssl_ca_certs": self._tls_ca, "ssl_check_hostname": True} if self._tls_ca else {}
         connection = self._runtime.connection(
-            bool(tls),
+            self._tls_ca,
             host=host.strip("[]"),
             port=int(port),
             protocol=2,
             driver_info=None,
             socket_timeout=self._reply_timeout,
             socket_connect_timeout=min(self._reply_timeout, 10 * self._suspect_after),
-            **tls,
         )
         login: list[Args] = [] if self._password is None else [("AUTH", self._password)]
         # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,

@@ -1,11 +1,18 @@
-"""Routing and retries: which node gets a call, and when the call is sent again."""
+"""Routing and retries: which node gets a call, and when the call is sent again.
+
+An asyncio caller may be cancelled at any moment. Its call is then not sent, or not sent again. But a dial, a wait for a
+reply and a search for the leader go on. Otherwise callers with short deadlines would never find a new leader, and
+nobody would know when a cancelled write can no longer land.
+"""
 
 import itertools
 import time
 from collections.abc import Callable, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, nullcontext
+from dataclasses import dataclass
 from typing import Any
 
+from redis.crc import key_slot
 from redis.exceptions import MovedError
 
 from ._call import Call
@@ -27,9 +34,24 @@ that a shard that cannot commit delays no other shard's syncs.
 """
 
 
+@dataclass(eq=False)
+class Attempt:
+    """One pipeline to one node."""
+
+    leader: str
+    calls: Sequence[Call[Any]]
+    is_sent: bool = False
+    is_cancelled: bool = False
+    has_ended: bool = False
+
+
 class Router:
     def __init__(self, runtime: Runtime, map_: Map, pool: Pool, timeout: float, dial: Callable[[str], str]) -> None:
         self._runtime, self._map, self._pool, self._timeout, self._dial = runtime, map_, pool, timeout, dial
+        self._cancelled_writes: dict[Attempt, int] = {}
+        """The slot of each write that was cancelled after it was sent, and is still under way. Later calls on that slot
+        wait, since the write could otherwise land after them.
+        """
 
     async def run(self, calls: Sequence[Call[Any]]) -> None:
         """Sends calls to their shards' leaders until every call has an outcome. All the calls share one `timeout`.
@@ -51,7 +73,7 @@ class Router:
                 for leader, its_calls in by_leader.items()
                 for start in range(0, len(its_calls), MAX_PIPELINE)
             ]
-            await self._runtime.in_parallel(lambda pipeline: self._attempt(*pipeline, deadline), pipelines)
+            await self._runtime.in_parallel(lambda pipeline: self._attempt(Attempt(*pipeline), deadline), pipelines)
 
             calls = [call for call in calls if call.is_pending()]
             if not calls:
@@ -59,11 +81,14 @@ class Router:
             doubted = {call.shard: leaders[call.shard] for call in calls}
             # The first redirect is followed at once. Otherwise, back off and ask another node for the leader.
             if not (is_first_round and self._have_moved(doubted)):
-                await self._runtime.sleep(min(max(PAUSES[0], (time.monotonic() - began) / 8), PAUSES[1]))
-                await self._map.refresh(doubted)
+                await self._runtime.shield(self._pause_and_refresh(doubted, began))
             if time.monotonic() >= deadline:
                 return self._mark_unreachable(calls)
             is_first_round = False
+
+    async def _pause_and_refresh(self, doubted: dict[int, str | None], began: float) -> None:
+        await self._runtime.sleep(min(max(PAUSES[0], (time.monotonic() - began) / 8), PAUSES[1]))
+        await self._map.refresh(doubted)
 
     def _mark_unreachable(self, calls: Sequence[Call[Any]]) -> None:
         """Fails a call as `Unreachable` if its shard has a live leader that only this client cannot reach."""
@@ -77,9 +102,34 @@ class Router:
     def _have_moved(self, doubted: dict[int, str | None]) -> bool:
         return all(self._map.shards[shard].leader not in (leader, None) for shard, leader in doubted.items())
 
-    async def _attempt(self, leader: str, calls: Sequence[Call[Any]], deadline: float) -> None:
-        """Sends the calls to `leader` once, and stores their outcomes."""
-        first = calls[0]
+    async def _attempt(self, attempt: Attempt, deadline: float) -> None:
+        """Waits for a turn, and then makes the attempt. A cancellation does not end the turn."""
+        first, turn = attempt.calls[0], AsyncExitStack()
+
+        async def take_turn() -> None:
+            try:
+                async with turn:
+                    if time.monotonic() < deadline and not self._have_moved({first.shard: attempt.leader}):
+                        await self._send(attempt)
+            finally:
+                attempt.has_ended = True
+                self._cancelled_writes.pop(attempt, None)
+            if attempt.is_cancelled and isinstance(first.outcome, NotApplied | Unanswered):
+                await self._map.refresh({call.shard: attempt.leader for call in attempt.calls})
+
+        await turn.enter_async_context(self._turn(attempt.leader, first))
+        try:
+            await self._runtime.shield(take_turn())
+        except BaseException:
+            attempt.is_cancelled = True
+            # A write is always alone in its pipeline.
+            if first.writes and attempt.is_sent and not attempt.has_ended:
+                self._cancelled_writes[attempt] = key_slot(first.key)
+            raise
+
+    async def _send(self, attempt: Attempt) -> None:
+        """Sends the calls to their leader once, and stores their outcomes."""
+        leader, calls = attempt.leader, attempt.calls
 
         async def is_deposed(silence: float) -> bool:
             doubted: dict[int, str | None] = {call.shard: leader for call in calls}
@@ -87,11 +137,14 @@ class Router:
             # Reads are safe to resend, so abandon the silent node as soon as any one shard has a new leader.
             return silence > self._map.time_limit and any(self._have_moved({shard: leader}) for shard in doubted)
 
-        async with self._turn(leader, first):
-            if time.monotonic() >= deadline or self._have_moved({first.shard: leader}):
-                return
-            requests = [request for call in calls for request in call.requests]
-            replies = await self._pool.call(self._dial(leader), requests, is_deposed, first.blocks_for)
+        def may_send() -> bool:
+            slots = set(self._cancelled_writes.values())
+            must_wait = slots and any(key_slot(call.key) in slots for call in calls)
+            attempt.is_sent = not (attempt.is_cancelled or must_wait)
+            return attempt.is_sent
+
+        requests = [request for call in calls for request in call.requests]
+        replies = await self._pool.call(self._dial(leader), requests, is_deposed, calls[0].blocks_for, may_send)
         unread = iter(replies)
         for call in calls:
             reply = call.deciding_reply(list(itertools.islice(unread, len(call.requests))))

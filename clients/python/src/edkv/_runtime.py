@@ -31,7 +31,8 @@ class Connection(Protocol):
     async def is_reusable(self) -> bool:
         """Whether an idle connection is still open."""
 
-    async def close(self) -> None: ...
+    async def close(self) -> None:
+        """Discards whatever has not been delivered."""
 
 
 class Semaphore(Protocol):
@@ -42,7 +43,7 @@ class Semaphore(Protocol):
 
 
 class Runtime(Protocol):
-    def connection(self, tls: bool, **options: Any) -> Connection: ...
+    def connection(self, tls_ca: str | None, **options: Any) -> Connection: ...
 
     def turn(self, queue: Hashable, limit: int) -> AbstractAsyncContextManager[Any]:
         """Lets at most `limit` callers of one `queue` proceed at once, if nothing else bounds the number of callers."""
@@ -56,6 +57,12 @@ class Runtime(Protocol):
 
     async def in_parallel(self, work: Callable[[T], Work], items: Sequence[T]) -> None:
         """Runs `work` on every item in parallel, and then raises the first error, if any."""
+
+    async def shield(self, work: Work) -> None:
+        """Runs `work` to its end, even if the caller is cancelled meanwhile."""
+
+    async def stop_shielded(self) -> None:
+        """Ends the shielded work whose callers have been cancelled."""
 
     def spawn(self, work: Work) -> Callable[[], object]:
         """Runs `work` in the background. Returns a function that interrupts the work, where that is possible."""

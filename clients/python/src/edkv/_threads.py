@@ -1,6 +1,7 @@
 """The runtime of the blocking `Client`. Its coroutines block instead of suspending, so `run` needs no event loop."""
 
 import os
+import socket
 import threading
 import time
 from collections import deque
@@ -11,6 +12,7 @@ from typing import Any, TypeVar, cast
 import redis
 
 from ._runtime import Args, Work
+from ._sockets import discard_on_close, trusting_only
 
 T = TypeVar("T")
 
@@ -24,6 +26,25 @@ def run(coroutine: Coroutine[Any, Any, T]) -> T:
     except StopIteration as end:
         return cast(T, end.value)
     raise AssertionError("a coroutine of the blocking client has suspended")
+
+
+class BareConnection(redis.Connection):
+    def __init__(self, tls_ca: str | None, **options: Any) -> None:
+        super().__init__(**options)
+        self._tls_ca = tls_ca
+
+    def _connect(self) -> socket.socket:
+        sock: socket.socket = super()._connect()
+        try:
+            discard_on_close(sock)
+            if self._tls_ca:
+                sock.settimeout(self.socket_connect_timeout)
+                sock = trusting_only(self._tls_ca).wrap_socket(sock, server_hostname=self.host)
+                sock.settimeout(self.socket_timeout)
+        except BaseException:
+            sock.close()
+            raise
+        return sock
 
 
 class Connection:
@@ -58,8 +79,8 @@ class Semaphore:
 
 
 class Threads:
-    def connection(self, tls: bool, **options: Any) -> Connection:
-        return Connection((redis.SSLConnection if tls else redis.Connection)(**options))
+    def connection(self, tls_ca: str | None, **options: Any) -> Connection:
+        return Connection(BareConnection(tls_ca, **options))
 
     def turn(self, queue: Hashable, limit: int) -> nullcontext[None]:
         """The application's threads bound the number of callers."""
@@ -76,6 +97,12 @@ class Threads:
 
     async def in_parallel(self, work: Callable[[T], Work], items: Sequence[T]) -> None:
         in_parallel(lambda item: run(work(item)), items)
+
+    async def shield(self, work: Work) -> None:
+        await work
+
+    async def stop_shielded(self) -> None:
+        """A thread cannot be cancelled."""
 
     def spawn(self, work: Work) -> Callable[[], object]:
         threading.Thread(target=run, args=(work,), daemon=True).start()

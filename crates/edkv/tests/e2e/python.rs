@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_lab::{Cluster, Options};
+use edkv_lab::{Authority, Cluster, Options};
 
 use crate::client_feed::with_feed;
 use crate::support::{Process, ROOT, address, losing, ready_to_lose, small, start};
@@ -67,7 +67,9 @@ fn it_logs_in_over_tls() -> Result<()> {
     let cluster = start(Options { secure: true, ..small() })?;
     let secrets = cluster.secrets().context("it is secure")?;
     let mut script = python(&["tests/with_secrets.py", &address(&cluster, "b0")]);
-    let output = script.arg(&secrets.password_file).arg(secrets.authority.certificate()).output()?;
+    let dir = tempfile::tempdir()?;
+    let authorities = [secrets.authority.certificate(), Authority::create(dir.path())?.certificate()];
+    let output = script.arg(&secrets.password_file).args(authorities).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(())
 }

@@ -1,0 +1,138 @@
+"""What the clients leave on the wire when a call is given up. The nodes are fakes, on real sockets."""
+
+import asyncio
+import socket
+import threading
+import time
+import unittest
+from contextlib import suppress
+
+import edkv
+
+PATIENCE = 60
+"""Longer than anything takes on a busy machine."""
+
+
+def resp(reply):
+    if isinstance(reply, list):
+        return b"*%d\r\n%s" % (len(reply), b"".join(map(resp, reply)))
+    return b":%d\r\n" % reply if isinstance(reply, int) else b"$%d\r\n%s\r\n" % (len(reply), reply)
+
+
+class Cluster:
+    """The nodes `a` and `b`, with one shard, which `a` leads at first."""
+
+    def __init__(self, test):
+        self.leader, self.epoch, self.silent = b"a", 1, set()
+        self.applied = []
+        """The value of each put, in the order in which the puts were applied."""
+        self.is_stalled, self.may_go_on, self.has_gone_on = threading.Event(), threading.Event(), threading.Event()
+        """A connection that gets a put of the key `stall` stops before it has read the value."""
+        self.addresses = {}
+        for node in (b"a", b"b"):
+            listener = socket.create_server(("127.0.0.1", 0))
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            test.addCleanup(listener.close)
+            test.addCleanup(listener.shutdown, socket.SHUT_RDWR)
+            self.addresses[node] = f"127.0.0.1:{listener.getsockname()[1]}"
+            threading.Thread(target=self._accept, args=(node, listener), daemon=True).start()
+        test.addCleanup(self.may_go_on.set)
+        self.seed = self.addresses[b"b"]
+
+    def _accept(self, node, listener):
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=self._serve, args=(node, listener.accept()[0]), daemon=True).start()
+
+    def _serve(self, node, connection):
+        has_stalled = False
+        with suppress(OSError, ValueError), connection, connection.makefile("rb") as stream:
+            while True:
+                words = []
+                for _ in range(int(stream.readline()[1:])):
+                    if words == [b"ED.SET", b"stall"] and not self.is_stalled.is_set():
+                        has_stalled = True
+                        self.is_stalled.set()
+                        self.may_go_on.wait()
+                    length = int(stream.readline()[1:])
+                    words.append(stream.read(length))
+                    if not stream.read(2):
+                        raise ValueError("the request is cut short")
+                if node not in self.silent:
+                    connection.sendall(resp(self._answer(words)))
+        if has_stalled:
+            self.has_gone_on.set()
+
+    def _answer(self, words):
+        match words:
+            case b"ED.NODES", *_:
+                return [[node, node, address.encode()] for node, address in self.addresses.items()]
+            case b"ED.SHARDS", *_:
+                return [[0, 0, 16383, self.epoch, self.leader, b"a", [b"a", b"b"]]]
+            case b"ED.SET", _, value:
+                self.applied.append(value[:3])
+                return [b"OK", b"f-0-1-1"]
+        return b"OK"
+
+
+class GivenUpWrites(unittest.IsolatedAsyncioTestCase):
+    """The kernel takes a value of 256 KiB at once. Most of 7 MiB stays in the process."""
+
+    def assert_never_arrives(self, cluster):
+        cluster.may_go_on.set()
+        self.assertTrue(cluster.has_gone_on.wait(PATIENCE))
+        self.assertEqual(cluster.applied, [])
+
+    def test_a_put_that_timed_out_is_not_sent_on(self):
+        cluster = Cluster(self)
+        with edkv.Client(cluster.seed, reply_timeout=2, suspect_after=PATIENCE, timeout=PATIENCE) as client:
+            self.assertRaises(edkv.Unknown, client.put, "stall", b"old" + bytes(256 << 10))
+        self.assert_never_arrives(cluster)
+
+    async def test_a_put_that_timed_out_is_not_sent_on_by_asyncio(self):
+        for size in (256 << 10, 7 << 20):
+            cluster = Cluster(self)
+            options = {"reply_timeout": 2, "suspect_after": PATIENCE, "timeout": PATIENCE}
+            async with edkv.AsyncClient(cluster.seed, **options) as client:
+                with self.assertRaises(edkv.Unknown):
+                    await client.put("stall", b"old" + bytes(size))
+            await asyncio.to_thread(self.assert_never_arrives, cluster)
+
+    async def test_a_cancelled_put_does_not_land_after_the_next(self):
+        cluster = Cluster(self)
+        async with edkv.AsyncClient(cluster.seed, reply_timeout=PATIENCE, timeout=PATIENCE, suspect_after=1) as client:
+            old = asyncio.create_task(client.put("stall", "old"))
+            await asyncio.to_thread(cluster.is_stalled.wait)
+            old.cancel()
+            new = asyncio.create_task(client.put("stall", "new"))
+            await client.put("other", "any")
+            # On a busy machine this wait may miss a bug, but cannot fail wrongly.
+            await asyncio.wait([new], timeout=0.2)
+            cluster.may_go_on.set()
+            await new
+        self.assertEqual(cluster.applied, [b"any", b"old", b"new"])
+
+    async def test_a_put_that_is_cancelled_before_it_is_sent_is_never_sent(self):
+        cluster = Cluster(self)
+        async with edkv.AsyncClient(cluster.seed, reply_timeout=PATIENCE, timeout=PATIENCE, suspect_after=1) as client:
+            old = asyncio.create_task(client.put("key", "old"))
+            await asyncio.sleep(0)
+            old.cancel()
+            await client.put("key", "new")
+            await asyncio.sleep(0.2)
+        self.assertEqual(cluster.applied, [b"new"])
+
+
+class Deadlines(unittest.IsolatedAsyncioTestCase):
+    async def test_calls_that_are_cancelled_early_still_find_the_next_leader(self):
+        cluster = Cluster(self)
+        async with edkv.AsyncClient(cluster.seed, suspect_after=1, reply_timeout=PATIENCE) as client:
+            await client.put("key", "old")
+            cluster.silent.add(b"a")
+            cluster.leader, cluster.epoch = b"b", 2
+            give_up_at = time.monotonic() + PATIENCE
+            while b"new" not in cluster.applied:
+                self.assertLess(time.monotonic(), give_up_at, "the client stays with the silent leader")
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(0.1):
+                        await client.put("key", "new")

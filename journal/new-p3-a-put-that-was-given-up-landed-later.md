@@ -1,0 +1,31 @@
+# A put that was given up landed later
+
+2027-01-05
+
+## How it showed
+
+The network dropped a Python client's packets until its put failed as `Unknown`. When the network was back, the client wrote a newer value,
+durably. Seconds later the key held the old value.
+
+## The cause
+
+A socket that is merely closed goes on sending. So does an asyncio transport, from its own buffer. Rust already set a zero linger.
+
+asyncio had a second way there. Each call has a connection of its own, so a put that was cancelled and the next put raced inside the node.
+
+## The fix
+
+- Every socket has a zero linger, and an asyncio transport is aborted.
+- A client that gives up on a node closes its idle connections to that node too. A paused node must answer a new dial before it gets another write.
+- A cancelled write that has been sent keeps its connection until the reply, or until the node is given up. Later calls on its slot wait for that.
+
+## The test
+
+`GivenUpWrites` in `clients/python/tests/test_sockets.py`, against a node that stops reading in the middle of a request.
+
+## What it costs
+
+After a cancelled write, calls on that slot can wait for up to `reply_timeout`. Each asyncio attempt is one more task. Nothing was measured.
+
+No client can call back bytes that have left its machine. A network that holds a packet for longer than the client waited can still deliver the write, which is why `Unknown`
+says that a write "may still be applied".
