@@ -9,7 +9,7 @@ use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt};
 use tokio::sync::oneshot;
 
 use crate::Error;
-use crate::call::{Access, Decoded, Outcome};
+use crate::call::{Access, Decoded, Outcome, error_of};
 
 /// An answer that comes with a receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,6 +77,9 @@ impl<T> Future for Pending<T> {
         let outcome = ready!(Pin::new(&mut self.outcome).poll(context)).expect("the router finishes every call");
         if let Some(observer) = self.observer.take() {
             observer(&outcome);
+        }
+        if let Some(error) = error_of(&outcome) {
+            return Poll::Ready(Err(error));
         }
         Poll::Ready((self.convert)(outcome?).ok_or_else(|| Error::malformed(self.shard, self.access)))
     }

@@ -52,11 +52,20 @@ pub(crate) enum Shape {
     Any,
 }
 
-/// A reply, with the receipt separated out.
+/// A reply, with the receipt separated out. An error that has a receipt is such a reply: it may tell of a write that
+/// will be lost, as a value may.
 #[derive(Debug)]
 pub(crate) struct Decoded {
     pub(crate) reply: Reply,
     pub(crate) receipt: Option<Receipt>,
+}
+
+/// The error that the caller gets for `outcome`, if any.
+pub(crate) fn error_of(outcome: &Outcome) -> Option<Error> {
+    match outcome.as_ref().map(|response| &response.value) {
+        Ok(Decoded { reply: Reply::Error(error), receipt: Some(_) }) => Some(Error::Rejected(error.clone())),
+        decoded => decoded.err().cloned(),
+    }
 }
 
 impl Shape {
@@ -67,9 +76,12 @@ impl Shape {
         }
         let start = tokens.clone();
         let (reply, receipt) = match (self, tokens.token()?) {
-            (_, Token::Error(text)) => match ErrorReply::parse(text) {
-                lost @ ErrorReply::Lost(_) if self == Self::Fate => (Reply::Error(lost), None),
-                error => return Ok(Err(error)),
+            (_, Token::Error(text)) => match ErrorReply::parse_with_receipt(text) {
+                (lost @ ErrorReply::Lost(_), _) if self == Self::Fate => (Reply::Error(lost), None),
+                (error, Some(receipt)) if matches!(self, Self::Pair | Self::Stored) => {
+                    (Reply::Error(error), Some(receipt))
+                }
+                (error, _) => return Ok(Err(error)),
             },
             (Self::Any, _) => {
                 *tokens = start;
@@ -80,10 +92,7 @@ impl Shape {
             (Self::Stored, Token::Array(2)) if tokens.token()? == Token::Simple(b"OK") => {
                 (Reply::Nil, Some(receipt(tokens.token()?)?))
             }
-            (Self::Pair, Token::Array(2)) => match (whole_reply(tokens)?, receipt(tokens.token()?)?) {
-                (Reply::Error(error), _) => return Ok(Err(error)),
-                (reply, receipt) => (reply, Some(receipt)),
-            },
+            (Self::Pair, Token::Array(2)) => (whole_reply(tokens)?, Some(receipt(tokens.token()?)?)),
             _ => return Err(ProtocolError::MalformedReply.into()),
         };
         Ok(Ok(Decoded { reply, receipt }))

@@ -38,7 +38,8 @@ impl Client {
     ///
     /// # Errors
     ///
-    /// An error from `read` is returned unchanged. [`Error::Lost`] means that an [adopted](Reads::adopt) write is lost.
+    /// An error from `read` is returned unchanged. [`Error::Rejected`] may tell of the data, so it is first made durable
+    /// as a result is. [`Error::Lost`] means that an [adopted](Reads::adopt) write is lost.
     /// No attempt begins after the client's `timeout`: the call then fails with [`Error::Unavailable`].
     pub async fn durably<T, F>(&self, mut read: impl FnMut(Reads) -> F) -> Result<T, Error>
     where
@@ -47,9 +48,12 @@ impl Client {
         let deadline = self.deadline(Instant::now());
         loop {
             let reads = Reads { client: self.clone(), receipts: Arc::default() };
-            let value = read(reads.clone()).await?;
+            let result = match read(reads.clone()).await {
+                result @ (Ok(_) | Err(Error::Rejected(_))) => result,
+                Err(error) => return Err(error),
+            };
             match reads.first_loss().await? {
-                None => return Ok(value),
+                None => return result,
                 Some((Source::Adopted, loss)) => return Err(loss.into()),
                 Some((_, loss)) if Instant::now() >= deadline => {
                     let (shard, cause) = (loss.resume.shard, Cause::Node(ErrorReply::Lost(loss)));

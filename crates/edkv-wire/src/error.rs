@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Receipt;
 
+/// The words between the error of a command such as `ED.GET` and the error's receipt.
+pub const RECEIPT_IN_ERROR: &str = "; receipt ";
+
 /// An error as a node sends it. `Display` gives the text on the wire, without the leading `-`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ErrorReply {
@@ -72,6 +75,15 @@ impl ErrorReply {
     pub fn parse(text: &[u8]) -> Self {
         let text = String::from_utf8_lossy(text);
         Self::parse_known(&text).unwrap_or_else(|| Self::Other(text.into_owned().into()))
+    }
+
+    /// Parses the error of a command such as `ED.GET`, and separates out its receipt, if it has one.
+    pub fn parse_with_receipt(text: &[u8]) -> (Self, Option<Receipt>) {
+        let parts = str::from_utf8(text).ok().and_then(|text| text.rsplit_once(RECEIPT_IN_ERROR));
+        match parts.map(|(words, receipt)| (words, receipt.parse())) {
+            Some((words, Ok(receipt))) => (Self::parse(words.as_bytes()), Some(receipt)),
+            _ => (Self::parse(text), None),
+        }
     }
 
     fn parse_known(text: &str) -> Option<Self> {

@@ -13,7 +13,7 @@ pub mod status;
 mod topology;
 mod version;
 
-pub use error::{ErrorReply, Loss};
+pub use error::{ErrorReply, Loss, RECEIPT_IN_ERROR};
 pub use feed::{BadFeedId, FeedId, feed_name, history_of_feed};
 pub use receipt::{BadReceipt, Receipt, ReceiptText};
 pub use slots::{SLOTS, key_for_shard, shard_of, slot, slots_of};

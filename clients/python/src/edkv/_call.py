@@ -1,5 +1,6 @@
 """One call: its requests, the meaning of their replies, and whether it may be sent again."""
 
+import re
 from collections.abc import Callable, Sequence
 from typing import Any, Generic, TypeVar
 
@@ -8,7 +9,7 @@ import redis
 from ._errors import Error, Lost, Rejected, Unavailable, Unknown
 from ._pool import NotApplied, Unanswered
 from ._runtime import Args
-from ._types import Data, Loss, Receipt, encode
+from ._types import Answer, Data, Loss, Receipt, encode
 
 T = TypeVar("T")
 
@@ -17,6 +18,7 @@ Argument = Data | int | float
 MAX_REQUEST_BYTES = 8 << 20
 FRAMING_BYTES = 16
 """The most bytes that RESP framing adds to an argument."""
+ERROR_WITH_RECEIPT = re.compile(r"(.*); receipt ([0-9a-f]+(?:-[0-9]+){3})")
 NOT_SENT = NotApplied("no leader could be reached in time")
 
 
@@ -50,6 +52,8 @@ class Call(Generic[T]):
         self.shard = 0
         """Set by the router."""
         self.outcome: T | Exception = NOT_SENT
+        self.receipt: Receipt | None = None
+        """The receipt of the answer, or of an error that may tell of the data, such as `WRONGTYPE`."""
         self.unreached: str | None = None
         """The node that the last attempt went to, if that attempt got no reply."""
 
@@ -65,13 +69,20 @@ class Call(Generic[T]):
             return Unanswered("the reply to MULTI is malformed")
         if isinstance(mark, Exception):
             return mark
-        if isinstance(executed, list) and executed and isinstance(executed[0], Exception):
-            return executed[0]
         return executed
 
     def conclude(self, reply: Any) -> None:
         try:
-            self.outcome = _classify(reply) if isinstance(reply, Exception) else self._decode(reply)
+            match reply:
+                case [redis.ResponseError() as error, receipt] if len(self.requests) > 1:
+                    self.receipt, self.outcome = Receipt.parse(receipt), Rejected(str(error))
+                case redis.ResponseError() if found := ERROR_WITH_RECEIPT.fullmatch(str(reply)):
+                    self.receipt, self.outcome = Receipt.parse(found[2]), Rejected(found[1])
+                case Exception():
+                    self.outcome = _classify(reply)
+                case _:
+                    self.outcome = outcome = self._decode(reply)
+                    self.receipt = outcome.receipt if isinstance(outcome, Answer) else None
         except (TypeError, ValueError, LookupError):
             self.outcome = Unanswered("the reply is malformed")
 

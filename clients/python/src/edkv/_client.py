@@ -103,13 +103,21 @@ class AsyncClient(WriteCommands):
         If a failover erases any of those values first, `read` runs again, so `read` should have no side effects. No
         attempt begins after `timeout`: the call then raises `Unavailable`. `Lost` means that an adopted write is
         lost. Unlike a sync, this call says nothing about other writes.
+
+        An error from `read` is raised unchanged. `Rejected` may tell of the data, so it is first made durable as a
+        result is.
         """
         deadline = time.monotonic() + self._timeout
         while True:
             reads = AsyncReads(self)
-            value = await read(reads)
-            if not (lost := await reads._first_loss()):
-                return value
+            try:
+                value = await read(reads)
+            except Rejected:
+                if not (lost := await reads._first_loss()):
+                    raise
+            else:
+                if not (lost := await reads._first_loss()):
+                    return value
             if time.monotonic() >= deadline:
                 raise Unavailable(f"there is no time left to read again: {lost}")
 

@@ -39,9 +39,10 @@ class AsyncReads(ReadCommands):
         self._adopted.append(receipt)
 
     async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
-        answer = await self._client._run(call)
-        self._reads.append(answer.receipt)
-        return answer
+        await self._client._router.run([call])
+        if call.receipt:
+            self._reads.append(call.receipt)
+        return call.result()
 
     async def _first_loss(self) -> Lost | None:
         """Checks all receipts in parallel, and returns the first loss.

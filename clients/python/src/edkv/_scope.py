@@ -123,10 +123,11 @@ class AsyncScope(WriteCommands):
 
     async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
         with self._operation(writes=call.writes):
-            answer = await self._client._run(call)
-            with self._lock:
-                self._state.note(call.key, answer.receipt)
-        return answer
+            await self._client._router.run([call])
+            if call.receipt:
+                with self._lock:
+                    self._state.note(call.key, call.receipt)
+            return call.result()
 
     @contextmanager
     def _operation(self, writes: bool, marks: bool = False) -> Iterator[None]:

@@ -30,7 +30,7 @@ class InFlight:
     """An operation with no outcome yet. A sync that waits for the operation keeps this object, to read the outcome."""
 
     failure: BaseException | None = None
-    """Set only for a write or a mark. A failed read leaves nothing for a sync to cover."""
+    """Set only for a write or a mark. A failed read leaves at most a receipt for a sync to cover."""
     on_end: list[Callable[[], None]] = field(default_factory=list)
     """One entry for each sync that waits for the operation."""
 

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use self::state::ScopeState;
 use crate::answer::Convert;
-use crate::call::{Access, Outcome, Request, Shape};
+use crate::call::{Access, Outcome, Request, Shape, error_of};
 use crate::commands::{self, Command, ReadCommands, WriteCommands};
 use crate::{Answer, Client, Error, Fate, Pending, Put, Reply, Response};
 
@@ -39,19 +39,22 @@ impl Ticket {
                 Ok(Some(receipt)) if request.shape == Shape::Receipt => state.note_mark(receipt),
                 Ok(Some(receipt)) => state.note(Some(request.key().to_vec()), receipt),
                 Ok(None) => unreachable!("a scope makes only calls that earn a receipt"),
-                Err(unknown @ Error::Unknown { .. }) => state.poison(unknown.clone()),
-                Err(Error::Lost(lost)) => state.note_loss(lost.losses[0]),
-                Err(error) if needs_success(request) => {
-                    failure.get_or_init(|| error.clone());
+                Err(_) => {}
+            }
+            match error_of(outcome) {
+                Some(unknown @ Error::Unknown { .. }) => state.poison(unknown),
+                Some(Error::Lost(lost)) => state.note_loss(lost.losses[0]),
+                Some(error) if needs_success(request) => {
+                    failure.get_or_init(|| error);
                     state.note_failure(shard);
                 }
-                Err(_) => {}
+                _ => {}
             }
         });
     }
 }
 
-/// Whether the request's failure must fail a sync. A failed read leaves nothing to cover. But a sync must not appear to
+/// Whether the request's failure must fail a sync. A failed read leaves at most a receipt. But a sync must not appear to
 /// cover a failed write, or work done after a failed mark.
 fn needs_success(request: &Request) -> bool {
     request.access != Access::Read
@@ -173,7 +176,7 @@ impl Scope {
         }
         let shard = pending.shard;
         pending.observed_by(move |outcome| {
-            if outcome.as_ref().is_err_and(|error| !matches!(error, Error::Unknown { .. } | Error::Lost(_))) {
+            if error_of(outcome).is_some_and(|error| !matches!(error, Error::Unknown { .. } | Error::Lost(_))) {
                 state.send_modify(|state| state.failure_seen(shard));
             }
         })

@@ -2,7 +2,7 @@
 
 use edkv_store::{Lookups, Spec, Transaction};
 use edkv_wire::resp::Writer;
-use edkv_wire::{ErrorReply, Receipt, slot};
+use edkv_wire::{ErrorReply, RECEIPT_IN_ERROR, Receipt, slot};
 
 use super::{Args, Session, Stop};
 
@@ -20,11 +20,20 @@ impl Session {
         let receipt = self.execute(slot, spec.writes, |transaction, out| {
             begin_receipt_pair(out, |out| transaction.run(spec, args, out));
         })?;
-        if !is_error(self.out(), start) {
-            self.out().receipt(receipt);
-            if durable {
-                self.await_durable(slot, receipt, spec.writes, start);
+        let has_failed = is_error(self.out(), start);
+        if has_failed {
+            // An error such as `WRONGTYPE` tells of the key, just as a value does. `OOM` tells only of the node.
+            if self.out().as_bytes()[start..].starts_with(b"-OOM") {
+                return Ok(());
             }
+            let end = self.out().len() - "\r\n".len();
+            self.out().truncate(end);
+            self.out().raw(format!("{RECEIPT_IN_ERROR}{receipt}\r\n").as_bytes());
+        } else {
+            self.out().receipt(receipt);
+        }
+        if durable {
+            self.await_durable(slot, receipt, spec.writes && !has_failed, start);
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use ed_raft::{Refusal, Time};
 use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Now, Shard, Wait};
 use edkv_wire::{ErrorReply, Receipt, slot};
 
+use super::keyed::is_error
 use super::routing::is_worth_blocking;
 use super::wakeups::Ticket;
 use super::{Args, Session, Stop, bad_input, number};
@@ -150,7 +151,13 @@ impl Session {
             (End::Resolved(DurabilityResult::Durable(_)), Kind::Fate) => {
                 return self.replies.reply_in(number).simple("DURABLE");
             }
-            (End::Resolved(DurabilityResult::Durable(_)), _) => return,
+            (End::Resolved(DurabilityResult::Durable(_)), _) => {
+                let reply = self.replies.reply_in(number);
+                if is_error(reply, 0) {
+                    self.counting.count_late_error(waiter.command, reply.as_bytes());
+                }
+                return;
+            }
             (End::Resolved(DurabilityResult::Lost(loss)), _) => {
                 self.context.metrics.losses_reported.inc();
                 ErrorReply::Lost(loss)

@@ -78,6 +78,28 @@ fn a_damaged_log_is_never_served_and_is_rebuilt_from_peers() -> Result<()> {
     Ok(())
 }
 
+/// The error tells of a write that is still speculative.
+#[test]
+fn an_error_has_a_receipt_and_waits_for_it() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, mut client) = (cluster.node("a0"), cluster.node("a0").connect()?);
+    node.set_flushes(Flushes::Hung)?;
+    let written = receipt(&client.call(&["ED.ZADD", "city", "1", "ann"])?)?;
+    let is_wrong_type = |reply: &Reply| {
+        matches!(reply, Reply::Error(ErrorReply::Other(text))
+            if text.starts_with("WRONGTYPE") && text.ends_with(&format!("; receipt {written}")))
+    };
+    let at_once = client.call(&["ED.GET", "city"])?;
+    assert!(is_wrong_type(&at_once), "{at_once:?}");
+    let too_early = client.call(&["ED.GET", "city", "DURABLE"])?;
+    assert!(matches!(&too_early, Reply::Error(error) if !error.to_string().contains("WRONGTYPE")), "{too_early:?}");
+    node.set_flushes(Flushes::Normal)?;
+    wait_until("the error to be durable", || {
+        let reply = client.call(&["ED.GET", "city", "DURABLE"])?;
+        Ok(matches!(reply, Reply::Error(ErrorReply::Other(text)) if text.starts_with("WRONGTYPE")))
+    })
+}
+
 #[test]
 fn nothing_is_confirmed_while_the_disk_hangs() -> Result<()> {
     let cluster = start(single())?;

@@ -67,8 +67,7 @@ fn it_logs_in_over_tls() -> Result<()> {
     let cluster = start(Options { secure: true, ..small() })?;
     let secrets = cluster.secrets().context("it is secure")?;
     let mut script = python(&["tests/with_secrets.py", &address(&cluster, "b0")]);
-    let dir = tempfile::tempdir()?;
-    let authorities = [secrets.authority.certificate(), Authority::create(dir.path())?.certificate()];
+    let authorities = [secrets.authority.certificate(), Authority::create(&cluster.dir().join("other"))?.certificate()];
     let output = script.arg(&secrets.password_file).args(authorities).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(())
