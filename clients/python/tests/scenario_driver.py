@@ -6,6 +6,7 @@ script prints `NAME began` once later calls are sure to be ordered after the cal
 """
 
 import asyncio
+import functools
 import inspect
 import itertools
 import math
@@ -127,6 +128,13 @@ class Calls:
             case "durably", *steps:
                 run = _threads.run if isinstance(client, edkv.Client) else lambda attempt: attempt
                 return await done(client.durably(lambda reads: run(read(client, reads, steps))))
+            case "get_after_durably", key:
+                keep = (lambda reads: reads) if isinstance(client, edkv.Client) else functools.partial(asyncio.sleep, 0)
+                reads = await done(client.durably(keep))
+                try:
+                    return await done(reads.get(key))
+                except RuntimeError:
+                    return "too late"
             case "feed", *cursors:
                 self.feed = client.feed(edkv.FeedPosition.parse(" ".join(cursors)))
                 return "ok"

@@ -49,13 +49,13 @@ pub struct Pending<T> {
     pub(crate) convert: Convert<T>,
     pub(crate) shard: u32,
     pub(crate) access: Access,
-    /// Told of the outcome when the caller has awaited it.
+    /// Told of the outcome when the caller has awaited it. The observer's error replaces the outcome.
     pub(crate) observer: Option<Observer>,
 }
 
 /// Turns a reply into a call's result, or gives `None` if the reply is malformed.
 pub(crate) type Convert<T> = fn(Response<Decoded>) -> Option<T>;
-pub(crate) type Observer = Box<dyn FnOnce(&Outcome) + Send + Sync>;
+pub(crate) type Observer = Box<dyn FnOnce(&Outcome) -> Result<(), Error> + Send + Sync>;
 
 impl<T> Pending<T> {
     /// A call that has failed without being sent.
@@ -65,7 +65,7 @@ impl<T> Pending<T> {
         Self { outcome, convert: |_| None, shard: 0, access: Access::Shard, observer: None }
     }
 
-    pub(crate) fn observed_by(self, observer: impl FnOnce(&Outcome) + Send + Sync + 'static) -> Self {
+    pub(crate) fn observed_by(self, observer: impl FnOnce(&Outcome) -> Result<(), Error> + Send + Sync + 'static) -> Self {
         Self { observer: Some(Box::new(observer)), ..self }
     }
 }
@@ -76,7 +76,7 @@ impl<T> Future for Pending<T> {
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let outcome = ready!(Pin::new(&mut self.outcome).poll(context)).expect("the router finishes every call");
         if let Some(observer) = self.observer.take() {
-            observer(&outcome);
+            observer(&outcome)?;
         }
         if let Some(error) = error_of(&outcome) {
             return Poll::Ready(Err(error));

@@ -14,13 +14,18 @@ use crate::commands::{Command, ReadCommands};
 use crate::{Answer, Cause, Client, Error, Fate, Pending};
 
 /// The reads of one attempt of [`Client::durably`]. There are no write methods, because the attempt may be repeated.
+///
+/// A read that is awaited after the attempt's function has ended fails, since nothing would make it durable.
 #[derive(Clone)]
 pub struct Reads {
     client: Client,
-    /// The highest index for each source and epoch. Losses form a suffix, so if the highest index is durable, all are.
-    /// The receipt in the map's key has index 0.
-    receipts: Arc<Mutex<BTreeMap<(Source, Receipt), u64>>>,
+    /// `None` once the attempt's function has ended.
+    receipts: Arc<Mutex<Option<Receipts>>>,
 }
+
+/// The highest index for each source and epoch. Losses form a suffix, so if the highest index is durable, all are.
+/// The receipt in the map's key has index 0.
+type Receipts = BTreeMap<(Source, Receipt), u64>;
 
 /// Where a receipt came from. Adopted receipts sort first and are checked first, since reading again cannot undo their
 /// loss.
@@ -47,12 +52,13 @@ impl Client {
     {
         let deadline = self.deadline(Instant::now());
         loop {
-            let reads = Reads { client: self.clone(), receipts: Arc::default() };
-            let result = match read(reads.clone()).await {
-                result @ (Ok(_) | Err(Error::Rejected(_))) => result,
-                Err(error) => return Err(error),
-            };
-            match reads.first_loss().await? {
+            let reads = Reads { client: self.clone(), receipts: Arc::new(Mutex::new(Some(Receipts::new()))) };
+            let result = read(reads.clone()).await;
+            let receipts = reads.receipts.lock().take().unwrap_or_default();
+            if !matches!(result, Ok(_) | Err(Error::Rejected(_))) {
+                return result;
+            }
+            match reads.first_loss(receipts).await? {
                 None => return result,
                 Some((Source::Adopted, loss)) => return Err(loss.into()),
                 Some((_, loss)) if Instant::now() >= deadline => {
@@ -85,27 +91,30 @@ impl Reads {
 
     /// Also requires the write behind `receipt` to be durable, whatever value its key holds now.
     pub fn adopt(&self, receipt: Receipt) {
-        self.note(Source::Adopted, receipt);
+        let _ = self.note(Source::Adopted, Some(receipt));
     }
 
     /// Notes the call's receipt when the caller gets the answer.
     fn noting<T>(&self, source: Source, pending: Pending<T>) -> Pending<T> {
         let reads = self.clone();
-        pending.observed_by(move |outcome| {
-            outcome.iter().filter_map(|it| it.value.receipt).for_each(|receipt| reads.note(source, receipt));
-        })
+        pending.observed_by(move |outcome| reads.note(source, outcome.as_ref().ok().and_then(|it| it.value.receipt)))
     }
 
-    fn note(&self, source: Source, receipt: Receipt) {
+    fn note(&self, source: Source, receipt: Option<Receipt>) -> Result<(), Error> {
         let mut receipts = self.receipts.lock();
-        let highest = receipts.entry((source, Receipt { index: 0, ..receipt })).or_default();
-        *highest = receipt.index.max(*highest);
+        let too_late = || Error::rejected("await every read before the function given to `durably` ends".to_owned());
+        let receipts = receipts.as_mut().ok_or_else(too_late)?;
+        if let Some(receipt) = receipt {
+            let highest = receipts.entry((source, Receipt { index: 0, ..receipt })).or_default();
+            *highest = receipt.index.max(*highest);
+        }
+        Ok(())
     }
 
     /// Checks all receipts in parallel, and returns the first loss.
-    async fn first_loss(&self) -> Result<Option<(Source, Loss)>, Error> {
+    async fn first_loss(&self, receipts: Receipts) -> Result<Option<(Source, Loss)>, Error> {
         let (mut fates, mut syncs) = (Vec::new(), Vec::new());
-        for (&(source, receipt), &index) in self.receipts.lock().iter() {
+        for ((source, receipt), index) in receipts {
             match source {
                 Source::Mark => syncs.push(self.client.sync(Receipt { index, ..receipt })),
                 _ => fates.push((source, self.client.fate(Receipt { index, ..receipt }))),

@@ -111,7 +111,7 @@ class AsyncClient(WriteCommands):
         while True:
             reads = AsyncReads(self)
             try:
-                value = await read(reads)
+                value = await reads._attempt(read)
             except Rejected:
                 if not (lost := await reads._first_loss()):
                     raise

@@ -4,7 +4,8 @@ A sync covers every client's writes, and so fails after any cut. A reader needs 
 durable. So `Client.durably` asks for the fate of its own receipts, and reads again only if one of those is lost.
 """
 
-from collections.abc import Iterable
+import threading
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._call import Call
@@ -19,30 +20,47 @@ T = TypeVar("T")
 
 
 class AsyncReads(ReadCommands):
-    """The reads of one attempt of `durably`. There are no write methods, because the attempt may be repeated."""
+    """The reads of one attempt of `durably`. There are no write methods, because the attempt may be repeated.
+
+    A read that ends after the attempt's function has ended raises `RuntimeError`, since nothing would make it durable.
+    """
 
     def __init__(self, client: "AsyncClient") -> None:
         self._client = client
         self._adopted: list[Receipt] = []
         self._reads: list[Receipt] = []
         self._marks: list[Receipt] = []
+        self._lock, self._has_ended = threading.Lock(), False
 
     async def mark(self, key: Data) -> None:
         """Covers all later reads from `key`'s shard, made by `Client.command` or by any other client.
 
         Such reads have no receipts, so a mark costs a sync, and any cut of the shard repeats the attempt.
         """
-        self._marks.append(await self._client.mark(key))
+        self._note(self._marks, await self._client.mark(key))
 
     def adopt(self, receipt: Receipt) -> None:
         """Also requires the write behind `receipt` to be durable, whatever value its key holds now."""
-        self._adopted.append(receipt)
+        self._note(self._adopted, receipt)
 
     async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
         await self._client._router.run([call])
-        if call.receipt:
-            self._reads.append(call.receipt)
+        self._note(self._reads, call.receipt)
         return call.result()
+
+    def _note(self, receipts: list[Receipt], receipt: Receipt | None) -> None:
+        with self._lock:
+            if self._has_ended:
+                raise RuntimeError("finish every read before the function given to `durably` ends")
+            if receipt:
+                receipts.append(receipt)
+
+    async def _attempt(self, read: Callable[["AsyncReads"], Awaitable[T]]) -> T:
+        try:
+            return await read(self)
+        finally:
+            with self._lock:
+                self._has_ended = True
 
     async def _first_loss(self) -> Lost | None:
         """Checks all receipts in parallel, and returns the first loss.

@@ -179,6 +179,7 @@ impl Scope {
             if error_of(outcome).is_some_and(|error| !matches!(error, Error::Unknown { .. } | Error::Lost(_))) {
                 state.send_modify(|state| state.failure_seen(shard));
             }
+            Ok(())
         })
     }
 }

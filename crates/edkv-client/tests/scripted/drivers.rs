@@ -105,6 +105,10 @@ async fn make(client: &Client, scope: &Scope, call: &[&str]) -> Result<String, E
         ["fate", about] => fate(Some(client.fate(receipt(about)).await?.value == Fate::Durable)).to_owned(),
         ["command", name, key, argument] => command(client, name, key, argument).await?,
         ["durably", ref steps @ ..] => client.durably(|reads| read(client, reads, steps)).await?,
+        ["get_after_durably", key] => match client.durably(async |reads| Ok(reads)).await?.get(key).await {
+            Err(Error::Rejected(_)) => "too late".to_owned(),
+            answer => short(answer?.receipt),
+        },
         ["scope.command", name, key, ref rest @ ..] => answer(scope.command(name, key, &bytes(rest)), reply).await?,
         [
             "scope.put" | "scope.get" | "scope.del" | "scope.mark" | "scope.mark_all" | "scope.sync" | "scope.adopt",
