@@ -123,7 +123,8 @@ class Attempt:
                     (self._copied.add if is_inexact else self._copied.discard)(change.key)
                 self.copy.apply(change)
             self.cursor = self.cursor._replace(id=changes[-1].id)
-            if self.cursor.id.log_index >= index:
+            # A reply may end inside a heavy entry. Only a later entry, or nil, shows that one is complete.
+            if self.cursor.id.log_index > index:
                 break
         self._apply_reads_before(math.inf)
 

@@ -181,7 +181,8 @@ impl Attempt<'_> {
                 }
                 self.copy.apply(change);
             }
-            if self.cursor.id.index >= index {
+            // A reply may end inside a heavy entry. Only a later entry, or nil, shows that one is complete.
+            if self.cursor.id.index > index {
                 break;
             }
         }
