@@ -1,8 +1,12 @@
 """Cases that `clients/scenarios.txt` cannot set up: a minute passing, threads that cannot start, and cancellation."""
 
 import asyncio
+import itertools
+import sys
+import threading
 import time
 import unittest
+import warnings
 from unittest import mock
 
 import redis
@@ -17,12 +21,13 @@ class OneShard:
     A delete is never answered, and every sync reports a loss.
     """
 
-    nodes = "abc"
+    nodes, puts = "abc", 0
 
     async def call(self, address, questions, *_):
         if questions[0][0] == b"ED.DEL":
             await asyncio.Event().wait()
         if questions[0][0] == b"ED.SET":
+            self.puts += 1
             return [[b"OK", b"f-0-1-1"]]
         if questions[0][0] == b"ED.SYNC":
             return [redis.ResponseError("LOST 1 0 f-0-2-1 words", status_code="LOST")]
@@ -71,3 +76,60 @@ class Tasks(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(edkv.Lost):
             await scope.sync()
         await put
+
+    async def test_a_sync_fails_with_the_write_of_a_new_task_that_fails_at_once(self):
+        with mock.patch("edkv._client.Pool", return_value=OneShard()):
+            client = await edkv.AsyncClient("a:1")
+        for fail in (
+            lambda scope: scope.put("key", bytes(9 << 20)),
+            lambda scope: scope.put("key", None),
+            lambda scope: scope.geoadd("key", {"ann": 4.9}),
+            lambda scope: scope.command("SET", "key", None),
+            lambda scope: scope.mark(None),
+        ):
+            scope = client.scope()
+            write = asyncio.create_task(fail(scope))
+            with self.assertRaisesRegex(edkv.Rejected, "this sync waited for"):
+                await scope.sync()
+            with self.assertRaises((edkv.Rejected, TypeError)):
+                await write
+            await scope.sync()
+
+
+class Interruption(unittest.TestCase):
+    def test_a_sync_ends_and_tells_the_truth_wherever_a_write_was_interrupted(self):
+        pool = OneShard()
+        self.enterContext(warnings.catch_warnings(action="ignore"))
+        with mock.patch("edkv._client.Pool", return_value=pool):
+            client = edkv.Client("a:1", timeout=600)
+        for moment in itertools.count():
+            scope, puts, steps = client.scope(), pool.puts, itertools.count()
+
+            def interrupt(_, event, __, steps=steps, moment=moment):
+                # Python looks for signals when a function begins, and after it has called one that is written in C.
+                if event in ("call", "c_return") and next(steps) == moment:
+                    raise KeyboardInterrupt
+
+            errors = []
+            with mock.patch("sys.unraisablehook"):
+                try:
+                    sys.setprofile(interrupt)
+                    scope.put("key", "1")
+                except KeyboardInterrupt as error:
+                    errors.append(error)  # As a shell does, keep the interrupted frames alive.
+                finally:
+                    sys.setprofile(None)
+            if next(steps) <= moment:
+                return self.assertGreater(moment, 20)
+            thread = threading.Thread(target=self.sync, args=(scope, errors), daemon=True)
+            thread.start()
+            thread.join(60)
+            self.assertFalse(thread.is_alive(), f"the sync hangs after an interruption at step {moment}")
+            if pool.puts > puts:
+                self.assertIsInstance(errors and errors[-1], edkv.Lost | edkv.Unknown, f"at step {moment}")
+
+    def sync(self, scope, errors):
+        try:
+            scope.sync()
+        except edkv.Error as error:
+            errors.append(error)

@@ -21,7 +21,7 @@ class BareConnection(redis.asyncio.Connection):
         return {**super()._connection_arguments(), "ssl": trusting_only(self._tls_ca) if self._tls_ca else None}
 
     async def _connect(self) -> None:
-        await super()._connect()
+        await super()._connect()  # type: ignore[no-untyped-call]
         if self._writer and (sock := self._writer.get_extra_info("socket")):
             discard_on_close(sock)
 

@@ -4,16 +4,18 @@ Every command here is answered with a receipt. A command that has no `ED.` form 
 in one round trip, so its receipt is of the same moment as its reply.
 """
 
+import functools
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Mapping
-from typing import Any, TypeVar
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any, TypeVar, cast
 
 from ._call import Argument, Call
 from ._errors import Rejected
 from ._types import Answer, Data, Nearby, Position, Receipt
 
 T = TypeVar("T")
+Method = TypeVar("Method", bound=Callable[..., Awaitable[Any]])
 
 READ_ONLY = frozenset(
     """BITCOUNT EXISTS EXPIRETIME GEODIST GEOHASH GEOPOS GEORADIUS_RO GEORADIUSBYMEMBER_RO GEOSEARCH GET GETBIT GETRANGE
@@ -76,6 +78,22 @@ class ReadCommands(ABC):
         return await self._answer(marked_call(args, parse, writes=False))
 
 
+def write(method: Method) -> Method:
+    """Reports every failure of a write, also one that comes before there is a call, such as a value that is too
+    large.
+    """
+
+    @functools.wraps(method)
+    async def reporting(self: "WriteCommands", *args: Any, **keywords: Any) -> Any:
+        try:
+            return await method(self, *args, **keywords)
+        except Exception as error:
+            self._note_failed_write(error)
+            raise
+
+    return cast(Method, reporting)
+
+
 class WriteCommands(ReadCommands):
     """A write that gets no answer raises `Unknown`, and is never sent again.
 
@@ -83,30 +101,36 @@ class WriteCommands(ReadCommands):
     the key, and the answer's receipt covers that read.
     """
 
+    @write
     async def put(self, key: Data, value: Data, *, ttl: float | None = None, durable: bool = False) -> Receipt:
         """Stores a value, for `ttl` seconds if given."""
         return (await self._put(["ED.SET", key, value], ttl, durable)).receipt
 
+    @write
     async def put_if_absent(
         self, key: Data, value: Data, *, ttl: float | None = None, durable: bool = False
     ) -> Answer[bool]:
         """Stores a value if the key does not exist (`NX`). The answer's `value` is whether the value was stored."""
         return await self._put(["ED.SET", key, value, "NX"], ttl, durable)
 
+    @write
     async def put_if_equal(
         self, key: Data, old: Data, new: Data, *, ttl: float | None = None, durable: bool = False
     ) -> Answer[bool]:
         """Stores `new` if the key holds `old` (`IFEQ`). The answer's `value` is whether `new` was stored."""
         return await self._put(["ED.SET", key, new, "IFEQ", old], ttl, durable)
 
+    @write
     async def delete(self, key: Data, *, durable: bool = False) -> Answer[bool]:
         """Deletes a key. The answer's `value` is whether the key existed."""
         return await self._answer(ed_call(["ED.DEL", key], bool, writes=True, durable=durable))
 
+    @write
     async def delete_if_equal(self, key: Data, value: Data) -> Answer[bool]:
         """Deletes the key if it holds `value` (`DELIFEQ`). The answer's `value` is whether the key was deleted."""
         return await self._write(["DELIFEQ", key, value], bool)
 
+    @write
     async def zadd(
         self, key: Data, scores: Mapping[Any, float], *, ttl: float | None = None, durable: bool = False
     ) -> Answer[int]:
@@ -117,6 +141,7 @@ class WriteCommands(ReadCommands):
         members = tuple(word for member, score in scores.items() for word in (score, member))
         return await self._answer(ed_call(["ED.ZADD", key], int, True, ttl, durable, members))
 
+    @write
     async def geoadd(
         self,
         key: Data,
@@ -129,13 +154,18 @@ class WriteCommands(ReadCommands):
         members = tuple(word for member, position in positions.items() for word in (*position, member))
         return await self._answer(ed_call(["ED.GEOADD", key], int, True, ttl, durable, members))
 
+    @write
     async def zincrby(self, key: Data, member: Data, amount: float) -> Answer[float]:
         """Adds to a member's score, and returns the new score. The member loses any expiry."""
         return await self._write(["ZINCRBY", key, amount, member], float)
 
+    @write
     async def zrem(self, key: Data, member: Data) -> Answer[bool]:
         """Removes a member, with its score or position. The answer's `value` is whether the member existed."""
         return await self._write(["ZREM", key, member], bool)
+
+    def _note_failed_write(self, error: Exception) -> None:
+        """Only a scope needs to know."""
 
     async def _put(self, args: list[Argument], ttl: float | None, durable: bool) -> Answer[bool]:
         return await self._answer(ed_call(args, bool, True, ttl, durable))

@@ -113,7 +113,8 @@ class Map:
         with self._lock:
             now = time.monotonic()
             shards = [shard for shard in doubted if now >= self._next_refresh.get(shard, now)]
-            self._next_refresh.update(dict.fromkeys(shards, math.inf))
+            # The claim expires, in case Ctrl-C keeps this call from ending it.
+            self._next_refresh.update(dict.fromkeys(shards, now + FULL_REFRESH_INTERVAL))
         if not shards:
             return
         try:

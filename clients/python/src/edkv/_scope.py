@@ -1,13 +1,13 @@
 """Scopes: the reads and writes of one unit of work, and the sync that makes them durable."""
 
 import threading
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+import time
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._call import Argument, Call
-from ._commands import WriteCommands, unchanged
-from ._errors import Lost, Rejected, Unavailable, Unknown
+from ._commands import WriteCommands, unchanged, write
+from ._errors import Lost, Rejected, Unavailable
 from ._scope_state import InFlight, ScopeState
 from ._types import Answer, Data, Receipt
 
@@ -15,6 +15,9 @@ if TYPE_CHECKING:
     from ._client import AsyncClient
 
 T = TypeVar("T")
+
+RECHECK_INTERVAL = 0.05
+"""How often a waiting sync looks for an operation that was interrupted before it could say so."""
 
 
 class AsyncScope(WriteCommands):
@@ -29,6 +32,7 @@ class AsyncScope(WriteCommands):
         self._state = ScopeState()
         self._lock = threading.Lock()
 
+    @write
     async def command(self, name: str, key: Argument, *rest: Argument) -> Answer[Any]:
         """Like the client's `command`, but with a receipt, so that `sync` covers whatever the command read or wrote.
 
@@ -59,10 +63,10 @@ class AsyncScope(WriteCommands):
         - After `Unavailable`, the scope is unchanged. Sync again.
         - `Rejected` means that a write or mark that the sync waited for has failed.
         """
-        earlier = await self._wait_for_operations()
+        failed = await self._wait_for_operations()
         with self._lock:
             self._state.check_health()
-            for failed in (operation.failure for operation in earlier if operation.failure):
+            if failed:
                 # Not `Unavailable`, which tells the caller to sync again: no sync can apply the failed write.
                 raise Rejected(f"a write or mark that this sync waited for failed: {failed}") from failed
             origins, planned_at = [start.receipt for start in self._state.starts.values()], self._state.now
@@ -82,21 +86,31 @@ class AsyncScope(WriteCommands):
                 sync.result()
             self._state.forget_through(planned_at)
 
-    async def _wait_for_operations(self) -> set[InFlight]:
-        """Waits for the operations that are in flight now, and returns them."""
-        runtime = self._client._runtime
+    async def _wait_for_operations(self) -> BaseException | None:
+        """Waits for the operations that are in flight now. Returns the error of a write or mark among them that
+        failed.
+        """
+        runtime, deadline = self._client._runtime, time.monotonic() + self._client._longest_call
         with self._lock:
-            earlier = set(self._state.in_flight)
+            known_failure = self._state.last_failure
         # A call that has just been passed to `create_task` has not run yet, but its caller counts it as begun.
         await runtime.start_new_tasks()
         ended = runtime.semaphore(0)
         with self._lock:
-            in_flight = set(self._state.in_flight)
-            for operation in in_flight:
+            failure = None if self._state.last_failure is known_failure else self._state.last_failure
+            earlier = list(self._state.in_flight)
+            for operation in earlier:
                 operation.on_end.append(ended.release)
-        for _ in in_flight:
-            await ended.acquire()
-        return earlier | in_flight
+        for operation in earlier:
+            while operation in self._state.in_flight:
+                if not operation.running.locked():
+                    self._end(operation, InterruptedError("the call was interrupted"))
+                elif time.monotonic() > deadline:
+                    raise Unavailable("an earlier call of this scope has not ended, and nothing was synced")
+                else:
+                    await ended.acquire(RECHECK_INTERVAL)
+            failure = failure or operation.failure
+        return failure
 
     async def _judge_operations_after_cuts(self) -> None:
         """Asks for the fate of each undecided operation. A sync reports only the first cut, and nothing on later
@@ -111,7 +125,7 @@ class AsyncScope(WriteCommands):
                     self._state.judged(receipt, fate.outcome is True)
 
     async def _mark(self, keys: Sequence[Data]) -> None:
-        with self._operation(writes=False, marks=True):
+        async def mark_each() -> None:
             marks = [self._client._mark_call(key) for key in keys]
             await self._client._router.run(marks)
             with self._lock:
@@ -121,34 +135,36 @@ class AsyncScope(WriteCommands):
             for mark in marks:
                 mark.result()
 
+        await self._operate(InFlight(marks=True), mark_each)
+
     async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
-        with self._operation(writes=call.writes):
+        async def make_call() -> Answer[T]:
             await self._client._router.run([call])
             if call.receipt:
                 with self._lock:
                     self._state.note(call.key, call.receipt)
             return call.result()
 
-    @contextmanager
-    def _operation(self, writes: bool, marks: bool = False) -> Iterator[None]:
-        operation = InFlight()
+        return await self._operate(InFlight(writes=call.writes), make_call)
+
+    def _note_failed_write(self, error: Exception) -> None:
         with self._lock:
-            self._state.in_flight.add(operation)
-        try:
-            yield
-        except Lost as lost:
-            with self._lock:
-                self._state.note_loss(lost.losses[0])
-            raise
-        except BaseException as error:
-            operation.failure = error if writes or marks else None
-            # Any other exception, even Ctrl-C or a cancellation, may have been raised after the write was sent.
-            if writes and not isinstance(error, Unavailable | Rejected):
+            self._state.last_failure = error
+
+    async def _operate(self, operation: InFlight, work: Callable[[], Awaitable[T]]) -> T:
+        with operation.running:
+            try:
                 with self._lock:
-                    self._state.poison(Unknown(f"a write of this scope has an unknown outcome: {error!r}"))
-            raise
-        finally:
-            with self._lock:
-                self._state.in_flight.remove(operation)
-            for notify in operation.on_end:
-                notify()
+                    self._state.in_flight.add(operation)
+                result = await work()
+            except BaseException as error:
+                self._end(operation, error)
+                raise
+            self._end(operation, None)
+            return result
+
+    def _end(self, operation: InFlight, error: BaseException | None) -> None:
+        with self._lock:
+            self._state.end(operation, error)
+        for notify in operation.on_end:
+            notify()

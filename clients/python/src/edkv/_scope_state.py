@@ -5,11 +5,12 @@ and a shard's start advances only after the shard has confirmed the sync. The sc
 access.
 """
 
+import threading
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
-from ._errors import Error, Lost, Rejected
+from ._errors import Error, Lost, Rejected, Unavailable, Unknown
 from ._types import Loss, Operation, Receipt
 
 MAX_OPERATIONS = 1024
@@ -29,6 +30,12 @@ class Start:
 class InFlight:
     """An operation with no outcome yet. A sync that waits for the operation keeps this object, to read the outcome."""
 
+    writes: bool = False
+    marks: bool = False
+    running: threading.Lock = field(default_factory=threading.Lock)
+    """Held by the operation's caller. Ctrl-C can interrupt any Python code, even a `finally`, but not the release of a
+    lock at the end of its `with`. So an operation that is in flight and does not hold this lock has been interrupted.
+    """
     failure: BaseException | None = None
     """Set only for a write or a mark. A failed read leaves at most a receipt for a sync to cover."""
     on_end: list[Callable[[], None]] = field(default_factory=list)
@@ -40,11 +47,26 @@ class ScopeState:
         self.now = 0
         """A logical clock, which orders the scope's events."""
         self.in_flight: set[InFlight] = set()
+        self.last_failure: BaseException | None = None
+        """The error of the last write or mark that failed, even if that was never in flight."""
         self.starts: dict[int, Start] = {}
         self._operations: deque[tuple[int, Operation]] = deque()
         self._truncated_at = 0
         self._losses: dict[int, Loss] = {}
         self._poisoned: Error | None = None
+
+    def end(self, operation: InFlight, error: BaseException | None) -> None:
+        """The operation leaves `in_flight` last of all, so a sync can repeat this if it is interrupted."""
+        if operation not in self.in_flight:
+            return
+        if isinstance(error, Lost):
+            self.note_loss(error.losses[0])
+        elif error and (operation.writes or operation.marks):
+            self.last_failure = operation.failure = error
+            # Any other exception, even Ctrl-C or a cancellation, may have been raised after the write was sent.
+            if operation.writes and not isinstance(error, Unavailable | Rejected):
+                self.poison(Unknown(f"a write of this scope has an unknown outcome: {error!r}"))
+        self.in_flight.remove(operation)
 
     def note(self, key: bytes | None, receipt: Receipt) -> None:
         self._lower_start(receipt)

@@ -7,6 +7,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Coroutine, Hashable, Sequence
 from contextlib import nullcontext, suppress
+from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
 import redis
@@ -30,11 +31,11 @@ def run(coroutine: Coroutine[Any, Any, T]) -> T:
 
 class BareConnection(redis.Connection):
     def __init__(self, tls_ca: str | None, **options: Any) -> None:
-        super().__init__(**options)
+        super().__init__(**options)  # type: ignore[no-untyped-call]
         self._tls_ca = tls_ca
 
     def _connect(self) -> socket.socket:
-        sock: socket.socket = super()._connect()
+        sock: socket.socket = super()._connect()  # type: ignore[no-untyped-call]
         try:
             discard_on_close(sock)
             if self._tls_ca:
@@ -68,14 +69,22 @@ class Connection:
 
 
 class Semaphore:
+    """Ctrl-C can leave a `threading.Semaphore` locked for ever, but not a `SimpleQueue`."""
+
     def __init__(self, count: int) -> None:
-        self._semaphore = threading.Semaphore(count)
+        self._permits: SimpleQueue[None] = SimpleQueue()
+        for _ in range(count):
+            self.release()
 
     async def acquire(self, timeout: float | None = None) -> bool:
-        return self._semaphore.acquire(timeout=timeout and min(timeout, threading.TIMEOUT_MAX))
+        try:
+            self._permits.get(timeout=timeout and min(max(timeout, 0), threading.TIMEOUT_MAX))
+        except Empty:
+            return False
+        return True
 
     def release(self) -> None:
-        self._semaphore.release()
+        self._permits.put(None)
 
 
 class Threads:
