@@ -65,7 +65,10 @@ impl<T> Pending<T> {
         Self { outcome, convert: |_| None, shard: 0, access: Access::Shard, observer: None }
     }
 
-    pub(crate) fn observed_by(self, observer: impl FnOnce(&Outcome) -> Result<(), Error> + Send + Sync + 'static) -> Self {
+    pub(crate) fn observed_by(
+        self,
+        observer: impl FnOnce(&Outcome) -> Result<(), Error> + Send + Sync + 'static,
+    ) -> Self {
         Self { observer: Some(Box::new(observer)), ..self }
     }
 }

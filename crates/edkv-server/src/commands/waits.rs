@@ -9,7 +9,7 @@ use ed_raft::{Refusal, Time};
 use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Now, Shard, Wait};
 use edkv_wire::{ErrorReply, Receipt, slot};
 
-use super::keyed::is_error
+use super::keyed::is_error;
 use super::routing::is_worth_blocking;
 use super::wakeups::Ticket;
 use super::{Args, Session, Stop, bad_input, number};

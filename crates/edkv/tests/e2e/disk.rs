@@ -1,7 +1,8 @@
 //! Disks that grow, fill up, tear a write, or get corrupted.
 
 use anyhow::Result;
-use edkv_lab::{DiskFile, Flushes};
+use edkv_lab::{DiskFile, Flushes, wait_until};
+use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
 use crate::support::{Records, Router, led_by_a0, receipt, single, start};
