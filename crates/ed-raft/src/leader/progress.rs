@@ -176,7 +176,10 @@ impl Progress {
             self.in_flight.clear();
             self.in_flight_bytes = 0;
             self.rewound_in_round = round;
-            self.reported.iter_mut().for_each(Reported::discount);
+            // A follower rejects every heartbeat until its snapshot has arrived, and no chunk is sent again for that.
+            if !self.needs_snapshot(log) {
+                self.reported.iter_mut().for_each(Reported::discount);
+            }
         }
     }
 

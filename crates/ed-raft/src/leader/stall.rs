@@ -36,6 +36,9 @@ const LEASES_TO_DRAIN: u32 = 11;
 const FAIR_PROBES: u64 = 4;
 /// This rate is no stall, however quick a follower's probe was: a full window of the default size crosses in ten leases.
 const AMPLE_PROBES: u64 = 32;
+/// A commit may wait this many leases for a snapshot that moves at all, and (below) how often that wait can double.
+const LEASES_FOR_A_SLOW_SNAPSHOT: u32 = 40;
+const MAX_SNAPSHOT_DOUBLINGS: u64 = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Stall {
@@ -195,7 +198,9 @@ impl Leader {
             self.quorum_value(core, own, |it| Some(rank(it))).filter(|&(can_take, ..)| is_in_danger && can_take);
         for progress in self.followers.values_mut() {
             progress.is_left_behind = Some(rank(progress)) < least;
-            progress.reported.iter_mut().filter(|_| progress.is_left_behind).for_each(Reported::discount);
+            if progress.is_left_behind && !progress.needs_snapshot(&core.log) {
+                progress.reported.iter_mut().for_each(Reported::discount);
+            }
         }
     }
 
@@ -226,8 +231,7 @@ impl Leader {
             passing: report.probe_took.map(|took| (earlier.and_then(|it| it.passing).map_or(now, |it| it.0), took)),
         });
 
-        let moved =
-            self.quorum_value(core, u64::MAX, |it| it.reported.map(|it| it.received.saturating_sub(it.baseline)));
+        let moved = self.quorum_value(core, u64::MAX, |it| self.bytes_moved(core, now, it));
         let enough = self.enough_bytes(core);
         let Some(inquiry) = &mut self.stall.inquiry else { return };
         inquiry.moved = moved.unwrap_or(0);
@@ -237,6 +241,22 @@ impl Leader {
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
             reports.for_each(|reported| reported.baseline = reported.received);
         }
+    }
+
+    /// The bytes that count as a follower's progress in this period. Unlimited if the leader could do no more for it.
+    ///
+    /// A snapshot goes at the pace of the follower's disk, starts slowly, and would be begun again by the next leader.
+    /// So at first it need only move at all, and later at the least rate that a probe allows. Each term that commits
+    /// nothing doubles the first period, so that some leader finishes however slow the snapshot is.
+    fn bytes_moved(&self, core: &RaftCore, now: Time, progress: &Progress) -> Option<u64> {
+        let bytes = progress.reported.map(|it| it.received.saturating_sub(it.baseline));
+        let doublings = core.term().0.saturating_sub(core.log.committed_meta().epoch().0).min(MAX_SNAPSHOT_DOUBLINGS);
+        let patience = core.config.lease * (LEASES_FOR_A_SLOW_SNAPSHOT << doublings);
+        let is_patient = self.stall.commit.0.front().is_some_and(|&(_, since)| now - since < patience);
+        let least = if is_patient { core.config.min_progress_bytes() } else { core.config.probe_bytes() };
+        let is_copying = (progress.needs_snapshot(&core.log) || progress.transfer.is_some()) && bytes >= Some(least);
+        let has_everything = progress.flushed.min(core.disk.flushed()) == core.log.last().index;
+        if is_copying || has_everything { Some(u64::MAX) } else { bytes }
     }
 
     /// The bytes that must reach a quorum in five leases: half of what a follower could send, judging by its probe. By
