@@ -27,7 +27,7 @@
 //! | [`Replica::tick`], by [`Replica::deadline`] | [`Replica::poll_write`]: writes to store, in order |
 //! | [`Replica::step`] with a peer's message | [`Replica::poll_messages`]: messages to send, which may be lost |
 //! | [`Replica::flushed`] when a write is on disk | [`Replica::unapplied`]: entries for the state machine |
-//! | [`Replica::propose`], [`Replica::barrier`] | [`Replica::snapshot_wanted`]: a follower needs a snapshot |
+//! | [`Replica::propose`], [`Replica::barrier`] | [`Replica::snapshots_wanted`]: followers need snapshots |
 //!
 //! The host must:
 //!

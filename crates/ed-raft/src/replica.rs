@@ -378,9 +378,9 @@ impl Replica {
         log.batch(log.commit(), log.last().index, u64::MAX)
     }
 
-    /// A follower that needs a snapshot and is not being sent one.
-    pub fn snapshot_wanted(&self, now: Time) -> Option<NodeId> {
-        self.as_leader().ok()?.snapshot_wanted(&self.core, now)
+    /// The followers that need a snapshot and are not being sent one.
+    pub fn snapshots_wanted(&self, now: Time) -> Vec<NodeId> {
+        self.as_leader().map(|leader| leader.snapshots_wanted(&self.core, now)).unwrap_or_default()
     }
 
     /// Begins a snapshot transfer. The host sends the result, with its current committed state of about `bytes` bytes,
@@ -400,7 +400,7 @@ impl Replica {
         self.as_leader().is_ok_and(|leader| leader.is_awaiting_snapshot(id))
     }
 
-    /// Cancels the transfer to `id`. [`snapshot_wanted`](Self::snapshot_wanted) will name that follower again.
+    /// Cancels the transfer to `id`. [`snapshots_wanted`](Self::snapshots_wanted) will name that follower again.
     pub fn abandon_snapshot(&mut self, id: NodeId) {
         if let Ok((leader, _)) = self.as_leader_mut() {
             leader.abandon_snapshot(id);

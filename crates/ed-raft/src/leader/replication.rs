@@ -162,9 +162,9 @@ impl Leader {
         self.followers.get(&id).map(|progress| core.log.commit().since(progress.flushed))
     }
 
-    pub(crate) fn snapshot_wanted(&self, core: &RaftCore, now: Time) -> Option<NodeId> {
+    pub(crate) fn snapshots_wanted(&self, core: &RaftCore, now: Time) -> Vec<NodeId> {
         let wants = |progress: &Progress| progress.needs_snapshot(&core.log) && !progress.is_awaiting_snapshot();
-        self.followers.iter().find(|(_, it)| wants(it) && it.is_connected(core, now)).map(|(&id, _)| id)
+        self.followers.iter().filter(|(_, it)| wants(it) && it.is_connected(core, now)).map(|(&id, _)| id).collect()
     }
 
     pub(crate) fn begin_snapshot(&mut self, core: &RaftCore, to: NodeId, bytes: u64) -> Option<SnapshotMeta> {

@@ -203,7 +203,7 @@ impl Process {
         let still_leads = std::mem::replace(&mut self.leading, self.replica.leading()) == self.leading;
         self.speculative.retain(|(index, _)| still_leads && *index > self.replica.committed_meta().last().index);
 
-        while let Some(to) = self.replica.snapshot_wanted(now) {
+        for to in self.replica.snapshots_wanted(now) {
             let snapshot_meta = self.replica.begin_snapshot(to, 0).expect("the replica asked for it");
             packets.push(Packet::Snapshot { to, snapshot_meta, values: self.committed.clone() });
         }

@@ -23,6 +23,7 @@ pub mod tuning;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ed_raft::{NodeId, Time};
@@ -43,6 +44,13 @@ use self::tuning::{MAX_TRANSFERS, PACKET_BYTES};
 pub struct Limits {
     limits: BTreeMap<(NodeId, Traffic), Limit>,
     pub(crate) pacing: Pacing,
+    /// For each peer, and for its voters and its learners apart: the count that the [`TransferPermit`]s share.
+    transfers: BTreeMap<(NodeId, bool), Arc<()>>,
+}
+
+/// Counts as one of a thread's [`MAX_TRANSFERS`] to a peer, until it is dropped.
+pub(crate) struct TransferPermit {
+    _count: Arc<()>,
 }
 
 impl Limits {
@@ -67,7 +75,14 @@ impl Limits {
         self.limits.entry((peer, Traffic::CatchUp)).and_modify(|limit| limit.decay(silence, lease));
     }
 
-    /// The bytes that one snapshot may have in flight to `peer`. The thread's snapshots together are guaranteed half of
+    /// Allows another snapshot to `peer`, if there is room for one. No peer can take another's permits, and a
+    /// learner's copy, which may have a rate limit, cannot take a voter's.
+    pub(crate) fn permit_transfer(&mut self, peer: NodeId, is_voter: bool) -> Option<TransferPermit> {
+        let count = self.transfers.entry((peer, is_voter)).or_default();
+        (Arc::strong_count(count) <= MAX_TRANSFERS).then(|| TransferPermit { _count: count.clone() })
+    }
+
+    /// The bytes that one snapshot may have in flight to `peer`. The thread's snapshots to it are guaranteed half of
     /// the live bytes that all shards have in flight to the busiest peer.
     pub(crate) fn snapshot_bytes(&self, peer: NodeId) -> u64 {
         let live = self.limits.iter().filter(|((_, traffic), _)| *traffic == Traffic::Live).map(|(_, it)| it.in_flight);

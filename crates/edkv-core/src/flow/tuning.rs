@@ -45,7 +45,7 @@ pub const SHORTEST_BATCH: Duration = Duration::from_micros(250);
 /// 0.1 ms together, which is all that a quiet connection waits for, and the poll adds little to that.
 pub const WRITERS_AT_A_TIME: usize = 8;
 
-/// The most snapshots that one replication thread sends at once.
+/// The most snapshots that one replication thread sends at once to one peer's voters. As many may go to its learners.
 pub const MAX_TRANSFERS: usize = 2;
 
 /// How busy the threads in use may be, on average, before another joins them. The rest is room for a surge, and for the

@@ -192,8 +192,8 @@ pub struct Shard {
     flow: Flow,
     /// Why the shard refuses clients even when the protocol would allow serving.
     paused: Option<Refusal>,
-    /// The snapshot being sent to a follower. A shard sends one at a time.
-    outgoing: Option<Outgoing>,
+    /// The snapshots being sent, at most one to each follower.
+    outgoing: Vec<Outgoing>,
     incoming: Option<Incoming>,
     postponed: Option<Postponed>,
     chunk_counts: ChunkCounts,

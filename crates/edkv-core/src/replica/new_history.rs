@@ -89,7 +89,7 @@ impl Shard {
         let config = self.replica.config().clone();
         self.replica = Replica::start(self.replica.id(), config, Stored::default(), boot, now.time);
         let old_keys = std::mem::replace(&mut self.store, Store::new(self.rng.u64(..)));
-        self.output.garbage.push(Box::new((old_keys, self.incoming.take(), self.outgoing.take())));
+        self.output.garbage.push(Box::new((old_keys, self.incoming.take(), std::mem::take(&mut self.outgoing))));
         (self.instance, self.last_write, self.is_superseded) = (self.rng.u64(..), Default::default(), false);
         self.reset_leader_transfer();
         self.review_roll_call();

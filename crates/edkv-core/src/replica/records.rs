@@ -248,7 +248,7 @@ impl Shard {
             unreadable: None,
             cluster_version: Versions::OF_BUILD.newest,
             paused: None,
-            outgoing: None,
+            outgoing: Vec::new(),
             incoming: None,
             postponed: None,
             chunk_counts: Default::default(),

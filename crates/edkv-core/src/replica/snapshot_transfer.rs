@@ -8,8 +8,8 @@
 //! The first chunk holds no keys, and the leader takes the snapshot only after the follower has flushed that chunk. A
 //! snapshot keeps old values alive and can block writes, so none is taken for a follower whose disk has hung.
 //!
-//! A shard sends one snapshot at a time. The first chunk goes to every follower that needs a snapshot, and the rest go
-//! to the first follower to acknowledge. So a hung disk delays no other follower.
+//! Each follower has a transfer of its own, and each peer its own [permits](Limits::permit_transfer). So a follower
+//! that is hung, slow or held to a rate delays no other.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use super::output::LogEntry;
 use super::records::Record;
 use super::{FlushToken, Now, PeerMessage, Shard};
-use crate::flow::{Limits, Sample, Traffic};
+use crate::flow::{Limits, Sample, Traffic, TransferPermit};
 
 /// The most chunks that may be sent and not yet flushed by the follower.
 pub(super) const CHUNKS_IN_FLIGHT: u64 = 4;
@@ -48,8 +48,7 @@ pub enum SnapshotChunk {
 
 pub(super) struct Outgoing {
     source: Source,
-    /// The other followers that were sent the first chunk.
-    others: Vec<NodeId>,
+    _permit: TransferPermit,
     has_snapshot: bool,
     requested: u64,
     stored: u64,
@@ -156,23 +155,23 @@ impl Incoming {
 impl Shard {
     /// Whether the shard is sending a snapshot.
     pub fn is_transferring(&self) -> bool {
-        self.outgoing.is_some()
+        !self.outgoing.is_empty()
     }
 
     /// Whether follower `id` is being sent a snapshot's keys.
     pub(super) fn is_sending_keys_to(&self, id: NodeId) -> bool {
-        self.outgoing.as_ref().is_some_and(|it| it.has_snapshot && it.source.to == id)
+        self.outgoing.iter().any(|it| it.has_snapshot && it.source.to == id)
     }
 
     /// If follower `id` is being sent a snapshot's keys, the bytes that it has been sent since the last call.
     pub(super) fn take_snapshot_bytes(&self, id: NodeId) -> Option<u64> {
-        let outgoing = self.outgoing.as_ref().filter(|it| it.has_snapshot && it.source.to == id)?;
+        let outgoing = self.outgoing.iter().find(|it| it.has_snapshot && it.source.to == id)?;
         Some(std::mem::take(&mut outgoing.source.rest.lock().uncounted_bytes))
     }
 
-    /// Ends finished and stalled transfers, starts a transfer if `may_start`, and requests the chunks that are due.
+    /// Ends finished and stalled transfers, starts transfers if `may_start`, and requests the chunks that are due.
     /// Returns when the next chunk is due.
-    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &Limits) -> Time {
+    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &mut Limits) -> Time {
         let timeout: Duration = self.replica.config().lease * TIMEOUT_IN_LEASES;
         let longest_queue = self.replica.config().lease * LONGEST_QUEUE_IN_LEASES;
         // Only the leader can measure the queue, so a follower assumes the longest while the sender still leads.
@@ -195,49 +194,35 @@ impl Shard {
             !self.replica.is_awaiting_snapshot(outgoing.source.to)
                 || now.time - outgoing.progressed_at > timeout + queue
         };
-        if let Some(over) = self.outgoing.take_if(is_over) {
-            over.others.iter().for_each(|&other| self.abandon_transfer(other));
-            self.abandon_transfer(over.source.to);
-            self.output.garbage.push(Box::new(over));
+        let over: Vec<Outgoing> = self.outgoing.extract_if(.., is_over).collect();
+        // A transfer that has just ended is not begun again at once, so that another shard can take its permit.
+        if may_start && self.is_store_current() {
+            let mut wanted = self.replica.snapshots_wanted(now.time);
+            wanted.retain(|&to| over.iter().all(|it| it.source.to != to));
+            wanted.into_iter().for_each(|to| self.start_transfer(now, to, limits));
+        }
+        for Outgoing { source, .. } in over {
+            if self.replica.is_awaiting_snapshot(source.to) {
+                self.replica.abandon_snapshot(source.to);
+            }
+            self.output.garbage.push(Box::new(source));
         }
 
-        if self.outgoing.is_none() && may_start && self.is_store_current() {
-            self.outgoing = self.start_transfer(now);
-        }
-        while self.is_store_current()
-            && let Some(outgoing) = self.outgoing.as_mut().filter(|it| it.stored == 0)
-            && let Some(to) = self.replica.snapshot_wanted(now.time)
-            && self.replica.begin_snapshot(to, 0).is_some()
-        {
-            let transfer = outgoing.source.transfer;
-            outgoing.others.push(to);
-            self.output
-                .peer_messages
-                .push((to, PeerMessage::SnapshotChunk { transfer, number: 0, chunk: SnapshotChunk::Begin }));
-        }
-        if self.is_store_current()
-            && let Some(outgoing) = self.outgoing.as_mut().filter(|it| it.stored > 0 && !it.has_snapshot)
-            && let Some(snapshot_meta) = self.replica.begin_snapshot(outgoing.source.to, self.store.memory() as u64)
-        {
-            outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
-            outgoing.has_snapshot = true;
-        }
-        let share = self.outgoing.as_ref().and_then(|it| self.paced_limit(it.source.to, limits)).unwrap_or(0) * 3 / 2;
-        let Some(outgoing) = &mut self.outgoing else { return Time::NEVER };
-        outgoing.source.chunk_bytes = limits.snapshot_bytes(outgoing.source.to).max(share) / CHUNKS_IN_FLIGHT;
-        outgoing.request_chunks(now.time, &mut self.output.chunks)
+        let mut outgoing = std::mem::take(&mut self.outgoing);
+        let due = outgoing.iter_mut().map(|it| self.advance_transfer(now, it, limits)).fold(Time::NEVER, Time::min);
+        self.outgoing = outgoing;
+        due
     }
 
-    fn start_transfer(&mut self, now: Now) -> Option<Outgoing> {
-        let to = self.replica.snapshot_wanted(now.time)?;
+    fn start_transfer(&mut self, now: Now, to: NodeId, limits: &mut Limits) {
+        let Some(permit) = limits.permit_transfer(to, self.replica.membership().is_voter(to)) else { return };
         // This call only registers the transfer with the protocol. The metadata to send is taken later, with the
         // snapshot.
-        self.replica.begin_snapshot(to, 0)?;
+        self.replica.begin_snapshot(to, 0);
         let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, uncounted_bytes: 0, snapshot: None }));
-        let source = Source { to, transfer: TransferId(self.rng.u64(..)), chunk_bytes: 0, rest };
-        Some(Outgoing {
-            source,
-            others: Vec::new(),
+        self.outgoing.push(Outgoing {
+            source: Source { to, transfer: TransferId(self.rng.u64(..)), chunk_bytes: 0, rest },
+            _permit: permit,
             has_snapshot: false,
             requested: 0,
             stored: 0,
@@ -245,33 +230,35 @@ impl Shard {
             rate: None,
             next_chunk_at: now.time,
             timed: None,
-        })
+        });
     }
 
-    fn abandon_transfer(&mut self, to: NodeId) {
-        if self.replica.is_awaiting_snapshot(to) {
-            self.replica.abandon_snapshot(to);
+    /// Takes the snapshot once the first chunk is stored, and requests chunks. Returns when the next chunk is due.
+    fn advance_transfer(&mut self, now: Now, outgoing: &mut Outgoing, limits: &Limits) -> Time {
+        let to = outgoing.source.to;
+        if self.is_store_current()
+            && outgoing.stored > 0
+            && !outgoing.has_snapshot
+            && let Some(snapshot_meta) = self.replica.begin_snapshot(to, self.store.memory() as u64)
+        {
+            outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
+            outgoing.has_snapshot = true;
+            outgoing.rate = self.next_copy_rate(to);
         }
+        let share = self.paced_limit(to, limits).unwrap_or(0) * 3 / 2;
+        outgoing.source.chunk_bytes = limits.snapshot_bytes(to).max(share) / CHUNKS_IN_FLIGHT;
+        outgoing.request_chunks(now.time, &mut self.output.chunks)
     }
 
     pub(super) fn chunks_stored(&mut self, now: Now, from: NodeId, transfer: TransferId, chunks: u64) {
-        let is_new = |it: &mut Outgoing| {
-            let is_expected = it.source.to == from || it.others.contains(&from);
-            it.source.transfer == transfer && is_expected && chunks > it.stored && chunks <= it.requested
+        let is_new = |it: &&mut Outgoing| {
+            (it.source.to, it.source.transfer) == (from, transfer) && chunks > it.stored && chunks <= it.requested
         };
-        let Some(mut outgoing) = self.outgoing.take_if(is_new) else { return };
-        if outgoing.stored == 0 {
-            // The first follower to acknowledge gets the remaining chunks.
-            outgoing.timed.take_if(|_| outgoing.source.to != from);
-            outgoing.others.push(std::mem::replace(&mut outgoing.source.to, from));
-            outgoing.others.drain(..).filter(|&other| other != from).for_each(|other| self.abandon_transfer(other));
-            outgoing.rate = self.next_copy_rate(from);
-        }
+        let Some(outgoing) = self.outgoing.iter_mut().find(is_new) else { return };
         (outgoing.stored, outgoing.progressed_at) = (chunks, now.time);
         if let Some((_, sample)) = outgoing.timed.take_if(|(count, _)| *count <= chunks) {
             self.end_sample(now, from, sample);
         }
-        self.outgoing = Some(outgoing);
     }
 
     pub(super) fn receive_chunk(

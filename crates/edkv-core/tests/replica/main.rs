@@ -12,4 +12,5 @@ mod moving;
 mod new_history;
 mod old_disks;
 mod reports;
+mod snapshots;
 mod waiting;

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ed_raft::Time;
-use edkv_core::flow::tuning::{MAX_TRANSFERS, TARGET_UTILIZATION};
+use edkv_core::flow::tuning::TARGET_UTILIZATION;
 use edkv_core::flow::{Limits, Load, Scaler, Utilization};
 use edkv_core::replica::{FlushToken, Now, Output, Shard};
 use edkv_log::Batch;
@@ -42,7 +42,6 @@ pub(super) struct Worker {
 #[derive(Clone, Copy)]
 struct AssignedShard {
     due: Time,
-    is_transferring: bool,
     /// A shard stays for at least one heartbeat interval, so that two workers cannot pass it back and forth without
     /// pause.
     arrived_at: Time,
@@ -54,8 +53,6 @@ struct Round {
     heartbeat: Duration,
     workers_in_use: usize,
     load: Load,
-    /// How many snapshots this worker is sending.
-    transfers: usize,
     /// The shards to pass on after the round, each with its next worker.
     leaving: Vec<(u32, usize)>,
 }
@@ -115,7 +112,7 @@ impl Worker {
         for (shard, due) in inbox.take_scheduled() {
             // Skip a shard that has since moved to another worker. The move scheduled it there.
             if self.shared.workers.of(shard) == self.number {
-                let arrival = AssignedShard { due, is_transferring: false, arrived_at: now.time };
+                let arrival = AssignedShard { due, arrived_at: now.time };
                 let assigned = self.shards.entry(shard).or_insert(arrival);
                 assigned.due = assigned.due.min(due);
             }
@@ -152,9 +149,8 @@ impl Worker {
         let (flush, bytes) = self.shared.log.last_flush();
         let load = if self.utilization.as_of(now.time) > TARGET_UTILIZATION { Load::new } else { Load::starved };
         let load = load(busy_period::longest(now.time), flush, bytes).shared(priority::is_shared());
-        let transfers = self.shards.values().filter(|assigned| assigned.is_transferring).count();
         let heartbeat = self.shared.cluster.settings().timing.heartbeat_interval();
-        Round { now, heartbeat, workers_in_use, load, transfers, leaving: Vec::new() }
+        Round { now, heartbeat, workers_in_use, load, leaving: Vec::new() }
     }
 
     fn due_by(&self, now: Time) -> Vec<(u32, AssignedShard)> {
@@ -171,8 +167,7 @@ impl Worker {
         let (now, workers) = (round.now, self.shared.workers);
         // Snapshots are spread over all workers, and all chunks of one snapshot must use the same connection.
         let transfer_worker = workers.assigned_to(number, workers.count());
-        let may_transfer = round.transfers < MAX_TRANSFERS && transfer_worker == self.number;
-        let was_transferring = assigned.is_transferring;
+        let may_transfer = transfer_worker == self.number;
         let mut state_size = None;
         let under_lock = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
@@ -185,20 +180,17 @@ impl Worker {
                 // write.
                 self.shared.cluster.availability.note(number, now.time, waited);
             }
-            assigned.is_transferring = shard.is_transferring();
-            (Leadership::of(shard), shard.replica().snapshot_wanted(now.time).is_some())
+            (Leadership::of(shard), shard.is_transferring() || !shard.replica().snapshots_wanted(now.time).is_empty())
         };
         let Ok(polled) = self.shared.replicas.with_shard_for_worker(number, under_lock) else {
             assigned.due = clock::now().time + BRIEF_WAIT;
             return Some(self.number);
         };
-        round.transfers -= usize::from(was_transferring);
         self.shared.disk.note_size(number, state_size);
         // A removed replica no longer leads, and that must be reported too.
         let leadership = polled.map(|(leadership, _)| leadership).unwrap_or_default();
         self.report_leadership(number, workers.replace_leadership(number, leadership), leadership);
         let (_, wants_transfer) = polled?;
-        round.transfers += usize::from(assigned.is_transferring);
         self.deliver(number);
 
         let workers = self.shared.workers;
@@ -206,8 +198,6 @@ impl Worker {
             self.number
         } else if !leadership.leads_here() {
             workers.received_on(number)
-        } else if assigned.is_transferring {
-            self.number
         } else if wants_transfer {
             transfer_worker
         } else if number == self.shared.cluster.meta_group_number() {

@@ -222,7 +222,7 @@ impl Bare {
                 self.replica.abandon_snapshot(to);
             }
         }
-        while let Some(to) = self.replica.snapshot_wanted(io.now) {
+        for to in self.replica.snapshots_wanted(io.now) {
             let snapshot_meta = self.replica.begin_snapshot(to, size_of::<Keys>() as u64).expect("it was wanted");
             io.packets.push((to, Packet::Snapshot(Box::new((snapshot_meta, self.committed)))));
             self.transfers.retain(|&(other, _)| other != to);

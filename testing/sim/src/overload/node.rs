@@ -7,7 +7,7 @@ use std::task::Wake;
 use std::time::Duration;
 
 use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
-use edkv_core::flow::tuning::{LONGEST_THROTTLE, MAX_TRANSFERS};
+use edkv_core::flow::tuning::LONGEST_THROTTLE;
 use edkv_core::flow::{Limits, Rounds, WriteRate};
 use edkv_core::replica::{
     Awaited, DurabilityQuery, FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, SnapshotChunk, Start,
@@ -231,13 +231,9 @@ impl Node {
     pub(super) fn round(&mut self, io: &mut Io) {
         let (now, mut output, mut sent) = (io.event_queue.now, Output::default(), 0);
         let load = self.processor.load(now, self.disk.last_flush);
-        let mut transfers = self.shards.values().filter(|(shard, _)| shard.is_transferring()).count();
         for (&number, (shard, due)) in self.shards.iter_mut().filter(|(_, (_, due))| *due <= now) {
-            let may_transfer = transfers < MAX_TRANSFERS;
-            transfers -= usize::from(shard.is_transferring());
             shard.set_load(load);
-            *due = shard.poll_ready(clocks(now), may_transfer, &mut self.limits, &mut output);
-            transfers += usize::from(shard.is_transferring());
+            *due = shard.poll_ready(clocks(now), true, &mut self.limits, &mut output);
             let token =
                 output.deliver(number, &mut self.disk.batch, |to, it| sent += send(self.number, to, number, it, io));
             self.disk.tokens.extend(token.map(|token| (number, token)));
