@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Partly superseded: a silent replica's clock no longer has a vote, and a leader now reports its doubt for `TIME`.
+
 ## The problem
 
 A leader expired keys by its own wall clock. With one node 2 h ahead, a rolling restart erased 275 of 1,000 durable keys of

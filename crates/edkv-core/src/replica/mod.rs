@@ -109,7 +109,7 @@ pub enum PeerMessage {
     GcAck(GcAck),
     /// A message of `ed-raft` from a new history that does not serve yet. Only a replica fenced for that history may
     /// join it.
-    UnderReplicated(Message),
+    UnderReplicated(Message, Option<Report>),
     /// From a leaderless replica with this history: asks whether the receiver has a different history.
     HistoryQuery(Option<HistoryId>),
     /// The response to a `HistoryQuery`, sent only if the histories differ.
@@ -123,12 +123,12 @@ pub enum PeerMessage {
 impl PeerMessage {
     /// Whether the message should overtake queued entries and snapshots. See [`Body::is_control`].
     pub fn is_control(&self) -> bool {
-        matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message) if message.body.is_control())
+        matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message, _) if message.body.is_control())
     }
 
     /// Whether the host must pad the message. See [`Body::HealthProbe`].
     pub fn is_health_probe(&self) -> bool {
-        matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message) if matches!(message.body, Body::HealthProbe(_)))
+        matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message, _) if matches!(message.body, Body::HealthProbe(_)))
     }
 }
 
@@ -262,7 +262,7 @@ impl Shard {
         match peer_message {
             _ if self.is_halted() => return,
             PeerMessage::Raft(message, report) => self.step(now, from, message, report, false),
-            PeerMessage::UnderReplicated(message) => self.step(now, from, message, None, true),
+            PeerMessage::UnderReplicated(message, report) => self.step(now, from, message, report, true),
             PeerMessage::SnapshotChunk { transfer, number, chunk } => {
                 self.receive_chunk(now, from, transfer, number, chunk)
             }
@@ -309,11 +309,9 @@ impl Shard {
     }
 
     fn wrap(&self, message: Message) -> (NodeId, PeerMessage) {
-        if self.is_recovering() {
-            (message.to, PeerMessage::UnderReplicated(message))
-        } else {
-            self.reports.attach(message)
-        }
+        let (to, report) = (message.to, Some(self.reports.report_for(message.to)));
+        let kind = if self.is_recovering() { PeerMessage::UnderReplicated } else { PeerMessage::Raft };
+        (to, kind(message, report))
     }
 
     /// Returns the pending control messages. A leader whose heartbeat is overdue adds lease probes.

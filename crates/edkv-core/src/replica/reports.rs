@@ -6,11 +6,11 @@
 
 use std::time::Duration;
 
-use ed_raft::{Message, NodeId, Term, Time};
+use ed_raft::{NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
 
 use super::wall_clock::{ClockBounds, MajorityClock};
-use super::{DiskLimits, Now, PeerMessage, Shard};
+use super::{DiskLimits, Now, Shard};
 use crate::flow::Load;
 
 /// The resources that a node is short of. The host passes this to [`Shard::set_shortage`].
@@ -39,6 +39,18 @@ pub struct Report {
     sent_ms: u64,
     /// The `sent_ms` of the receiver's last report. The sender read its wall clock after that time.
     echo_ms: Option<u64>,
+    /// From a leader that knows a majority's clocks: how much later than `unix_ms` the true time may be.
+    doubt_ms: Option<u64>,
+}
+
+/// What a report showed of its sender's wall clock.
+#[derive(Clone, Copy)]
+pub(super) struct HeardClock {
+    pub(super) bounds: ClockBounds,
+    /// When the bounds were measured.
+    pub(super) at: Time,
+    /// See [`Report::doubt_ms`].
+    pub(super) doubt_ms: Option<u64>,
 }
 
 /// The last report from another replica.
@@ -46,8 +58,8 @@ struct Heard {
     from: NodeId,
     term: Term,
     at: Time,
-    /// The last bounds on that node's wall clock, and when they were measured.
-    clock: Option<(ClockBounds, Time)>,
+    /// The last measurement of that node's wall clock.
+    clock: Option<HeardClock>,
     report: Report,
 }
 
@@ -87,10 +99,10 @@ impl Reports {
         self.longest_lease = if is_leading { self.longest_lease.max(lease) } else { lease };
     }
 
-    /// The bounds on a member's wall clock, and their age.
-    pub(super) fn clock_of(&self, member: NodeId) -> Option<(ClockBounds, Duration)> {
-        let (bounds, measured) = self.heard.iter().find(|heard| heard.from == member)?.clock?;
-        Some((bounds.lasting(self.longest_lease), self.latest.time - measured))
+    /// The last measurement of a member's wall clock, with an allowance for drift.
+    pub(super) fn clock_of(&self, member: NodeId) -> Option<HeardClock> {
+        let clock = self.heard.iter().find(|heard| heard.from == member)?.clock?;
+        Some(HeardClock { bounds: clock.bounds.lasting(self.latest.time - clock.at, self.longest_lease), ..clock })
     }
 
     /// This node's load, and the last that `member` reported.
@@ -104,12 +116,13 @@ impl Reports {
         self.heard.iter().find(|heard| heard.from == member).map(|heard| heard.report.data_bytes)
     }
 
-    /// Adds this node's report to `message`.
-    pub(super) fn attach(&self, message: Message) -> (NodeId, PeerMessage) {
-        let echo_ms = self.heard.iter().find(|heard| heard.from == message.to).map(|heard| heard.report.sent_ms);
+    /// This node's report, for a message to `member`.
+    pub(super) fn report_for(&self, member: NodeId) -> Report {
+        let echo_ms = self.heard.iter().find(|heard| heard.from == member).map(|heard| heard.report.sent_ms);
         let (unix_ms, sent_ms) = (self.majority_clock.corrected(self.latest), self.latest.monotonic_ms());
+        let doubt_ms = self.majority_clock.latest(self.latest).map(|latest| latest.saturating_sub(unix_ms));
         let Self { shortage, load, data_bytes, .. } = *self;
-        (message.to, PeerMessage::Raft(message, Some(Report { shortage, load, data_bytes, unix_ms, sent_ms, echo_ms })))
+        Report { shortage, load, data_bytes, unix_ms, sent_ms, echo_ms, doubt_ms }
     }
 }
 
@@ -145,8 +158,9 @@ impl Shard {
         let lease = replica.config().lease.max(self.reports.longest_lease);
         let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);
         let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
+        let measured = measured.map(|bounds| HeardClock { bounds, at: now.time, doubt_ms: report.doubt_ms });
         // A thread that has waited for the lock may bring older bounds, which would drift before the lease ends.
-        let clock = earlier.into_iter().chain(measured.map(|bounds| (bounds, now.time))).max_by_key(|&(_, at)| at);
+        let clock = earlier.into_iter().chain(measured).max_by_key(|clock| clock.at);
 
         // A follower gets reports only from its leader, so its reports from other members are stale.
         heard

@@ -6,12 +6,17 @@
 //!
 //! A leader that lacks some voters' reports may be unable to tell which clock is wrong. The leader then keeps a range:
 //! new deadlines count from the later end, and keys expire by the earlier end.
+//!
+//! A silent voter's clock may have been set since its last report, so it outvotes nobody.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
 use super::{Now, Shard};
+
+/// How long after a report was due its sender's clock still has a vote, unless a lease ends first.
+const SILENCE: Duration = Duration::from_secs(1);
 
 /// A range that contains the true Unix time, unless a majority of the clocks are wrong. The ends are usually equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,8 +42,8 @@ pub(super) struct MajorityClock {
     latest: ClockBounds,
     /// The width of the widest bounds on another voter's clock.
     widest_ms: u64,
-    /// How far the oldest bounds may have drifted, beyond their built-in slack.
-    drift_ms: u64,
+    /// Whether the bounds rest on a majority's clocks.
+    has_majority: bool,
     /// The monotonic clock when the bounds were combined.
     at_ms: u64,
 }
@@ -61,9 +66,10 @@ impl ClockBounds {
         Some(Self { low: offset, high: offset.saturating_add(span as i64) })
     }
 
-    /// Adds slack for rounding, and for the largest allowed drift during two leases.
-    pub(super) fn lasting(self, lease: Duration) -> Self {
-        self.widened(2 + drift_in(2 * lease.as_millis() as u64))
+    /// Adds slack for rounding, and for the largest allowed drift: in the bounds' `age`, in the lease that measuring
+    /// them may have taken, and in the lease for which they may be used.
+    pub(super) fn lasting(self, age: Duration, lease: Duration) -> Self {
+        self.widened(2 + drift_in((age + 2 * lease).as_millis() as u64))
     }
 
     fn widened(self, ms: u64) -> Self {
@@ -75,26 +81,32 @@ impl ClockBounds {
         let at = |offset| now.monotonic_ms().saturating_add_signed(offset);
         now.unix_ms.max(at(self.low)).min(at(self.high))
     }
+
+    /// This node's own clock if that is within the bounds, and otherwise their later end.
+    fn read_late(self, now: Now) -> u64 {
+        let is_within = self.read(now) == now.unix_ms;
+        if is_within { now.unix_ms } else { now.monotonic_ms().saturating_add_signed(self.high) }
+    }
 }
 
 impl MajorityClock {
     pub(super) const OWN: Self =
-        Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0, drift_ms: 0, at_ms: 0 };
+        Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0, has_majority: false, at_ms: 0 };
 
-    /// `own` says whether this node is a voter. `read` is monotonic in the bounds, so the nth lowest clock is given by
-    /// the nth lowest bounds.
-    fn of(own: bool, others: impl Iterator<Item = ClockBounds> + Clone, voters: usize) -> Self {
+    /// Combines voters' clocks, of which `votes` must agree on each end of the range. `own` says whether this
+    /// node is a voter. `read` is monotonic in the bounds, so the nth lowest clock is given by the nth lowest bounds.
+    fn of(own: bool, others: impl Iterator<Item = ClockBounds> + Clone, votes: usize) -> Self {
         let widest_ms = others.clone().map(|it| it.high.abs_diff(it.low)).max().unwrap_or(0);
         let known = others.chain(own.then_some(ClockBounds::OWN));
         let (mut lows, mut highs): (SmallVec<[_; 8]>, SmallVec<[_; 8]>) = known.map(|it| (it.low, it.high)).unzip();
         lows.sort_unstable();
         highs.sort_unstable();
         let nth = |n: usize| Some(ClockBounds { low: *lows.get(n)?, high: highs[n] });
-        let majority = voters / 2 + 1;
         Self {
-            earliest: lows.len().checked_sub(majority).and_then(nth).unwrap_or(ClockBounds::UNKNOWN),
-            latest: majority.min(lows.len()).checked_sub(1).and_then(nth).unwrap_or(ClockBounds::OWN),
+            earliest: lows.len().checked_sub(votes).and_then(nth).unwrap_or(ClockBounds::UNKNOWN),
+            latest: votes.min(lows.len()).checked_sub(1).and_then(nth).unwrap_or(ClockBounds::OWN),
             widest_ms,
+            has_majority: lows.len() >= votes,
             ..Self::OWN
         }
     }
@@ -104,17 +116,16 @@ impl MajorityClock {
         // The lease limits how far `now` is after the bounds, but a thread may have read its clock any time before them.
         let slack = drift_in(self.at_ms.saturating_sub(now.monotonic_ms()));
         let (earliest, latest) = (self.earliest.widened(slack).read(now), self.latest.widened(slack).read(now));
-        let (own, margin) = (now.unix_ms, self.widest_ms + 2 * slack + self.drift_ms);
+        let (own, margin) = (now.unix_ms, self.widest_ms + 2 * slack);
         WallTime {
-            earliest_ms: match earliest < own {
-                true => earliest.saturating_sub(margin),
-                false => own.max(earliest.saturating_sub(self.drift_ms)),
-            },
-            latest_ms: match latest > own {
-                true => latest.saturating_add(margin),
-                false => own.min(latest.saturating_add(self.drift_ms)),
-            },
+            earliest_ms: if earliest < own { earliest.saturating_sub(margin) } else { earliest },
+            latest_ms: if latest > own { latest.saturating_add(margin) } else { latest },
         }
+    }
+
+    /// The time from which new deadlines count, if this is a leader that knows a majority's clocks.
+    pub(super) fn latest(self, now: Now) -> Option<u64> {
+        self.has_majority.then(|| self.read(now).latest_ms)
     }
 
     /// The wall clock to report. A leader reports the majority's time, so that a follower can detect its own wrong
@@ -130,31 +141,47 @@ impl Shard {
         self.reports.majority_clock.read(now)
     }
 
-    /// The time from which the shard counts new deadlines. `None` on a follower that has no report from its leader.
+    /// The time from which the shard counts new deadlines, which is never early while a majority of clocks is right.
+    /// `None` unless this replica or its leader knows a majority's clocks.
     pub fn shard_time(&self, now: Now) -> Option<u64> {
         match self.replica.leader()? {
-            leader if leader == self.replica.id() => Some(self.wall_time(now).latest_ms),
-            leader => Some(self.reports.clock_of(leader)?.0.read(now)),
+            leader if leader == self.replica.id() => self.reports.majority_clock.latest(now),
+            leader => {
+                let clock = self.reports.clock_of(leader)?;
+                Some(clock.bounds.read_late(now).saturating_add(clock.doubt_ms?))
+            }
         }
+    }
+
+    /// How far this node's wall clock is ahead of the shard's. `None` on a follower that has no report from its leader.
+    pub fn clock_skew_ms(&self, now: Now) -> Option<i64> {
+        let time = match self.replica.leader()? {
+            leader if leader == self.replica.id() => self.wall_time(now).latest_ms,
+            leader => self.reports.clock_of(leader)?.bounds.read(now),
+        };
+        Some(now.unix_ms.wrapping_sub(time) as i64)
     }
 
     /// Recomputes the majority clock. Call this after every change of role, membership or reports.
     pub(super) fn review_clocks(&mut self) {
-        self.reports.note_lease(self.replica.config().lease, self.replica.leading().is_some());
-        let (membership, me) = (self.replica.membership(), self.replica.id());
-        let others = membership.members().iter().filter(|it| it.id != me && membership.is_voter(it.id));
-        let known = others.filter_map(|voter| self.reports.clock_of(voter.id));
-        let (clocks, oldest) = (known.clone().map(|(bounds, _)| bounds), known.map(|(_, age)| age).max());
-        let drift_ms =
-            drift_in(oldest.unwrap_or_default().saturating_sub(self.reports.longest_lease).as_millis() as u64);
-        self.reports.majority_clock = match self.replica.leading() {
-            Some(_) => MajorityClock {
-                drift_ms,
-                at_ms: self.reports.latest.monotonic_ms(),
-                ..MajorityClock::of(membership.is_voter(me), clocks, membership.voters().count())
-            },
-            None => MajorityClock::OWN,
-        };
+        let config = self.replica.config();
+        self.reports.note_lease(config.lease, self.replica.leading().is_some());
+        if self.replica.leading().is_none() {
+            self.reports.majority_clock = MajorityClock::OWN;
+            return;
+        }
+        let (membership, me, now) = (self.replica.membership(), self.replica.id(), self.reports.latest);
+        let (own, majority) = (membership.is_voter(me), membership.voters().count() / 2 + 1);
+        let known = membership.voters().filter(|it| it.id != me).filter_map(|it| self.reports.clock_of(it.id));
+        let max_age = self.reports.longest_lease.min(config.heartbeat + SILENCE);
+        let heard = known.clone().filter(|clock| now.time - clock.at <= max_age);
+        let mut clock = MajorityClock::of(own, heard.map(|it| it.bounds), majority);
+        // A long lease outlasts the reports that came with it. Every clock must then agree, so each can only add life.
+        if !clock.has_majority {
+            let all = known.clone().count() + usize::from(own);
+            clock = MajorityClock::of(own, known.map(|it| it.bounds), all.max(majority));
+        }
+        self.reports.majority_clock = MajorityClock { at_ms: now.monotonic_ms(), ..clock };
     }
 }
 
@@ -178,7 +205,7 @@ mod tests {
                 continue;
             }
             let bounds = |&voter: &u32| ClockBounds { low: clock(voter) as i64, high: clock(voter) as i64 };
-            let majority_clock = MajorityClock::of(true, known[1..].iter().map(bounds), voters as usize);
+            let majority_clock = MajorityClock::of(true, known[1..].iter().map(bounds), majority);
             let time = majority_clock.read(Now { time: Time::ZERO, unix_ms: clock(0) });
             let range = time.earliest_ms..=time.latest_ms;
             assert!(range.contains(&TRUE_MS), "{voters} voters, case {case}: {range:?}");

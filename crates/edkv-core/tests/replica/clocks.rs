@@ -24,6 +24,12 @@ impl Group {
         (0..time.as_millis()).for_each(|_| self.tick());
     }
 
+    fn set_lease(&mut self, ms: u64) {
+        let config = ed_raft::Config { lease: Duration::from_millis(ms), ..self.shards[0].replica().config().clone() };
+        self.shards.iter_mut().for_each(|shard| shard.configure(config.clone()));
+        self.pass(Duration::from_millis(200));
+    }
+
     /// Ticks until node 1 or 2 serves, and no further.
     fn fail_over(&mut self) -> u32 {
         self.cut_off.insert(0);
@@ -75,15 +81,79 @@ fn one_clock_that_jumps_either_way_moves_no_deadline() {
 }
 
 #[test]
-fn a_new_leader_counts_the_clock_of_the_one_that_died() {
+fn a_wrong_clock_and_a_dead_leader_expire_nothing_early_and_nothing_late_once_that_node_is_back() {
     for (node, skew) in [(1, TWO_HOURS), (1, -TWO_HOURS), (2, TWO_HOURS), (2, -TWO_HOURS)] {
         let mut group = Group::new();
         group.skews.insert(node, skew);
         group.call(0, "SET before 1 EX 3600");
         group.pass(Duration::from_millis(100));
         let leader = group.fail_over();
+        let time = group.shards[leader as usize].wall_time(group.clocks_of(leader));
+        assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms));
+        assert!(time.latest_ms - time.earliest_ms <= skew.unsigned_abs() + SLACK_MS);
+        assert_eq!(group.call(leader, "EXISTS before"), "1");
+
+        group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(leader)));
+        group.cut_off.clear();
+        group.pass(Duration::from_millis(100));
         assert_eq!(group.call(leader, "TTL before"), "3600");
         group.assert_expiry_is_late_by_at_most(leader, SLACK_MS);
+    }
+}
+
+/// Only one clock is wrong at a time: that of node 2 is corrected while the node is away.
+#[test]
+fn a_clock_that_is_no_longer_heard_shortens_no_life() {
+    for (lease, silence) in [(200, 250), (30_000, 1100)] {
+        for (node, skew) in [(0, TWO_HOURS), (0, -TWO_HOURS), (1, TWO_HOURS), (1, -TWO_HOURS)] {
+            let mut group = Group::new();
+            group.set_lease(lease);
+            group.call(0, "SET before 1 EX 3600");
+            group.skews.insert(2, skew);
+            group.pass(Duration::from_millis(100));
+            group.cut_off.insert(2);
+            group.skews.clear();
+            group.pass(Duration::from_millis(silence));
+
+            group.skews.insert(node, skew);
+            group.pass(Duration::from_millis(100));
+            group.call(0, "SET during 1 EX 3600");
+            group.skews.clear();
+            group.cut_off.clear();
+            group.wait();
+            assert_eq!(group.call(0, "EXISTS before during"), "2", "lease {lease}, node {node}, skew {skew}");
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_hears_nobody_under_a_long_lease_shortens_no_life() {
+    for skew in [TWO_HOURS, -TWO_HOURS] {
+        let mut group = Group::new();
+        group.set_lease(30_000);
+        group.skews.insert(2, skew);
+        group.pass(Duration::from_millis(100));
+        group.cut_off.insert(0);
+        group.skews.clear();
+        group.wait();
+        group.skews.insert(0, skew);
+        let time = group.shards[0].wall_time(group.clocks_of(0));
+        assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms));
+    }
+}
+
+#[test]
+fn no_node_gives_an_early_time_while_the_leader_cannot_tell_which_clock_is_wrong() {
+    for (node, skew) in [(0, TWO_HOURS), (0, -TWO_HOURS), (1, TWO_HOURS), (1, -TWO_HOURS)] {
+        let mut group = Group::new();
+        group.cut_off.insert(2);
+        group.wait();
+        group.skews.insert(node, skew);
+        group.wait();
+        for asked in [0, 1] {
+            let time = group.shards[asked as usize].shard_time(group.clocks_of(asked)).unwrap();
+            assert!(time >= group.now.unix_ms, "node {asked} is early when node {node} is off by {skew}");
+        }
     }
 }
 
@@ -195,13 +265,10 @@ fn right_clocks_agree_for_a_thread_that_read_them_long_ago() {
 #[test]
 fn right_clocks_agree_while_a_longer_lease_than_the_configured_one_runs_out() {
     let mut group = Group::new();
-    for lease in [3000, 200].map(Duration::from_millis) {
-        let config = ed_raft::Config { lease, ..group.shards[0].replica().config().clone() };
-        group.shards.iter_mut().for_each(|shard| shard.configure(config.clone()));
-        group.pass(Duration::from_millis(200));
-        // The followers' answers to the shorter lease would replace their longer grants.
-        group.cut_off.insert(0);
-    }
+    group.set_lease(3000);
+    // The followers' answers to the shorter lease would replace their longer grants.
+    group.cut_off.insert(0);
+    group.set_lease(200);
     assert_exact_after(&group, 2000);
 }
 

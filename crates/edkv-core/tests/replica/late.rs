@@ -95,3 +95,20 @@ fn a_leaders_late_worker_does_not_bring_back_bounds_on_a_clock_that_have_since_d
     let time = group.shards[0].wall_time(group.now);
     assert_eq!([time.earliest_ms, time.latest_ms], [group.now.unix_ms; 2]);
 }
+
+/// Such an answer took too long to show the follower's clock, so the leader would expire keys by stale bounds.
+#[test]
+fn an_answer_that_comes_after_its_lease_has_ended_lets_no_late_thread_serve() {
+    let mut group = Group::new();
+    let mut answers = Vec::new();
+    for _ in 0..8 {
+        let now = group.await_heartbeat();
+        let heartbeats = group.collect(0, now);
+        group.carry(now, 0, 1, heartbeats);
+        answers = group.collect(1, now);
+    }
+    assert!(!group.serves(0));
+    let much_later = Now { time: group.now.time + Duration::from_millis(250), ..group.now };
+    group.carry(much_later, 1, 0, answers);
+    assert!(!group.serves(0));
+}

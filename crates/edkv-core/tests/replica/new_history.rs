@@ -172,3 +172,14 @@ fn a_follower_names_its_leader_for_as_long_as_that_leader_may_serve() {
         group.tick();
     }
 }
+
+/// A follower's log may show too few voters long after the leader serves. Its answers renew the lease all the same.
+#[test]
+fn the_messages_of_a_history_that_does_not_serve_yet_carry_reports() {
+    let mut group = Group::leaderless(&[0, 2, 3], &[1]);
+    group.fence(&[0, 3], 100);
+    group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+    group.reconnect(&[0, 3]);
+    assert!(group.shards[3].is_recovering());
+    assert!(group.shards[0].shortages(group.now).any(|(from, _, age)| from.0 == 3 && age.as_millis() < 100));
+}

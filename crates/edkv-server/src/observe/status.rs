@@ -121,10 +121,7 @@ impl StatusReporter {
 
     /// The largest difference between this node's wall clock and the time of any of its groups.
     fn clock_skew_ms(&self) -> i64 {
-        let skew = |shard: &mut Shard| {
-            let now = clock::now();
-            Some(now.unix_ms.wrapping_sub(shard.shard_time(now)?) as i64)
-        };
+        let skew = |shard: &mut Shard| shard.clock_skew_ms(clock::now());
         self.host.replicas.each_group(skew).flatten().max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
     }
 }

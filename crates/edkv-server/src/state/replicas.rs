@@ -156,7 +156,7 @@ impl Replicas {
         Shortage { free_for_keys, is_catching_up: self.is_catching_up.load(Ordering::Relaxed), ..Shortage::default() }
     }
 
-    /// The Unix time in milliseconds, by the first group here that has a leader, or else by this node's clock.
+    /// The Unix time in milliseconds, by the first group here that knows a majority's time, or else by this node's clock.
     pub(crate) fn shard_time(&self, now: Now) -> u64 {
         self.each_group(|shard| shard.shard_time(now)).flatten().next().unwrap_or(now.unix_ms)
     }

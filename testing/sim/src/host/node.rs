@@ -461,9 +461,9 @@ impl fmt::Display for Packet {
         match &self.1 {
             PeerMessage::Raft(message, _) => Traced(message).fmt(f),
             PeerMessage::SnapshotChunk { number, .. } => write!(f, "chunk {number} of a snapshot"),
-            PeerMessage::UnderReplicated(message) => write!(f, "under-replicated: {}", Traced(message)),
             PeerMessage::CommitQuery(_) => write!(f, "asks what has committed"),
             PeerMessage::CommitInfo(info) => write!(f, "{info:?}"),
+            PeerMessage::UnderReplicated(message, _) => write!(f, "under-replicated: {}", Traced(message)),
             PeerMessage::HistoryQuery(_) => write!(f, "asks about histories"),
             PeerMessage::HistoryInfo(info) => write!(f, "{info:?}"),
             PeerMessage::ChunksStored { chunks, .. } => write!(f, "has stored {chunks} chunks of a snapshot"),

@@ -1,0 +1,34 @@
+# A silent clock kept its vote
+
+2027-01-05
+
+## How it showed
+
+A follower's clock jumps two hours ahead, so the operator stops the node and corrects the clock. Later the leader's clock jumps
+alike. Only one clock was ever wrong at a time, and yet every synced key with an hour to live was erased.
+
+## The cause
+
+The leader counted each voter's last report for ever. [The design](075-expiry-by-the-majoritys-clock.md) meant that as a third
+vote after a failover.
+
+## The fix
+
+A clock votes only while it is heard: for a lease, or for a heartbeat and a second if that is less. A long lease can outlast that
+for a majority. All the known clocks must then agree, so each can lengthen a life and none can shorten one. The separate allowance
+for a silent clock's drift is gone: every bound is widened by its own age.
+
+We considered letting the time on which a majority last agreed stand in for the silent clock. It keeps expiry punctual, but two wrong
+clocks, of which one is then stopped and corrected, would go on erasing keys. The leader cannot tell that from one wrong clock and a
+dead node that was right. So punctuality in the second case and safety in the first exclude each other.
+
+## The test
+
+`a_clock_that_is_no_longer_heard_shortens_no_life` and `a_leader_that_hears_nobody_under_a_long_lease_shortens_no_life`, in `edkv-core`.
+`a_new_leader_counts_the_clock_of_the_one_that_died` demanded the old rule. Its replacement has the same faults, and demands the same
+punctuality once the dead node is back.
+
+## What it costs
+
+With one replica of three down and another's clock wrong, keys now always live longer, by up to the clock's error. Before, that
+happened only if the leader had never heard the absent replica. Deadlines that are set meanwhile stay late. Speed was not measured.
