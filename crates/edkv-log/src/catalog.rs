@@ -86,6 +86,19 @@ impl Catalog {
         self.groups.values().filter_map(|stored| stored.first_record).min()
     }
 
+    /// Whether this catalog has the records of `group` follow the checkpoint that `later` names, from the same position.
+    /// Here that checkpoint may only have begun.
+    pub(crate) fn leads_to(&self, group: Group, later: &GroupCatalog) -> bool {
+        self.groups.get(&group).is_some_and(|stored| {
+            let is_later = |pending: &PendingCheckpoint| {
+                later.checkpoint.is_some_and(|it| (it.run, it.id) == (self.run, pending.id))
+                    && pending.next_record == later.first_record
+            };
+            (stored.checkpoint, stored.first_record) == (later.checkpoint, later.first_record)
+                || stored.begun.iter().any(is_later)
+        })
+    }
+
     pub(crate) fn checkpoints(&self) -> impl Iterator<Item = (Group, Checkpoint)> {
         self.groups.iter().filter_map(|(&group, stored)| Some((group, stored.checkpoint?)))
     }

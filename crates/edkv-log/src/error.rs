@@ -36,7 +36,7 @@ pub enum Error {
     /// A checkpoint or a segment fails its checksum.
     #[error("{0} is damaged")]
     Damaged(String),
-    /// An earlier write failed, so the contents of the disk are unknown.
+    /// An earlier write failed, so the contents of the disk are unknown. Or the log has been closed.
     #[error("the log takes no more writes, because an earlier one failed")]
     Poisoned,
 }

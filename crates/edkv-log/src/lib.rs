@@ -2,7 +2,7 @@
 //! marker.
 //!
 //! A group's state is its latest *checkpoint*, if any, followed by its later *records*. Both are opaque bytes: this
-//! crate knows nothing of Raft or keys. The crate starts no threads, reads no clock, and accesses files only through
+//! crate knows nothing of Raft or keys. The crate starts no threads, reads clocks only for a real marker, and accesses files only through
 //! [`Disk`], so a simulator can run all of it on a [`MemDisk`]. Every call blocks.
 //!
 //! ```
@@ -71,7 +71,7 @@ pub use checkpoint::{CheckpointWriter, Checkpoints};
 pub use disk::{Capacity, Disk, File, Lock, MemDisk, RealDisk};
 pub use error::{Error, Result};
 pub use inspect::{GroupReport, Report, SegmentReport, inspect, read};
-pub use log::{Log, Options};
+pub use log::{Closer, Log, Options};
 pub use maintenance::Maintenance;
 pub use marker::FreshnessMarker;
 pub use open::{erase, is_blank, open};

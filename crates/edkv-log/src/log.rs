@@ -14,6 +14,7 @@ use crate::disk::{Disk, Lock};
 use crate::maintenance::Preallocated;
 use crate::marker::MarkerRecord;
 use crate::name::Name;
+use crate::owner::OwnerFile;
 use crate::recycled::RecycledFiles;
 use crate::segment::{FrameBoundary, FrameBuffer, Writer};
 use crate::space::{GroupUse, Limits, Review};
@@ -76,7 +77,24 @@ pub struct Log {
     /// Obsolete checkpoint files, for the next maintenance to delete.
     garbage: Vec<Name>,
     poisoned: bool,
+    /// The owner file as a [`Closer`] would write it, with the end of the last confirmed flush. `None` once it has.
+    owner_file: Arc<Mutex<Option<OwnerFile>>>,
     _lock: Lock,
+}
+
+/// Closes a [`Log`] from another thread, at a clean stop.
+pub struct Closer {
+    disk: Reserve,
+    owner_file: Arc<Mutex<Option<OwnerFile>>>,
+}
+
+impl Closer {
+    /// Makes every later write fail, and records on the disk where the log ends. A start can then tell a damaged end
+    /// from a torn write, even after a reboot has taken the freshness marker.
+    pub fn close(self) -> io::Result<()> {
+        let owner_file = self.owner_file.lock().take();
+        owner_file.map_or(Ok(()), |file| file.write(&self.disk))
+    }
 }
 
 /// A segment that takes no more frames.
@@ -110,7 +128,7 @@ impl Head {
 impl Log {
     pub(crate) fn new(
         disk: Reserve,
-        lock: Lock,
+        (lock, owner_file): (Lock, OwnerFile),
         marker: FreshnessMarker,
         options: Options,
         head: Head,
@@ -135,6 +153,7 @@ impl Log {
             created_checkpoints: Arc::default(),
             garbage: Vec::new(),
             poisoned: false,
+            owner_file: Arc::new(Mutex::new(Some(owner_file))),
             _lock: lock,
         }
     }
@@ -175,6 +194,7 @@ impl Log {
             }
         }
         self.flush_frame(next)?;
+        self.owner_file.lock().as_mut().ok_or(Error::Poisoned)?.end = self.head.end.position;
         self.poisoned = false;
         Ok(())
     }
@@ -309,6 +329,11 @@ impl Log {
             recycled: self.recycled_checkpoints.clone(),
             created: self.created_checkpoints.clone(),
         }
+    }
+
+    /// Returns a handle with which another thread can close the log.
+    pub fn closer(&self) -> Closer {
+        Closer { disk: self.disk.clone(), owner_file: self.owner_file.clone() }
     }
 
     /// How much of the log a restart would have to replay.

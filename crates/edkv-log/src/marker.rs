@@ -4,11 +4,17 @@
 //! every flush, the log's end is written to a file on tmpfs. That file survives a process crash but not a reboot, and
 //! is in no backup. The marker is never synced, so a marker that survived a reboot could be stale, and would make an
 //! old disk look current.
+//!
+//! So would a marker that went back in time with its disk, as in a snapshot of the machine. Each record is therefore
+//! followed by a [`Stamp`] of the machine's clocks. A marker whose stamp does not fit can still show a loss, but no
+//! longer shows that the disk is current.
 
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, File, open_in_memory};
@@ -17,12 +23,40 @@ use crate::{MemDisk, Owner, Position, RealDisk};
 
 const MAGIC: &Magic = b"edkv-mrk";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// How far two readings of one moment may differ. Only a stall between two system calls makes them differ at all.
+const TOLERANCE_MS: u64 = 1000;
 
 /// The marker's contents: the log of `run` was flushed up to `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MarkerRecord {
     pub(crate) run: u64,
     pub(crate) end: Position,
+}
+
+/// When a marker was written, and when by the same wall clock the machine had booted, in Unix milliseconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Stamp {
+    written: i64,
+    booted: i64,
+}
+
+impl Stamp {
+    fn now() -> Stamp {
+        let [wall, uptime] = [ClockId::Realtime, ClockId::Boottime].map(clock_gettime);
+        let written = millis(wall.tv_sec, wall.tv_nsec);
+        Stamp { written, booted: written - millis(uptime.tv_sec, uptime.tv_nsec) }
+    }
+
+    /// Whether the marker is still `as_found` as when it was stamped. A file that is copied back was last changed later
+    /// than its stamp says. A machine that resumes from a snapshot has missed some uptime, so once its wall clock has
+    /// been set right, it seems to have booted later.
+    fn fits(self, as_found: Stamp) -> bool {
+        self.written.abs_diff(as_found.written) <= TOLERANCE_MS && self.booted.abs_diff(as_found.booted) <= TOLERANCE_MS
+    }
+}
+
+fn millis(seconds: i64, nanos: i64) -> i64 {
+    seconds * 1000 + nanos / 1_000_000
 }
 
 /// The freshness marker of one data directory, or the reason why there is none. Without a marker, every start is a new
@@ -32,6 +66,8 @@ pub struct FreshnessMarker(Result<Present, String>);
 struct Present {
     file: Box<dyn File>,
     boot: String,
+    /// The stamp that the kernel's own record of the file, and the clocks, gave at this start. `None` in a simulation.
+    as_found: Option<Stamp>,
 }
 
 impl FreshnessMarker {
@@ -45,7 +81,7 @@ impl FreshnessMarker {
     /// A marker for simulations, kept on its own in-memory disk. To simulate a reboot, pass a new, empty disk.
     pub fn on(tmpfs: &MemDisk) -> FreshnessMarker {
         let file = tmpfs.edit("marker").or_else(|_| tmpfs.create("marker"));
-        FreshnessMarker::of(file.and_then(|file| Present::new(file, String::new())))
+        FreshnessMarker::of(file.and_then(|file| Present::new(file, String::new(), None)))
     }
 
     fn of(found: io::Result<Present>) -> FreshnessMarker {
@@ -71,9 +107,21 @@ impl FreshnessMarker {
         (boot == present.boot).then_some(marker_record)
     }
 
+    /// Whether the marker may have gone back in time since it was written. A step of the wall clock looks the same.
+    pub(crate) fn may_be_rolled_back(&self) -> bool {
+        let Ok(Present { file, as_found: Some(as_found), .. }) = &self.0 else { return false };
+        let stamp = file.read_all().ok().and_then(|bytes| {
+            let (_, length) = file_header::unwrap::<(String, MarkerRecord)>(MAGIC, &bytes).ok()??;
+            file_header::unwrap::<Stamp>(MAGIC, &bytes[length..]).ok()?
+        });
+        stamp.is_none_or(|(stamp, _)| !stamp.fits(*as_found))
+    }
+
     pub(crate) fn update(&self, marker_record: MarkerRecord) -> io::Result<()> {
         let Ok(present) = &self.0 else { return Ok(()) };
-        present.file.write_at(0, &file_header::wrap(MAGIC, &(&present.boot, marker_record)))
+        let mut bytes = file_header::wrap(MAGIC, &(&present.boot, marker_record));
+        bytes.extend(present.as_found.iter().flat_map(|_| file_header::wrap(MAGIC, &Stamp::now())));
+        present.file.write_at(0, &bytes)
     }
 }
 
@@ -83,15 +131,41 @@ impl Present {
         let cluster: String = owner.cluster.chars().filter(char::is_ascii_alphanumeric).take(64).collect();
         let place = crc32fast::hash(&[owner.cluster.as_bytes(), data.path().as_os_str().as_bytes()].concat());
         let name = format!("{cluster}-{}-{place:08x}.marker", owner.node);
-        Present::new(open_in_memory(directory, &name)?, boot)
+        let file = open_in_memory(directory, &name)?;
+        // No program can set the time of a file's last change of status.
+        let status = directory.join(name).symlink_metadata()?;
+        Present::new(file, boot, Some(Stamp { written: millis(status.ctime(), status.ctime_nsec()), ..Stamp::now() }))
     }
 
-    fn new(file: Box<dyn File>, boot: String) -> io::Result<Present> {
+    fn new(file: Box<dyn File>, boot: String, as_found: Option<Stamp>) -> io::Result<Present> {
         // Allocate the file's single page now. A full tmpfs then means running without a marker, instead of a fatal
         // error at a later flush.
         if file.size()? == 0 {
             file.write_at(0, &MAGIC[..1])?;
         }
-        Ok(Present { file, boot })
+        Ok(Present { file, boot, as_found })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A marker that was written just now, as a start would find it after the wall clock had been set `step_ms` ahead.
+    fn found_after(step_ms: i64) -> FreshnessMarker {
+        let (tmpfs, now) = (MemDisk::new(), Stamp::now());
+        let marker_at = |as_found| {
+            let file = tmpfs.edit("marker").or_else(|_| tmpfs.create("marker")).unwrap();
+            FreshnessMarker::of(Present::new(file, String::new(), Some(as_found)))
+        };
+        marker_at(now).update(MarkerRecord { run: 1, end: 2 }).unwrap();
+        marker_at(Stamp { booted: now.booted + step_ms, ..now })
+    }
+
+    #[test]
+    fn a_machine_that_has_missed_some_uptime_may_have_been_rolled_back() {
+        assert!(!found_after(0).may_be_rolled_back());
+        assert!(found_after(60_000).may_be_rolled_back());
+        assert!(found_after(60_000).read().is_some(), "it can still show a loss");
     }
 }

@@ -49,7 +49,10 @@ pub fn open(
     let lock = disk.lock()?.ok_or(Error::Locked)?;
     marker.refuse_newer()?;
     let mut scan = Scan::take(&*disk, Some(owner))?;
-    let verdict = Verdict::reach(&scan, marker.read());
+    let verdict = match Verdict::reach(&scan, marker.read()) {
+        Verdict::Current if marker.may_be_rolled_back() => Verdict::Unconfirmed,
+        verdict => verdict,
+    };
     let mut rng = Rng::with_seed(entropy);
     let run = rng.u64(..);
     let mut owner_file = verdict.to_owner_file(&scan, owner, &marker, run, &mut rng);
@@ -68,8 +71,9 @@ pub fn open(
     marker.update(head.marker_record())?;
 
     let preallocated = Preallocated::new(owner.clone(), rng, head.segment.number + 1);
-    let log = Log::new(reserve, lock, marker, options, head, closed, preallocated);
-    Ok((log, Recovered { incarnation: owner_file.incarnation, loss: owner_file.loss, finding, is_warning, disk, scan }))
+    let OwnerFile { incarnation, loss, .. } = owner_file;
+    let log = Log::new(reserve, (lock, owner_file), marker, options, head, closed, preallocated);
+    Ok((log, Recovered { incarnation, loss, finding, is_warning, disk, scan }))
 }
 
 /// Whether a directory has never held a log. Only lists the directory.
@@ -93,7 +97,7 @@ enum Verdict {
     },
     /// The directory holds everything that was ever flushed.
     Current,
-    /// The directory verifies, but may be an old copy: the marker is missing or outdated.
+    /// The directory verifies, but may be an old copy: the marker is missing or outdated, or may be an old copy too.
     Unconfirmed,
     Lost(String),
 }

@@ -5,6 +5,9 @@
 //! verifies. The group then keeps its records, from its first record to the end of that record's chain. So a group
 //! always keeps a state that it really had at some time.
 //!
+//! An earlier chain may be of a copy of the directory that went another way, where the same positions hold other
+//! records. So a group's records are taken from a chain only if that chain's own catalog has them begin there too.
+//!
 //! Only one segment is in memory at a time, so each segment is read more than once.
 
 use std::collections::BTreeMap;
@@ -95,7 +98,7 @@ impl Scan {
             None if self.is_blank() => return,
             None => "the owner file is missing or damaged",
             Some(file) if file.repairing.is_some() => "an earlier repair was interrupted",
-            Some(file) if file.end > self.end.position => "the log is shorter than it was at the last start",
+            Some(file) if file.end > self.end.position => "the log is shorter than it was at the last start or stop",
             Some(_) => return,
         };
         self.damage.push(damage.to_owned());
@@ -118,11 +121,8 @@ impl Scan {
     /// Rebuilds the catalog from its last copy. A later chain has no copy of the catalog, so is unusable and counts as
     /// damage.
     fn rebuild_catalog(&mut self, disk: &dyn Disk, chains: &[Chain]) -> Result<()> {
-        let starts =
-            chains.iter().enumerate().flat_map(|(index, chain)| (0..chain.0.len()).map(move |span| (index, span)));
-        let catalog_from =
-            |(index, span): (usize, usize)| chains[index].catalog_from(span, disk).map(|it| Some(index).zip(it));
-        let latest = starts.rev().map(catalog_from).find_map(Result::transpose).transpose()?;
+        let catalog_of = |(index, chain): (usize, &Chain)| chain.last_catalog(disk).map(|it| Some(index).zip(it));
+        let latest = chains.iter().enumerate().rev().map(catalog_of).find_map(Result::transpose).transpose()?;
         let first_unread = latest.as_ref().map_or(0, |(index, _)| index + 1);
         if let Some(unread) = chains.get(first_unread) {
             self.damage.push(format!("the log is broken before a frame in {}", Name::Segment(unread.0[0].0)));
@@ -149,7 +149,11 @@ impl Scan {
             let begins_here = |(&group, stored): (&Group, &GroupCatalog)| {
                 Some((group, stored.first_record.filter(|&first| chain_at(first) == Some(index))?))
             };
-            let firsts = self.catalog.groups.iter().filter_map(begins_here).collect();
+            let mut firsts: BTreeMap<_, _> = self.catalog.groups.iter().filter_map(begins_here).collect();
+            if chains.len() > 1 && !firsts.is_empty() {
+                let own = chain.last_catalog(disk)?.unwrap_or_default();
+                firsts.retain(|group, _| own.leads_to(*group, &self.catalog.groups[group]));
+            }
             self.records.extend(chain.records(firsts, disk)?);
         }
         let mut incomplete = Vec::new();
@@ -178,6 +182,11 @@ fn chains(segments: &[Segment]) -> Vec<Chain> {
 impl Chain {
     fn positions(&self) -> Range<Position> {
         self.0[0].1.start.position..self.0[self.0.len() - 1].1.end.position
+    }
+
+    /// The catalog as of the chain's end, if the chain has a copy of the catalog.
+    fn last_catalog(&self, disk: &dyn Disk) -> Result<Option<Catalog>> {
+        (0..self.0.len()).rev().find_map(|span| self.catalog_from(span, disk).transpose()).transpose()
     }
 
     /// The catalog as of the chain's end, if the span at `start` begins with a copy of the catalog.

@@ -125,6 +125,30 @@ fn a_copy_that_ran_elsewhere_is_a_loss_to_the_marker_of_any_flush_that_it_missed
     }
 }
 
+/// The run on the old copy wrote nothing, so the right disk lacks nothing.
+#[test]
+#[should_panic(expected = "known issue: the right disk counts as damaged")]
+fn the_right_disk_is_no_loss_after_an_idle_start_on_an_old_copy() {
+    let mut fixture = started();
+    let old = fixture.disk.copy();
+    fixture.put();
+    let right = std::mem::replace(&mut fixture.disk, old);
+    assert_eq!(verdict(&mut fixture), LOST);
+    fixture.disk = right;
+    assert!(!verdict(&mut fixture).1, "known issue: the right disk counts as damaged");
+}
+
+/// The disk, the marker and the clocks all go back together, and a simulated marker has no clocks to betray that.
+#[test]
+#[should_panic(expected = "known issue: a snapshot passes for the present")]
+fn a_machine_that_is_rolled_back_with_its_clocks_is_a_new_incarnation() {
+    let mut fixture = started();
+    let snapshot = (fixture.disk.copy(), fixture.tmpfs.copy());
+    fixture.put();
+    (fixture.disk, fixture.tmpfs) = snapshot;
+    assert_ne!(verdict(&mut fixture), CURRENT, "known issue: a snapshot passes for the present");
+}
+
 #[test]
 fn only_lost_data_is_a_warning() {
     let mut fixture = Fixture::default();
@@ -158,6 +182,22 @@ fn a_blank_disk_is_no_known_loss_wherever_its_first_start_crashes() {
 }
 
 proptest! {
+    /// Two copies of a directory went different ways, and the files of one are copied over the other's.
+    #[test]
+    fn records_of_two_histories_are_never_spliced(scripts in [script(30), script(80), script(80)]) {
+        let [common, right, wrong] = scripts;
+        let mut fixture = Fixture::after(&common);
+        let fork = fixture.disk.copy();
+        fixture.run(&right).unwrap();
+        let right = std::mem::replace(&mut fixture.disk, fork);
+        fixture.run(&wrong).unwrap();
+        fixture.start().unwrap();
+        fixture.disk.crash();
+        right.files().into_iter().for_each(|(name, bytes)| fixture.disk.put_file(&name, bytes));
+        let state = replay(&fixture.open().unwrap());
+        prop_assert!(fixture.once_had(&state));
+    }
+
     /// A backup of a running node reads each file at a different time. It may also be restored over newer files.
     #[test]
     fn any_mixture_of_old_files_is_either_complete_or_a_known_loss(script in script(120), seed: u64, over: bool) {

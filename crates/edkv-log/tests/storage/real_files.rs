@@ -200,3 +200,22 @@ fn files_that_are_not_ours_are_left_alone() {
     assert_eq!(machine.start().unwrap().1.loss, None);
     assert!(machine.data().join("segment-notes.txt").exists());
 }
+
+#[test]
+fn a_marker_that_is_put_back_with_its_disk_vouches_for_nothing() {
+    let mut machine = Machine::with_a_checkpoint();
+    let (incarnation, snapshot) = (machine.start().unwrap().1.incarnation, machine.files());
+    let mut batch = Batch::new();
+    batch.record(5, |bytes| bytes.extend(b"synced since"));
+    machine.start().unwrap().0.write([&batch]).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    assert_eq!(machine.start().unwrap().1.incarnation, incarnation, "time alone changes nothing");
+
+    machine.files().into_keys().for_each(|path| fs::remove_file(path).unwrap());
+    snapshot.into_iter().for_each(|(path, bytes)| {
+        fs::write(&path, bytes).and_then(|()| fs::set_permissions(path, Permissions::from_mode(0o600))).unwrap();
+    });
+    let after = machine.start().unwrap().1.incarnation;
+    assert_ne!(after, incarnation);
+    assert_eq!(machine.start().unwrap().1.incarnation, after);
+}

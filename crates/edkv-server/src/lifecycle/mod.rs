@@ -13,11 +13,12 @@ mod startup;
 
 use edkv_cluster::Placement;
 use edkv_core::bootstrap::{self, Volume};
-use edkv_log::Log;
+use edkv_log::{Closer, Log, Recovered};
 use edkv_secure::PeerTls;
 use parking_lot::Mutex;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
@@ -44,11 +45,14 @@ use crate::threads::{self, EventLoop, Slice};
 
 /// Sizes the pool of workers: sending a put to one follower costs about a quarter as much as answering the put.
 const SENDS_PER_ANSWER: usize = 4;
+/// The pause before a start tries a full disk again. Each try reads the whole log.
+const FULL_DISK_PAUSE: Duration = Duration::from_secs(1);
 
 /// What the main thread keeps of a node that has started.
 struct Running {
     host: LocalHost,
     log: &'static LogQueue,
+    closer: Closer,
     reconciler: Reconciler,
     disk_failure: mpsc::Receiver<edkv_log::Error>,
 }
@@ -81,8 +85,12 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
             () = signalled() => return Ok(()),
         };
         let me = identify(&options, &placement).await?;
-        listeners.bind(&options, Some(&me.entry())).await?;
-        let Running { host, log, reconciler, mut disk_failure } = start(&options, me, placement, listeners)?;
+        let opened = tokio::select! {
+            opened = bind_and_open(&options, &me, &placement, &mut listeners) => opened?,
+            () = signalled() => return Ok(()),
+        };
+        let Running { host, log, closer, reconciler, mut disk_failure } =
+            start(&options, me, placement, listeners, opened)?;
         let watchdog = watchdog.and_then(|command| Watchdog::spawn(host, command));
         let (cluster, me) = (host.cluster, &host.cluster.me);
         tracing::info!(node = me.id, client = me.client, cluster = %cluster.placement().cluster_id, "started");
@@ -94,6 +102,7 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
             }
             let outcome = shutdown::stop(host, log).await;
             watchdog.into_iter().for_each(Watchdog::stop);
+            shutdown::close_log(closer);
             outcome
         };
         let mut unreadable = cluster.unreadable.subscribe();
@@ -106,12 +115,40 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
     })
 }
 
+/// Binds the ports, opens the data directory, and saves the placement, before anything that depends on it is done. If
+/// the disk is full, waits for room with the ports closed, so that nobody waits for this node.
+async fn bind_and_open(
+    options: &Options,
+    me: &edkv_cluster::Node,
+    placement: &Placement,
+    listeners: &mut Listeners,
+) -> Result<(Log, Recovered), Error> {
+    loop {
+        listeners.bind(options, Some(&me.entry())).await?;
+        let opened = Directories::of(options).open_log(&bootstrap::owner(placement, me.number)).and_then(|opened| {
+            match &opened.1 {
+                Recovered { is_warning: true, finding, .. } => tracing::warn!("{finding}"),
+                Recovered { finding, .. } => tracing::info!("{finding}"),
+            }
+            bootstrap::save_placement(&opened.0.reserve(), placement)?;
+            Ok(opened)
+        });
+        match opened {
+            Err(error) if error.is_disk_full() => tracing::warn!("the start waits for room on the disk: {error}"),
+            opened => return opened.map_err(|error| options.data_error(error.into())),
+        }
+        *listeners = Listeners::default();
+        tokio::time::sleep(FULL_DISK_PAUSE).await;
+    }
+}
+
 /// Recovers the replicas from the data directory, and starts every thread and background task.
 fn start(
     options: &Options,
     me: edkv_cluster::Node,
     placement: Placement,
     listeners: Listeners,
+    (log_files, recovered): (Log, Recovered),
 ) -> Result<Running, Error> {
     let (groups, sends) = (placement.groups().count(), options.threads.get() * (placement.copies() - 1));
     let workers = leak(Workers::new(sends.div_ceil(SENDS_PER_ANSWER).clamp(1, MAX_WORKERS), groups)?);
@@ -125,7 +162,7 @@ fn start(
 
     threads::spawn("memory".into(), Slice::BACKGROUND, || monitor_for_ever(memory))?;
     threads::spawn("garbage".into(), Slice::BACKGROUND, || memory.free_for_ever())?;
-    let (log_files, reconciler) = recover(host, memory, options)?;
+    let (reconciler, closer) = (recover(host, memory, options, &log_files, recovered)?, log_files.closer());
     let disk_failure = Storage { cluster, replicas, workers, log, disk, metrics }.start(log_files)?;
     let client_threads = EventLoop::start_many("client", options.threads.get(), Slice::URGENT)?;
     let (received, cores) = (leak(peer::ReceivedBytes::default()), options.cores);
@@ -149,7 +186,7 @@ fn start(
     tokio::spawn(peer::announce_addresses(host));
     tokio::spawn(plan_for_ever(host));
     tokio::spawn(await_catch_up(host));
-    Ok(Running { host, log, reconciler, disk_failure })
+    Ok(Running { host, log, closer, reconciler, disk_failure })
 }
 
 /// The threads run until the process exits, so the parts that they share are never freed.
@@ -157,19 +194,16 @@ fn leak<T>(part: T) -> &'static T {
     Box::leak(Box::new(part))
 }
 
-/// Opens the data directory, and rebuilds the node's replicas from it in parallel.
-fn recover(host: LocalHost, memory: &Memory, options: &Options) -> Result<(Log, Reconciler), Error> {
-    let opened =
-        Directories::of(options).open_log(&bootstrap::owner(&host.cluster.placement(), host.cluster.me.number));
-    let (log, recovered) = opened.map_err(|error| options.data_error(error.into()))?;
-    if recovered.is_warning {
-        tracing::warn!("{}", recovered.finding);
-    } else {
-        tracing::info!("{}", recovered.finding);
-    }
+/// Rebuilds the node's replicas from the data directory, in parallel.
+fn recover(
+    host: LocalHost,
+    memory: &Memory,
+    options: &Options,
+    log: &Log,
+    recovered: Recovered,
+) -> Result<Reconciler, Error> {
     let placement = host.cluster.placement();
-    let reconciler =
-        Reconciler::new(host, options.data.clone(), log.reserve(), &recovered).map_err(|e| Error::Disk(e.into()))?;
+    let reconciler = Reconciler::new(host, options.data.clone(), log.reserve(), &recovered);
     let waiting = Mutex::new(edkv_core::rebalance::groups_to_start(&host, &placement, &recovered).into_iter());
     let work = || -> Result<(), Error> {
         while let Some(group) = { waiting.lock().next() } {
@@ -182,5 +216,5 @@ fn recover(host: LocalHost, memory: &Memory, options: &Options) -> Result<(Log, 
             (0..memory.threads_for_replay().min(options.threads.get())).map(|_| scope.spawn(work)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })?;
-    Ok((log, reconciler))
+    Ok(reconciler)
 }

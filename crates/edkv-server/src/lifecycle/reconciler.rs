@@ -42,13 +42,11 @@ pub(crate) struct Reconciler {
 }
 
 impl Reconciler {
-    /// Saves the current placement, before anything that depends on it is done.
-    pub(crate) fn new(host: LocalHost, data: PathBuf, disk: Reserve, log: &Recovered) -> io::Result<Self> {
-        let placement = host.cluster.placement();
-        save_placement(&disk, &placement)?;
-        host.cluster.saved_version.store(placement.version, Ordering::Relaxed);
+    /// The current placement must have been saved.
+    pub(crate) fn new(host: LocalHost, data: PathBuf, disk: Reserve, log: &Recovered) -> Self {
+        host.cluster.saved_version.store(host.cluster.placement().version, Ordering::Relaxed);
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
-        Ok(Self { host, data, disk, boot })
+        Self { host, data, disk, boot }
     }
 
     /// Starts the replica of `group`, from whatever `log` holds for it.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use edkv_core::replica::{Shard, StopStatus};
 use edkv_core::stopping::Stopping;
+use edkv_log::Closer;
 use tokio::time::sleep;
 
 use super::error::Error;
@@ -12,6 +13,8 @@ use crate::clock;
 use crate::state::{LocalHost, LogQueue};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A disk that hangs delays the exit by no more than this.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Transfers the leadership of every shard that has a successor, and ends the other terms without loss. Fails if any
 /// acknowledged write is not known to be durable.
@@ -34,6 +37,15 @@ pub(crate) async fn stop(host: LocalHost, log: &LogQueue) -> Result<(), Error> {
     match host.replicas.each_shard(report_unconfirmed).sum() {
         0 => Ok(()),
         writes => Err(Error::Unconfirmed(writes)),
+    }
+}
+
+/// Records where the log ends. This blocks, and the node must then exit, since the log takes no more writes.
+pub(crate) fn close_log(closer: Closer) {
+    let (report, outcome) = std::sync::mpsc::channel();
+    let spawned = std::thread::Builder::new().spawn(move || report.send(closer.close()));
+    if let Err(error) = spawned.and_then(|_| outcome.recv_timeout(CLOSE_TIMEOUT).map_err(std::io::Error::other)?) {
+        tracing::warn!("the end of the log was not recorded: {error}");
     }
 }
 

@@ -8,7 +8,7 @@ use edkv_lab::{Cluster, DiskFile, Flushes, Node, Options, wait_for};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
-use crate::support::{Records, Router, led_by_a0, ok, receipt, single, start, wait_until};
+use crate::support::{Records, Router, led_by_a0, ok, receipt, single, small, start, wait_until};
 
 const MIB: u64 = 1 << 20;
 const SMALL_DISK: u64 = 64 * MIB;
@@ -203,4 +203,25 @@ fn snapshots_that_do_not_fit_are_given_up_and_arrive_once_they_do() -> Result<()
     cluster.check_none_exited()?;
     cluster.node("a0").kill();
     router.check(&large(0..300))
+}
+
+#[test]
+fn a_node_that_starts_on_a_full_disk_waits_for_room() -> Result<()> {
+    let cluster = start(small())?;
+    let (node, records) = (cluster.node("c0"), Records::small(0..100));
+    Router::new(&cluster).save(&records)?;
+    for is_told_to_stop in [true, false] {
+        node.kill();
+        node.set_disk_size(64 << 20, 64 << 20)?;
+        let logged = node.log().len();
+        node.start()?;
+        wait_until("c0 to wait or exit", || Ok(node.pid().is_none() || node.log()[logged..].contains("for room")))?;
+        cluster.check_none_exited()?;
+        if is_told_to_stop {
+            node.stop()?;
+        }
+    }
+    node.set_disk_size(1 << 30, 0)?;
+    cluster.wait_ready()?;
+    Router::new(&cluster).check(&records)
 }

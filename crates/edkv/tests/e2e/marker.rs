@@ -1,13 +1,13 @@
 //! A node's use of its runtime directory, and the permissions of the node's files.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::Node;
+use edkv_lab::{DiskFile, Node};
 
-use crate::support::{Records, Router, receipt, single, small, start};
+use crate::support::{Records, Router, receipt, single, small, start, wait_until};
 
 /// Gives a stopped node the runtime directory of its other host.
 fn change_host(node: &Node) -> Result<()> {
@@ -87,4 +87,27 @@ fn data_marker_and_backups_are_private_to_their_owner() -> Result<()> {
     assert!(cluster.tool(&["backup", &backup.to_string_lossy()])?.output()?.status.success());
     node.stop()?;
     [node.data_dir(), node.runtime_dir(), backup].iter().try_for_each(|path| check_private(path))
+}
+
+/// A reboot takes the marker, and a tail of zeros then looks like a write that was never made.
+#[test]
+fn damage_to_the_end_of_a_log_is_a_known_loss_after_a_clean_stop_and_a_reboot() -> Result<()> {
+    let cluster = start(single())?;
+    let node = cluster.node("a0");
+    let log_bytes = || -> Result<_> {
+        let last = node.files(DiskFile::Log)?.into_iter().max().context("there is no segment")?;
+        Ok((last.metadata()?.len(), last))
+    };
+    let (before, _) = log_bytes()?;
+    Router::new(&cluster).save(&Records::small(0..10))?;
+    node.stop()?;
+    node.delete_marker()?;
+    let (after, segment) = log_bytes()?;
+    fs::File::options().write(true).open(segment)?.write_all_at(&vec![0; (after - before) as usize], before)?;
+
+    let logged = node.log().len();
+    node.start()?;
+    wait_until("a verdict on the disk", || Ok(node.log()[logged..].contains("the data directory")))?;
+    assert!(warns_of(node, "has lost data"), "{}", node.log());
+    Ok(())
 }
