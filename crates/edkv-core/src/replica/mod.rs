@@ -185,6 +185,8 @@ pub struct Shard {
     roll_call: RollCall,
     /// While set, another history has replaced this replica's, and the replica stores and sends nothing.
     is_superseded: bool,
+    /// Whether a superseded replica's store includes the uncommitted tail. Effects must not be applied twice.
+    is_tail_applied: bool,
     /// Set if a leader has sent a change that only a newer build can read. The replica then stores and sends nothing.
     unreadable: Option<DecodeError>,
     /// Clients may write only what this version has. The host sets it before the replica serves.

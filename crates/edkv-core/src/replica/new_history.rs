@@ -71,11 +71,13 @@ impl Shard {
     }
 
     /// A snapshot of all the replica's data, durable or not, if the replica has a history. The replica is halted
-    /// afterwards.
+    /// afterwards. A host that fails to save the data may ask again.
     pub fn orphaned_data(&mut self) -> Option<Export> {
         let (history, last) = (self.replica.committed_meta().history()?, self.replica.last());
         self.is_superseded = true;
-        self.keep_tail();
+        if !std::mem::replace(&mut self.is_tail_applied, true) {
+            self.keep_tail();
+        }
         let as_of = self.for_client(ed_raft::Receipt { history, epoch: last.term, index: last.index });
         Some(Export { as_of, keys: self.store.snapshot().keys_only() })
     }
@@ -91,6 +93,7 @@ impl Shard {
         let old_keys = std::mem::replace(&mut self.store, Store::new(self.rng.u64(..)));
         self.output.garbage.push(Box::new((old_keys, self.incoming.take(), std::mem::take(&mut self.outgoing))));
         (self.instance, self.last_write, self.is_superseded) = (self.rng.u64(..), Default::default(), false);
+        self.is_tail_applied = false;
         self.reset_leader_transfer();
         self.review_roll_call();
         self.output.log.push(LogEntry::Forget);

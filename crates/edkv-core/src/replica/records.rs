@@ -245,6 +245,7 @@ impl Shard {
             search: HistorySearch::default(),
             roll_call: Default::default(),
             is_superseded: false,
+            is_tail_applied: false,
             unreadable: None,
             cluster_version: Versions::OF_BUILD.newest,
             paused: None,

@@ -2,6 +2,7 @@
 
 use ed_raft::{HistoryId, Refusal, Term};
 use edkv_core::replica::StepError;
+use edkv_wire::resp::Writer;
 
 use crate::group::Group;
 
@@ -182,4 +183,27 @@ fn the_messages_of_a_history_that_does_not_serve_yet_carry_reports() {
     group.reconnect(&[0, 3]);
     assert!(group.shards[3].is_recovering());
     assert!(group.shards[0].shortages(group.now).any(|(from, _, age)| from.0 == 3 && age.as_millis() < 100));
+}
+
+/// The host asks again if it could not save the keys, as on a full disk.
+#[test]
+fn a_superseded_replica_gives_the_same_keys_each_time_it_is_asked() {
+    let mut group = Group::new();
+    group.set(0, b"open", b"the only copy").unwrap();
+    group.wait();
+    group.cut_off.insert(0);
+    let (rename, args) = (edkv_store::lookup(b"rename").unwrap(), [&b"rename"[..], b"open", b"paid"]);
+    let shard = &mut group.shards[0];
+    shard.execute(group.now, &mut Writer::default(), |keys, out| keys.run(rename, &args, out)).unwrap();
+    group.wait();
+    group.fence(&[0], 100);
+    assert_eq!(group.shards[0].begin_restore(group.now, Term(100)), Err(StepError::Busy));
+
+    for attempt in 0..3 {
+        let (mut keys, mut chunk) = (group.shards[0].orphaned_data().unwrap().keys, Vec::new());
+        keys.next_chunk(&mut chunk);
+        let text = String::from_utf8_lossy(&chunk);
+        assert!(text.contains("paid") && text.contains("the only copy"), "attempt {attempt} gives {text:?}");
+        group.wait();
+    }
 }
