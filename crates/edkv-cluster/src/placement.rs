@@ -180,6 +180,12 @@ impl Placement {
         Some(&self.nodes[position])
     }
 
+    /// The id of the node with this number, even if the node has been removed.
+    pub fn id_of(&self, number: u32) -> Option<&str> {
+        let removed = || self.removed.iter().find(|node| node.number == number).map(|node| node.id.as_str());
+        self.node(number).map(|node| node.id.as_str()).or_else(removed)
+    }
+
     /// The node with this id.
     pub fn node_named(&self, id: &str) -> Option<&Node> {
         self.nodes.iter().find(|node| node.id == id)

@@ -173,7 +173,8 @@ pub struct ReplicaStatus {
     pub verified: bool,
     /// Whether the replica's disk is known to have lost data that may not have been restored yet.
     pub has_lost_data: bool,
-    /// The ids of the voters, in the replica's view of the membership.
+    /// The ids of the voters, in the replica's view of the membership. A node that the placement has never listed
+    /// appears as `#` and its number.
     pub voters: Vec<String>,
     /// The history id, as in a receipt, once the replica knows of a commit.
     pub history: Option<String>,

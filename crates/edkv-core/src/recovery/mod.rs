@@ -160,7 +160,7 @@ impl Step {
 }
 
 fn describe(host: &impl Host, placement: &Placement, known: u64, saved: u64) -> Description {
-    let name_of = |id: NodeId| placement.node(id.0).map(|node| node.id.clone());
+    let name_of = |id: NodeId| placement.id_of(id.0).map(str::to_owned);
     let groups = || placement.groups().map(|(group, _)| group);
     Description {
         version: placement.version,

@@ -11,6 +11,8 @@ impl Shard {
         let (replica, committed_meta) = (&self.replica, self.replica.committed_meta());
         let tail = replica.tail(now.time).unwrap_or_default();
         let lag_of = |member: &Member| replica.lag(member.id).and_then(|lag| Some((name_of(member.id)?, lag)));
+        // A voter counts towards the quorum even if the placement has forgotten it.
+        let name_or_number = |member: &Member| name_of(member.id).unwrap_or_else(|| format!("#{}", member.id.0));
         ReplicaStatus {
             shard: self.number,
             role: match replica.role() {
@@ -24,7 +26,7 @@ impl Shard {
             serving: self.is_serving(now),
             verified: replica.is_verified(),
             has_lost_data: replica.disk_state().status.has_lost_data(),
-            voters: replica.membership().voters().filter_map(|member| name_of(member.id)).collect(),
+            voters: replica.membership().voters().map(name_or_number).collect(),
             history: committed_meta.history().map(|history| format!("{:016x}", history.0)),
             recovery_generation: committed_meta.recovery_generation().map(|term| term.0),
             fence_generation: self.fence.generation.0,

@@ -1,6 +1,7 @@
 //! What a fence forbids, which of two histories survives, and when a new history may serve.
 
 use ed_raft::{HistoryId, Refusal, Term};
+use edkv_core::recovery::QuorumStatus;
 use edkv_core::replica::StepError;
 use edkv_wire::resp::Writer;
 
@@ -206,4 +207,12 @@ fn a_superseded_replica_gives_the_same_keys_each_time_it_is_asked() {
         assert!(text.contains("paid") && text.contains("the only copy"), "attempt {attempt} gives {text:?}");
         group.wait();
     }
+}
+
+/// The replica was down while both its peers were replaced, or the placement was recovered from before they were added.
+#[test]
+fn a_replica_is_no_quorum_just_because_the_placement_has_forgotten_its_peers() {
+    let group = Group::leaderless(&[0, 1, 2], &[]);
+    let status = group.shards[2].status(group.now, |id| (id.0 == 2).then(|| "c0".to_owned()));
+    assert_eq!(QuorumStatus::of(&[("c0", &status)]), QuorumStatus::Waiting(vec!["#0".into(), "#1".into()]));
 }

@@ -38,7 +38,7 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
     let read = || edkv_log::read(Arc::new(RealDisk::existing(data)?));
     let (files, log) = read().map_err(|error: edkv_log::Error| Error::Open(data.to_owned(), error.into()))?;
     let cluster_meta = load_placement(&RealDisk::existing(data)?)?;
-    let name_of = |id: NodeId| Some(cluster_meta.as_ref()?.node(id.0)?.id.clone());
+    let name_of = |id: NodeId| cluster_meta.as_ref()?.id_of(id.0).map(str::to_owned);
     let node = files.owner.as_ref().map(|owner| NodeId(owner.node));
     let export_to = match export_to.map(|directory| (directory, &cluster_meta)) {
         Some((directory, Some(cluster_meta))) => Some((directory, cluster_meta)),

@@ -51,7 +51,7 @@ impl StatusReporter {
 
     pub(crate) fn status(&self) -> NodeStatus {
         let (placement, disk_problem) = (self.host.cluster.placement(), self.disk_problem());
-        let name_of = |id: NodeId| placement.node(id.0).map(|node| node.id.clone());
+        let name_of = |id: NodeId| placement.id_of(id.0).map(str::to_owned);
         let describe = |shard: &mut Shard| {
             let status = shard.status(clock::now(), name_of);
             ReplicaStatus { problem: disk_problem.map(str::to_owned).or(status.problem), ..status }

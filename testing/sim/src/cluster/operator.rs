@@ -105,7 +105,7 @@ impl Cluster {
     pub(super) fn statuses(&self, group: u32) -> Vec<(&str, ReplicaStatus)> {
         let describe = |(id, node): (usize, &super::Node)| {
             let placement = node.placement();
-            let name_of = |it: ed_raft::NodeId| placement.node(it.0).map(|node| node.id.clone());
+            let name_of = |it: ed_raft::NodeId| placement.id_of(it.0).map(str::to_owned);
             Some((self.machines[id].name.as_str(), node.with_shard(group, |it| it.status(node.now(), name_of))?))
         };
         self.awake().filter_map(describe).collect()
