@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ed_raft::{HistoryId, Term};
 use edkv_cluster::{Node, Placement};
+use edkv_wire::status::ReplicaStatus;
 
 use super::quorum_status::recency;
 use super::view::View;
@@ -138,35 +139,36 @@ impl<E: Environment> Command<E> {
         let groups: BTreeSet<u32> = (0..=self.meta_group()).filter(is_meant).filter(has_pending).collect();
         self.pending.clone_from(&groups);
 
-        let lift = |view: &View, group| {
-            let generation = view.fence_generation(group);
-            view.nodes_of(group).into_iter().map(move |node| (node, (group, generation, Step::LiftFence)))
+        // The lifts erase what the replicas know of the recoveries.
+        let before = self.view.clone();
+        let lift = |group| {
+            let generation = before.fence_generation(group);
+            before.nodes_of(group).into_iter().map(move |node| (node, (group, generation, Step::LiftFence)))
         };
         // If a history begins before its replica's fence is lifted, the second poll shows that.
-        let cancellable = groups.iter().filter(|&&group| !self.has_begun(group));
-        let outcomes = self.take_steps(cancellable.flat_map(|&group| lift(&self.view, group)).collect()).await;
+        let is_cancellable = |&group: &u32| before.leader(group).is_some() || !has_begun(&before, &before, group);
+        let outcomes = self.take_steps(groups.iter().copied().filter(is_cancellable).flat_map(lift).collect()).await;
         self.poll_nodes().await?;
         let mut first_problem = None;
         for &group in &groups {
             let (mut lifted, needed) = (succeeded(&outcomes, group), self.view.needed(group));
-            lifted.retain(|&node| self.view.replicas(group).any(|(number, it)| number == node && !it.fenced));
+            lifted.retain(|&node| self.view.replica(group, node).is_some_and(|it| !it.fenced));
+            if self.view.placement.group(group).holders().any(|node| !lifted.contains(&node)) {
+                // A node that has lost its fence with its disk may have helped a silent node's new history to serve.
+                let generation = before.fence_generation(group).0;
+                let may_have_forgotten = |it: &ReplicaStatus| it.has_lost_data && it.fence_generation < generation;
+                lifted.retain(|&node| before.replica(group, node).is_some_and(|it| !may_have_forgotten(it)));
+            }
             let found = self.view.holders_among(group, &lifted);
-            if self.has_begun(group)
-                || self.view.leader(group).is_some_and(|it| it.recovery_generation == Some(it.fence_generation))
-            {
+            if has_begun(&before, &before, group) || has_begun(&before, &self.view, group) {
                 first_problem.get_or_insert(Problem::TooLateToCancel(group));
             } else if found < needed {
-                first_problem.get_or_insert(Problem::TooFewNodes { group, needed, found });
+                first_problem.get_or_insert(Problem::TooFewToCancel(group));
             } else {
                 self.pending.remove(&group);
             }
         }
         first_problem.map_or(Ok(groups), Err)
-    }
-
-    /// Whether a recovery's history has begun, and no other history has a leader that will supersede it.
-    fn has_begun(&self, group: u32) -> bool {
-        self.view.leader(group).is_none() && self.view.replicas(group).any(|(_, replica)| replica.recovering)
     }
 
     fn meta_group(&self) -> u32 {
@@ -452,12 +454,22 @@ impl Attempt<'_> {
     }
 }
 
+/// Whether `view` shows that a recovery which was pending `before` can no longer be cancelled. Either its history, or a
+/// later one, has its voters and so may have served. Or a history has begun, and no leader will supersede it.
+fn has_begun(before: &View, view: &View, group: u32) -> bool {
+    let earliest = before.replicas(group).filter(|(_, it)| is_pending(it)).map(|(_, it)| it.fence_generation).min();
+    view.replicas(group).any(|(_, replica)| match replica.recovering {
+        true => view.leader(group).is_none(),
+        false => earliest.is_some_and(|earliest| replica.recovery_generation >= Some(earliest)),
+    })
+}
+
 /// The nodes that accepted the step for `group`.
 fn succeeded(outcomes: &Outcomes, group: u32) -> BTreeSet<u32> {
     let of_group = outcomes.iter().filter(|&(&(_, of), &outcome)| of == group && outcome == Some(Ok(())));
     of_group.map(|(&(node, _), _)| node).collect()
 }
 
-fn holds(replica: &edkv_wire::status::ReplicaStatus, HistoryId(history): HistoryId) -> bool {
+fn holds(replica: &ReplicaStatus, HistoryId(history): HistoryId) -> bool {
     replica.history == Some(format!("{history:016x}"))
 }

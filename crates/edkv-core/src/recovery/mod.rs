@@ -13,6 +13,8 @@
 mod command;
 mod plan;
 mod quorum_status;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use ed_raft::{HistoryId, NodeId, Term};

@@ -82,6 +82,8 @@ pub enum Problem {
     NotServing(u32),
     /// The group's new history has begun, so the recovery can only be finished.
     TooLateToCancel(u32),
+    /// Too few of the group's nodes can vouch that its new history has never served.
+    TooFewToCancel(u32),
 }
 
 impl Planned {

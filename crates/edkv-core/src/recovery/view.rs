@@ -10,6 +10,7 @@ use super::quorum_status::recency;
 use super::{Description, QuorumStatus};
 use crate::bootstrap::Stage;
 
+#[derive(Clone)]
 pub(super) struct View {
     /// The latest placement that any node had.
     pub(super) placement: Placement,
@@ -26,6 +27,10 @@ impl View {
             let place = node.replicas.binary_search_by_key(&group, |replica| replica.shard).ok()?;
             Some((number, &node.replicas[place]))
         })
+    }
+
+    pub(super) fn replica(&self, group: u32, node: u32) -> Option<&ReplicaStatus> {
+        self.replicas(group).find(|&(number, _)| number == node).map(|(_, replica)| replica)
     }
 
     pub(super) fn has_answered(&self, node: u32) -> bool {

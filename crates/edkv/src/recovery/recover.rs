@@ -351,6 +351,11 @@ fn describe_problem(problem: &Problem, meta_group: u32) -> String {
         Problem::Step(group, node, None) => format!("{node} did not answer about {}", name(group)),
         Problem::Step(group, node, Some(why)) => format!("{node} refused a step for {}: {why}", name(group)),
         Problem::NotServing(group) => format!("{} is not on enough of its nodes yet", name(group)),
+        Problem::TooFewToCancel(group) => format!(
+            "too few nodes of {} can vouch that its new history has never served. Start its other nodes, with their \
+             disks if you can, and see what `edkv status` says then",
+            name(group)
+        ),
         Problem::TooLateToCancel(group) => {
             format!("the new history of {} has begun, so its recovery can only be finished", name(group))
         }

@@ -1,0 +1,140 @@
+//! What the command decides, given what the nodes say. The nodes here only keep their fences. `edkv-sim cluster` runs the
+//! command against real replicas.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use edkv_cluster::{ClusterFile, Node, Placement};
+use edkv_wire::status::ReplicaStatus;
+
+use super::{Answer, Body, Chunks, Command, Description, Environment, Options, Planned, Problem, Reply, Request, Step};
+use crate::bootstrap::{self, Stage};
+
+/// A cluster of one shard. The shard and the meta group are on a0, b0 and c0.
+struct Nodes {
+    placement: Placement,
+    /// The replicas of the nodes that answer.
+    running: BTreeMap<&'static str, Vec<ReplicaStatus>>,
+    elapsed: Duration,
+    /// The plan that the operator was shown, and declined.
+    shown: Vec<Planned>,
+}
+
+impl Nodes {
+    /// `shard` has the nodes that answer, and their replicas of the shard. The first of them serves the meta group.
+    fn new<const N: usize>(others: &[&str], shard: [(&'static str, ReplicaStatus); N]) -> Self {
+        let node =
+            |id: &&str| format!("[[node]]\nid = '{id}'\nzone = '{}'\nclient = '{id}:1'\npeer = '{id}:2'\n", &id[..1]);
+        let nodes: String = ["a0", "b0", "c0"].iter().chain(others).map(node).collect();
+        let file: ClusterFile = format!("name = 'test'\nshards = 1\nreplicas = 3\n{nodes}").parse().unwrap();
+        let mut placement = Placement::initial(&file);
+        let holders = ["a0", "b0", "c0"].map(|id| placement.node_named(id).unwrap().number).to_vec();
+        (placement.shards[0].replicas, placement.meta_group.replicas) = (holders.clone(), holders);
+        let mut meta_group = Some(ReplicaStatus { shard: 1, serving: true, ..replica(None, 1) });
+        let running = shard.map(|(id, replica)| (id, [replica].into_iter().chain(meta_group.take()).collect()));
+        Self { placement, running: running.into(), elapsed: Duration::ZERO, shown: Vec::new() }
+    }
+
+    fn command(&mut self, options: Options) -> Command<&mut Self> {
+        let placement = self.placement.clone();
+        Command::new(self, placement, options, Duration::from_secs(1), Duration::from_secs(1))
+    }
+
+    fn cancel(&mut self) -> Result<(), Problem> {
+        finish(self.command(Options::default()).cancel()).map(drop).map_err(|failure| failure.problem)
+    }
+}
+
+impl Environment for &mut Nodes {
+    async fn call(&mut self, requests: Vec<(Node, Request)>) -> Vec<Option<Reply>> {
+        let version = self.placement.version;
+        let answer = |(node, request): (Node, Request)| {
+            let replicas = self.running.get_mut(node.id.as_str())?;
+            let Body::Steps(steps) = request.body else {
+                let (replicas, epochs) = (replicas.clone(), Vec::new());
+                let description = Description { version, placement: None, replicas, epochs, saved: version };
+                return Some(Reply(Answer::Description(description)));
+            };
+            for (group, generation, step) in &steps {
+                assert!(matches!(step, Step::LiftFence), "the operator agreed to nothing");
+                let replica = &mut replicas[*group as usize];
+                (replica.fenced, replica.fence_generation) = (false, generation.0);
+            }
+            Some(Reply(Answer::Steps(vec![Ok(()); steps.len()])))
+        };
+        requests.into_iter().map(answer).collect()
+    }
+
+    async fn call_newcomers(&mut self, requests: Vec<(Node, bootstrap::Request)>) -> Vec<Option<Stage>> {
+        vec![None; requests.len()]
+    }
+
+    async fn pause(&mut self, span: Duration) {
+        self.elapsed += span;
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.elapsed
+    }
+
+    fn entropy(&mut self) -> u64 {
+        1
+    }
+
+    async fn confirm(&mut self, _: &Placement, plan: &[Planned]) -> bool {
+        self.shown = plan.to_vec();
+        false
+    }
+
+    fn backup(&mut self, _: u32) -> Result<Chunks, String> {
+        Err("there is none".into())
+    }
+}
+
+fn finish<T>(run: impl Future<Output = T>) -> T {
+    let Poll::Ready(outcome) = pin!(run).poll(&mut Context::from_waker(Waker::noop())) else { panic!("nothing waits") };
+    outcome
+}
+
+/// A leaderless replica of the history that began in `generation`, or at the init.
+fn replica(generation: Option<u64>, last_term: u64) -> ReplicaStatus {
+    ReplicaStatus {
+        history: Some(format!("{:016x}", generation.unwrap_or(0))),
+        recovery_generation: generation,
+        fence_generation: generation.unwrap_or(0),
+        voters: ["a0", "b0", "c0"].map(str::to_owned).to_vec(),
+        term: last_term,
+        last_term,
+        last_index: 10,
+        ..ReplicaStatus::default()
+    }
+}
+
+fn empty() -> ReplicaStatus {
+    ReplicaStatus { has_lost_data: true, ..ReplicaStatus::default() }
+}
+
+fn fenced(replica: ReplicaStatus, fence_generation: u64) -> ReplicaStatus {
+    ReplicaStatus { fenced: true, fence_generation, ..replica }
+}
+
+#[test]
+fn a_recovery_cannot_be_cancelled_while_its_history_is_between_leaders() {
+    let mut nodes = Nodes::new(&[], [("a0", fenced(replica(None, 2), 5)), ("c0", replica(Some(5), 6))]);
+    assert_eq!(nodes.cancel(), Err(Problem::TooLateToCancel(0)));
+    assert!(nodes.running["a0"][0].fenced);
+
+    // The next recovery of that history has not begun.
+    let mut nodes = Nodes::new(&[], [("a0", fenced(empty(), 7)), ("c0", fenced(replica(Some(5), 6), 7))]);
+    assert_eq!(nodes.cancel(), Ok(()));
+}
+
+/// b0 and c0 may have served the new history before c0 lost its disk.
+#[test]
+fn a_node_that_has_lost_its_disk_does_not_vouch_for_a_cancellation() {
+    let (a0, c0) = (("a0", fenced(replica(None, 2), 5)), ("c0", empty()));
+    assert_eq!(Nodes::new(&[], [a0.clone(), c0.clone()]).cancel(), Err(Problem::TooFewToCancel(0)));
+    assert_eq!(Nodes::new(&[], [a0, ("b0", empty()), c0]).cancel(), Ok(()));
+}
