@@ -277,7 +277,7 @@ impl<E: Environment> Command<E> {
             let was_finishing = planned.source == Source::Replica && planned.best.iter().any(|(_, it)| it.recovering);
             if !self.view.quorum_status(group).is_stuck() && was_finishing {
                 continue;
-            } else if !self.view.quorum_status(group).is_stuck() || self.view.best_recency(group) != planned.recency() {
+            } else if !self.view.quorum_status(group).is_stuck() || !planned.is_as_shown(&self.view) {
                 return Err(Problem::Changed(group));
             }
             let (generation, history) = (self.view.next_generation(group), HistoryId(self.environment.entropy()));
@@ -444,13 +444,12 @@ impl Attempt<'_> {
         let fenced = view.replicas(group).filter(|(node, _)| self.fenced.contains(node));
         let chosen = match self.planned.source {
             Source::Replica => fenced
-                .filter(|(_, replica)| recency(replica) == self.planned.recency())
+                .filter(|(_, replica)| self.planned.is_best(replica))
                 .max_by_key(|&(node, replica)| (is_member(node), replica.is_home)),
             // Prefer the replica with the least data to set aside.
             _ => fenced.min_by_key(|&(node, replica)| (!is_member(node), recency(replica), !replica.is_home)),
         };
-        let is_as_shown = view.best_recency(group) == self.planned.recency();
-        chosen.filter(|_| is_as_shown).map(|(node, _)| node).ok_or(Problem::Changed(group))
+        chosen.filter(|_| self.planned.is_as_shown(view)).map(|(node, _)| node).ok_or(Problem::Changed(group))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The recovery plan: which groups to recover, from which source, and what the operator must be told may be lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use edkv_wire::status::ReplicaStatus;
 
@@ -15,12 +15,14 @@ pub struct Options {
     pub shards: BTreeSet<u32>,
     /// The source for the named shards. If `shards` is empty, it applies only to shards with no surviving copy.
     pub source: Source,
+    /// If nothing shows which of a shard's histories is the latest, the first of these nodes to hold one decides.
+    pub prefer: Vec<String>,
 }
 
 /// Where a new history's keys come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Source {
-    /// The replica with the most recent log.
+    /// The replica with the most recent log of the latest history.
     #[default]
     Replica,
     /// The operator's backup.
@@ -36,10 +38,12 @@ pub struct Planned {
     pub group: u32,
     /// Where the keys come from. All other data is lost.
     pub source: Source,
-    /// The replica with the most recent log, and its node's id. `None` if every replica is empty.
+    /// The replica with the most recent log of the latest history, and its node's id. `None` if every replica is empty.
     pub best: Option<(String, ReplicaStatus)>,
     /// The nodes that may have held later writes, each with the reason.
     pub doubts: Vec<(String, &'static str)>,
+    /// The highest [`recency`] of each history.
+    ends: BTreeMap<Option<String>, (u64, u64)>,
 }
 
 /// Why a recovery, or its cancellation, stopped.
@@ -66,6 +70,8 @@ pub enum Problem {
     },
     /// These shards have no reachable copy, and the operator gave no other source.
     NoCopy(Vec<u32>),
+    /// Nothing shows which of this shard's histories is the latest. Holds the best replica of each, with its node's id.
+    RivalHistories(u32, Vec<(String, ReplicaStatus)>),
     /// The operator gave a source but named no shard, and every shard has a copy.
     SourceUnused,
     /// The backup cannot be read, or lacks a shard.
@@ -87,8 +93,19 @@ pub enum Problem {
 }
 
 impl Planned {
-    pub(super) fn recency(&self) -> (u64, u64) {
-        self.best.as_ref().map(|(_, replica)| recency(replica)).unwrap_or_default()
+    /// Whether `replica` has the log that the operator was shown.
+    pub(super) fn is_best(&self, replica: &ReplicaStatus) -> bool {
+        match &self.best {
+            Some((_, best)) => best.history == replica.history && recency(best) == recency(replica),
+            None => replica.history.is_none(),
+        }
+    }
+
+    /// Whether the log that the operator was shown is still there, and no history has appeared or grown.
+    pub(super) fn is_as_shown(&self, view: &View) -> bool {
+        let bests = view.best_of_each_history(self.group);
+        (self.best.is_none() || bests.iter().any(|(_, it)| self.is_best(it)))
+            && bests.iter().all(|(_, it)| self.ends.get(&it.history).is_some_and(|&end| recency(it) <= end))
     }
 }
 
@@ -135,8 +152,8 @@ impl Options {
         if found < needed {
             return Err(Problem::TooFewNodes { group, needed, found });
         }
-        let copies = view.replicas(group).filter(|(_, replica)| replica.history.is_some());
-        let best = copies.max_by_key(|(_, replica)| (recency(replica), replica.commit_index, replica.is_home));
+        let bests = view.best_of_each_history(group);
+        let best = self.choose_history(view, group, &bests)?;
         let is_chosen = group != view.placement.meta_group_number() && (best.is_none() || self.shards.contains(&group));
 
         let doubt = |node: u32| match view.replicas(group).find(|&(number, _)| number == node) {
@@ -153,6 +170,44 @@ impl Options {
             source: if is_chosen { self.source } else { Source::Replica },
             best: best.map(|(node, replica)| (view.name(node).to_owned(), replica.clone())),
             doubts: holders.filter_map(|node| Some((node.id.clone(), doubt(node.number)?))).collect(),
+            ends: bests.iter().map(|(_, replica)| (replica.history.clone(), recency(replica))).collect(),
         })
     }
+
+    /// Chooses among `bests`, which has one replica of each history.
+    fn choose_history<'a>(
+        &self,
+        view: &View,
+        group: u32,
+        bests: &[(u32, &'a ReplicaStatus)],
+    ) -> Result<Option<(u32, &'a ReplicaStatus)>, Problem> {
+        let mut rivals = bests.to_vec();
+        rivals.retain(|(_, old)| !bests.iter().any(|(_, new)| has_replaced(new, old)));
+        let held_by = |id: &String| {
+            let held = view.replica(group, view.placement.node_named(id)?.number)?;
+            rivals.iter().copied().find(|(_, rival)| rival.history == held.history)
+        };
+        // Every node has the placement, and a backup replaces all the histories alike.
+        let is_indifferent = group == view.placement.meta_group_number()
+            || (self.source != Source::Replica && self.shards.contains(&group));
+        if rivals.len() <= 1 || is_indifferent {
+            return Ok(rivals.into_iter().max_by_key(|(_, replica)| replica.recovery_generation));
+        }
+        self.prefer.iter().find_map(held_by).map(Some).ok_or_else(|| {
+            let named = rivals.iter().map(|&(node, replica)| (view.name(node).to_owned(), replica.clone()));
+            Problem::RivalHistories(group, named.collect())
+        })
+    }
+}
+
+/// Whether the history of `new` is known to have replaced that of `old`. A later generation is not enough, because a
+/// recovery may be unaware of an earlier one whose nodes are down or have lost their disks.
+fn has_replaced(new: &ReplicaStatus, old: &ReplicaStatus) -> bool {
+    let Some(generation) = new.recovery_generation.filter(|&it| Some(it) > old.recovery_generation) else {
+        return false;
+    };
+    // The first history outlives a recovery only if that is cancelled before it has its voters, and then has a later
+    // term.
+    let has_ended_first = old.recovery_generation.is_none() && (!new.recovering || old.last_term < generation);
+    has_ended_first || (old.fenced && old.fence_generation == generation)
 }

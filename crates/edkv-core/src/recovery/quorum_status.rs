@@ -69,9 +69,9 @@ pub fn is_pending(replica: &ReplicaStatus) -> bool {
     replica.fenced || replica.recovering
 }
 
-/// A key that orders replicas by last term and index, as an election does. The order also holds across histories,
-/// because a new history begins in a later term than its source had seen. A history that has never served ranks at its
-/// start.
+/// A key that orders the replicas of one history by last term and index, as an election does. A replica that has never
+/// seen its history serve ranks at the history's start. Terms say nothing across histories: a recovery knows only the
+/// terms of the nodes that it reaches.
 pub(super) fn recency(replica: &ReplicaStatus) -> (u64, u64) {
     match replica.recovery_generation {
         Some(generation) if replica.recovering => (generation, 0),

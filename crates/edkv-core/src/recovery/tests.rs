@@ -42,6 +42,14 @@ impl Nodes {
         Command::new(self, placement, options, Duration::from_secs(1), Duration::from_secs(1))
     }
 
+    /// The node from which a recovery would take the shard.
+    fn source(&mut self, options: Options) -> Result<String, Problem> {
+        match finish(self.command(options).recover()).unwrap_err().problem {
+            Problem::NotConfirmed => Ok(self.shown.pop().unwrap().best.unwrap().0),
+            problem => Err(problem),
+        }
+    }
+
     fn cancel(&mut self) -> Result<(), Problem> {
         finish(self.command(Options::default()).cancel()).map(drop).map_err(|failure| failure.problem)
     }
@@ -137,4 +145,35 @@ fn a_node_that_has_lost_its_disk_does_not_vouch_for_a_cancellation() {
     let (a0, c0) = (("a0", fenced(replica(None, 2), 5)), ("c0", empty()));
     assert_eq!(Nodes::new(&[], [a0.clone(), c0.clone()]).cancel(), Err(Problem::TooFewToCancel(0)));
     assert_eq!(Nodes::new(&[], [a0, ("b0", empty()), c0]).cancel(), Ok(()));
+}
+
+/// The recovery did not reach a0, and so did not know of a0's terms.
+#[test]
+fn a_recovery_goes_on_from_the_history_that_replaced_the_first_whatever_their_terms() {
+    let mut nodes = Nodes::new(&[], [("a0", replica(None, 9)), ("c0", replica(Some(3), 4))]);
+    assert_eq!(nodes.source(Options::default()), Ok("c0".into()));
+}
+
+#[test]
+fn an_interrupted_recovery_is_finished_from_the_history_that_it_began() {
+    let begun = ReplicaStatus { recovering: true, ..replica(Some(7), 7) };
+    for old in [replica(None, 6), fenced(replica(Some(3), 6), 7)] {
+        let mut nodes = Nodes::new(&[], [("a0", old), ("c0", begun.clone())]);
+        assert_eq!(nodes.source(Options::default()), Ok("c0".into()));
+    }
+}
+
+#[test]
+fn the_operator_must_choose_between_histories_of_which_either_may_be_the_later() {
+    let begun = ReplicaStatus { recovering: true, ..replica(Some(7), 7) };
+    let pairs =
+        [(replica(Some(3), 4), replica(Some(7), 8)), (replica(Some(3), 4), begun.clone()), (replica(None, 9), begun)];
+    for (a0, c0) in pairs {
+        let mut nodes = Nodes::new(&[], [("a0", a0), ("c0", c0)]);
+        assert!(matches!(nodes.source(Options::default()), Err(Problem::RivalHistories(0, _))));
+        for node in ["a0", "c0"] {
+            let options = Options { prefer: vec!["b0".into(), node.into()], ..Options::default() };
+            assert_eq!(nodes.source(options), Ok(node.into()));
+        }
+    }
 }

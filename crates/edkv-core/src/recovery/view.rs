@@ -49,9 +49,14 @@ impl View {
         self.replicas(group).map(|(_, replica)| replica).filter(|it| it.serving).max_by_key(|it| it.epoch)
     }
 
-    /// The highest [`recency`] among the replicas of `group`.
-    pub(super) fn best_recency(&self, group: u32) -> (u64, u64) {
-        self.replicas(group).map(|(_, replica)| recency(replica)).max().unwrap_or_default()
+    /// For each history of `group`, the replica with the highest [`recency`], and its node's number.
+    pub(super) fn best_of_each_history(&self, group: u32) -> Vec<(u32, &ReplicaStatus)> {
+        let histories: BTreeSet<_> = self.replicas(group).filter_map(|(_, it)| it.history.as_ref()).collect();
+        let best_of = |history| {
+            let copies = self.replicas(group).filter(|(_, it)| it.history.as_ref() == Some(history));
+            copies.max_by_key(|(_, replica)| (recency(replica), replica.commit_index, replica.is_home))
+        };
+        histories.into_iter().filter_map(best_of).collect()
     }
 
     /// The nodes that replied and that have, or should have, a replica of `group`.

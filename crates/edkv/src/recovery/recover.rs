@@ -14,6 +14,7 @@ use edkv_cluster::{Node, Placement};
 use edkv_core::bootstrap;
 use edkv_core::recovery::{self, Chunks, Command, Environment, Options, Planned, Problem, Reply, Request, Source};
 use edkv_server::backup::{self, Label, Reader};
+use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Version, resp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -49,6 +50,9 @@ pub(crate) struct Args {
     /// Restart with no keys. Applies to --shards, or else to the shards with no copy left
     #[arg(long, group = "choice")]
     empty: bool,
+    /// Where nothing shows which of a shard's histories is the latest, go on from the one on the first of these nodes
+    #[arg(long, value_name = "NODES", value_delimiter = ',', conflicts_with = "cancel")]
+    prefer: Vec<String>,
     /// Cancel a pending recovery, so that the old history can continue
     #[arg(long, group = "choice")]
     cancel: bool,
@@ -99,7 +103,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             (None, true) => Source::Empty,
             (None, false) => Source::Replica,
         };
-        let options = Options { shards: args.shards.iter().cloned().flatten().collect(), source };
+        let shards = args.shards.iter().cloned().flatten().collect();
+        let options = Options { shards, source, prefer: args.prefer.clone() };
         let given = identify(&client, &args.remote.addr, &placement).await;
         let shell = Shell { args: &args, client, files, began: Instant::now(), connections: BTreeMap::new(), given };
         let command = Command::new(shell, placement, options, args.remote.timeout, args.wait);
@@ -341,6 +346,17 @@ fn describe_problem(problem: &Problem, meta_group: u32) -> String {
              `--from BACKUP` or `--empty`, or name only other shards with `--shards`",
             group_names(shards, meta_group)
         ),
+        Problem::RivalHistories(group, rivals) => {
+            let describe = |(node, it): &(String, ReplicaStatus)| {
+                format!("{node} has {} keys of history {}", it.keys, it.history.as_deref().unwrap_or_default())
+            };
+            format!(
+                "{} has been recovered before, and nothing shows which of its histories served last: {}. Find that out \
+                 from the nodes' logs or from a recent receipt, and name a node that has it with `--prefer`",
+                name(group),
+                rivals.iter().map(describe).collect::<Vec<_>>().join(", and ")
+            )
+        }
         Problem::SourceUnused => "every shard that has lost its quorum still has a copy, which plain `edkv recover` \
             goes on from. To replace such a shard's keys, name it with `--shards`"
             .into(),

@@ -88,6 +88,11 @@ impl Audit {
         }
     }
 
+    /// How many histories of `group` had served before that of `replica`, if that has served.
+    pub(super) fn place_in_service(&self, group: u32, replica: &ReplicaStatus) -> Option<usize> {
+        self.groups.get(group as usize)?.served.iter().position(|&history| history == shown_log(replica).0)
+    }
+
     fn recovery_of(&self, history: u64) -> Option<&Rc<RefCell<RunState>>> {
         self.recoveries.iter().find(|record| record.borrow().histories.contains(&history))
     }
@@ -204,7 +209,7 @@ impl Cluster {
     pub(super) fn note_plan(&mut self, shared: &Rc<RefCell<RunState>>) {
         let record = shared.borrow();
         let (placement, plan) = record.plan.as_ref().expect("it has just been shown");
-        for Planned { group, source, best, doubts } in plan {
+        for Planned { group, source, best, doubts, .. } in plan {
             let best = best.as_ref().map(|(node, it)| (node, shown_log(it), it.recovering));
             self.trace(format_args!("PLAN group {group} from {source:?}, best {best:x?}, doubts {doubts:?}"));
         }
@@ -230,6 +235,7 @@ impl Cluster {
         let mut is_pending = record.borrow().plan.is_some();
         match ending {
             Some(Ending::Recover(outcome)) => {
+                outcome.as_ref().err().into_iter().for_each(|failure| self.establish(&failure.problem));
                 let (recovered, pending) = outcome.map_or_else(
                     |Failure { recovered, pending, .. }| (recovered, pending),
                     |recovered| (recovered, BTreeSet::new()),

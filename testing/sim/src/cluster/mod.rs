@@ -62,6 +62,8 @@ struct Cluster {
     connections: BTreeMap<(MachineId, MachineId), Connection>,
     /// The admin operation that the operator is trying to submit.
     op: Option<AdminOp>,
+    /// What the operator has established, after recoveries that were refused without it.
+    established: edkv_core::recovery::Options,
     /// The running commands. The requests in `in_flight` may outlive their commands.
     runs: Vec<Run>,
     in_flight: Vec<InFlight>,
@@ -122,6 +124,7 @@ impl Cluster {
             is_traced,
             connections: BTreeMap::new(),
             op: None,
+            established: Default::default(),
             runs: Vec::new(),
             in_flight: Vec::new(),
             claims: BTreeMap::new(),

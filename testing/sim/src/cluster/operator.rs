@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use edkv_cluster::{AdminOp, Placement};
 use edkv_core::rebalance::{Host, Outcome, submit_admin_op};
-use edkv_core::recovery::{Options, QuorumStatus, Source, is_pending};
+use edkv_core::recovery::{Options, Problem, QuorumStatus, Source, is_pending};
 use edkv_wire::status::ReplicaStatus;
 
 use super::commands::Backup;
@@ -64,10 +64,10 @@ impl Cluster {
         match self.rng.u32(..6) {
             0 => self.make_a_cluster(),
             1 => self.start_recover(placement, None),
-            2 | 3 => self.start_recover(placement, Some(Options { shards, source: Source::Replica })),
+            2 | 3 => self.start_recover(placement, Some(Options { shards, ..Options::default() })),
             _ => {
                 let source = self.choose_a_source(latest);
-                self.start_recover(placement, Some(Options { shards, source }));
+                self.start_recover(placement, Some(Options { shards, source, ..Options::default() }));
             }
         }
     }
@@ -97,7 +97,17 @@ impl Cluster {
             let has_no_copy = |shard| self.statuses(shard).iter().all(|(_, it)| it.history.is_none());
             let must_choose = (0..placement.meta_group_number()).any(has_no_copy) && self.rng.percent(80);
             let source = if must_choose { self.choose_a_source(placement) } else { Source::Replica };
-            self.start_recover(placement.clone(), Some(Options { shards: BTreeSet::new(), source }));
+            self.start_recover(placement.clone(), Some(Options { source, ..self.established.clone() }));
+        }
+    }
+
+    /// Establishes what a refused recovery asks for, so that the next one can go on.
+    pub(super) fn establish(&mut self, problem: &Problem) {
+        if let Problem::RivalHistories(group, rivals) = problem
+            && let Some(audit) = &self.audit
+            && let Some((node, _)) = rivals.iter().max_by_key(|(_, replica)| audit.place_in_service(*group, replica))
+        {
+            self.established.prefer.insert(0, node.clone());
         }
     }
 

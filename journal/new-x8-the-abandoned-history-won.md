@@ -1,0 +1,30 @@
+# A second recovery chose the abandoned history
+
+2027-01-05
+
+## How it showed
+
+A shard was recovered from a replica that had missed three elections, and then took synced puts. Later it lost its quorum again, and a
+node of the first history had returned. `edkv recover` went on from that node, though the new keys were on a running one.
+
+## The cause
+
+The plan compared last terms across histories. A new history begins after every term that its recovery can see, but a node that is
+down may have later ones.
+
+## The fix
+
+Logs are compared only within a history. Between histories the plan uses only what is certain: a recovered history replaced the first,
+and any replica that is fenced for it. Ordering by generation would have passed this case and failed the next, since two recoveries
+need not know of each other. Where nothing is certain the command refuses, lists the histories, and asks for `--prefer NODE`.
+
+## The tests
+
+`a_recovery_goes_on_from_the_history_that_replaced_the_first_whatever_their_terms` and
+`the_operator_must_choose_between_histories_of_which_either_may_be_the_later`, in `edkv-core`. The simulator's operator now answers
+that question when it is asked.
+
+## The cost
+
+A shard with replicas of two recovered histories may need a decision, even where the higher generation would have been right. No
+format changed, and nothing was measured.
