@@ -305,6 +305,7 @@ impl<E: Environment> Command<E> {
         let mut sources = Vec::new();
         for attempt in attempts.iter_mut() {
             attempt.fenced = succeeded(&outcomes, attempt.planned.group);
+            self.options.check_fences(&self.view, attempt.planned.group, &attempt.fenced)?;
             sources.push(attempt.choose_source(&self.view)?);
         }
         for (attempt, node) in attempts.iter_mut().zip(sources) {
@@ -432,14 +433,9 @@ impl Attempt<'_> {
         self.asked.iter().map(move |&node| (node, (self.planned.group, self.generation, step.clone())))
     }
 
-    /// Chooses the node that begins the history. Fails if too few nodes are fenced, or the best log is not the one that
-    /// the operator was shown.
+    /// Chooses the node that begins the history. Fails if the best log is not the one that the operator was shown.
     fn choose_source(&self, view: &View) -> Result<u32, Problem> {
         let group = self.planned.group;
-        let (needed, found) = (view.needed(group), view.holders_among(group, &self.fenced));
-        if found < needed {
-            return Err(Problem::TooFewNodes { group, needed, found });
-        }
         let is_member = |node| view.placement.group(group).replicas.contains(&node);
         let fenced = view.replicas(group).filter(|(node, _)| self.fenced.contains(node));
         let chosen = match self.planned.source {

@@ -8,7 +8,8 @@
 //!                                            └─ failure ─┴─▶ lift the fences └─ no way back from here
 //! ```
 //!
-//! The meta group is recovered first, because only the meta group knows for certain which nodes hold a shard.
+//! The meta group is recovered first, because only the meta group knows for certain which nodes hold a shard. Once it
+//! has been recovered nobody does, so any silent node counts as a possible holder.
 
 mod command;
 mod plan;

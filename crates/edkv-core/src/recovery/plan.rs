@@ -17,6 +17,8 @@ pub struct Options {
     pub source: Source,
     /// If nothing shows which of a shard's histories is the latest, the first of these nodes to hold one decides.
     pub prefer: Vec<String>,
+    /// The operator's word that no group has moved to these nodes, or that they will never run with their disks again.
+    pub ruled_out: BTreeSet<String>,
 }
 
 /// Where a new history's keys come from.
@@ -68,6 +70,8 @@ pub enum Problem {
         /// The number of nodes available.
         found: usize,
     },
+    /// The placement may be out of date, and these nodes, which cannot be fenced, could be a quorum of this group.
+    MayHaveMoved(u32, Vec<String>),
     /// These shards have no reachable copy, and the operator gave no other source.
     NoCopy(Vec<u32>),
     /// Nothing shows which of this shard's histories is the latest. Holds the best replica of each, with its node's id.
@@ -147,11 +151,24 @@ impl Options {
         }
     }
 
-    fn plan_group(&self, view: &View, group: u32) -> Result<Planned, Problem> {
-        let (needed, found) = (view.needed(group), view.holders_among(group, &view.nodes_of(group)));
+    /// Fails unless fences on `fenced` leave the old history of `group` without a quorum.
+    pub(super) fn check_fences(&self, view: &View, group: u32, fenced: &BTreeSet<u32>) -> Result<(), Problem> {
+        let (needed, found) = (view.needed(group), view.holders_among(group, fenced));
         if found < needed {
             return Err(Problem::TooFewNodes { group, needed, found });
         }
+        let is_placed = |id: &str| view.placement.holders(group).any(|node| node.id == id);
+        let mut unfenced = view.possible_holders(group, fenced);
+        unfenced.retain(|&id| is_placed(id) || !self.ruled_out.contains(id));
+        if view.may_have_missed_moves() && view.could_be_quorum(&unfenced) {
+            let others = unfenced.into_iter().filter(|id| !is_placed(id));
+            return Err(Problem::MayHaveMoved(group, others.map(str::to_owned).collect()));
+        }
+        Ok(())
+    }
+
+    fn plan_group(&self, view: &View, group: u32) -> Result<Planned, Problem> {
+        self.check_fences(view, group, &view.nodes_of(group))?;
         let bests = view.best_of_each_history(group);
         let best = self.choose_history(view, group, &bests)?;
         let is_chosen = group != view.placement.meta_group_number() && (best.is_none() || self.shards.contains(&group));
@@ -165,11 +182,17 @@ impl Options {
             _ => Some("lost data"),
         };
         let holders = view.placement.holders(group);
+        let mut doubts: Vec<_> = holders.filter_map(|node| Some((node.id.clone(), doubt(node.number)?))).collect();
+        if view.may_have_missed_moves() {
+            let mut others = view.possible_holders(group, &view.nodes_of(group));
+            others.retain(|id| doubts.iter().all(|(named, _)| named != id));
+            doubts.extend(others.into_iter().map(|id| (id.to_owned(), "down, if it moved there")));
+        }
         Ok(Planned {
             group,
             source: if is_chosen { self.source } else { Source::Replica },
             best: best.map(|(node, replica)| (view.name(node).to_owned(), replica.clone())),
-            doubts: holders.filter_map(|node| Some((node.id.clone(), doubt(node.number)?))).collect(),
+            doubts,
             ends: bests.iter().map(|(_, replica)| (replica.history.clone(), recency(replica))).collect(),
         })
     }

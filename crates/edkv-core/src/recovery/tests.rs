@@ -177,3 +177,34 @@ fn the_operator_must_choose_between_histories_of_which_either_may_be_the_later()
         }
     }
 }
+
+/// a0 was down while the shard moved to a1, and has the only placement that is left on a running node.
+#[test]
+fn a_recovery_is_refused_while_silent_nodes_could_be_the_quorum_of_a_shard_that_has_moved() {
+    let lose_meta_group: fn(&mut Nodes) = |nodes| {
+        nodes.running.get_mut("a0").unwrap()[1].serving = false;
+        nodes.running.get_mut("c0").unwrap().push(ReplicaStatus { shard: 1, ..empty() });
+    };
+    let recover_meta_group: fn(&mut Nodes) = |nodes| nodes.placement = nodes.placement.recovered_in(2, 0).unwrap();
+    for make_stale in [lose_meta_group, recover_meta_group] {
+        let mut nodes = Nodes::new(&["a1"], [("a0", replica(None, 1)), ("c0", empty())]);
+        assert_eq!(nodes.source(Options::default()), Ok("a0".into()));
+        make_stale(&mut nodes);
+        assert_eq!(nodes.source(Options::default()), Err(Problem::MayHaveMoved(0, vec!["a1".into()])));
+        assert!(nodes.source(Options { ruled_out: ["b0".into()].into(), ..Options::default() }).is_err());
+        assert_eq!(nodes.source(Options { ruled_out: ["a1".into()].into(), ..Options::default() }), Ok("a0".into()));
+
+        // One zone is no quorum.
+        let mut nodes = Nodes::new(&["b1"], [("a0", replica(None, 1)), ("c0", empty())]);
+        make_stale(&mut nodes);
+        assert_eq!(nodes.source(Options::default()), Ok("a0".into()));
+    }
+}
+
+#[test]
+fn a_voter_that_the_placement_has_never_listed_counts_as_a_silent_node() {
+    let voters = ["#3", "b0", "c0"].map(str::to_owned).to_vec();
+    let mut nodes = Nodes::new(&[], [("a0", empty()), ("c0", ReplicaStatus { voters, ..replica(None, 1) })]);
+    nodes.placement = nodes.placement.recovered_in(2, 0).unwrap();
+    assert_eq!(nodes.source(Options::default()), Err(Problem::MayHaveMoved(0, vec!["#3".into()])));
+}

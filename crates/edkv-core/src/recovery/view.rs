@@ -72,6 +72,30 @@ impl View {
         placed.holders().count() - placed.replicas.len() / 2
     }
 
+    /// Whether a group may have moved without the placement showing it. A recovery of the meta group goes on from a
+    /// placement that may be out of date, and nothing later shows that it was not.
+    pub(super) fn may_have_missed_moves(&self) -> bool {
+        self.placement.generation() > 0 || self.quorum_status(self.placement.meta_group_number()).is_stuck()
+    }
+
+    /// The ids of the nodes that may hold `group` if it has moved unnoticed, apart from the `fenced`. Includes voters
+    /// that the placement has never listed.
+    pub(super) fn possible_holders(&self, group: u32, fenced: &BTreeSet<u32>) -> BTreeSet<&str> {
+        let reachable = self.nodes_of(group);
+        let may_hold = |node| !fenced.contains(&node) && (reachable.contains(&node) || !self.has_answered(node));
+        let listed = self.placement.nodes.iter().filter(|node| may_hold(node.number)).map(|node| &node.id);
+        let voters = self.replicas(group).flat_map(|(_, replica)| &replica.voters);
+        let unlisted = voters.filter(|id| self.placement.node_named(id).is_none() && !self.placement.has_removed(id));
+        listed.chain(unlisted).map(String::as_str).collect()
+    }
+
+    /// Whether these nodes could be a quorum of some group. A lone replica aside, no zone is one.
+    pub(super) fn could_be_quorum(&self, nodes: &BTreeSet<&str>) -> bool {
+        let zone_of = |id| self.placement.node_named(id).map(|node| &node.zone).ok_or(id);
+        let (zones, copies) = (BTreeSet::from_iter(nodes.iter().copied().map(zone_of)), self.placement.copies());
+        nodes.len() > copies / 2 && (zones.len() > 1 || copies == 1)
+    }
+
     /// How many of `nodes` hold `group`.
     pub(super) fn holders_among(&self, group: u32, nodes: &BTreeSet<u32>) -> usize {
         self.placement.group(group).holders().filter(|node| nodes.contains(node)).count()

@@ -33,6 +33,10 @@ const WHAT_MAY_BE_LOST: &str = "\
 - Each gets a new history. No receipt from before will be confirmed again, and a sync with no receipt reports a loss.
 - Any other replica of the old history, now or when it returns, saves its keys in its data directory and is rebuilt.";
 
+const UNLISTED_NODES: &str = "\
+- The placement may be out of date, and a node that it does not list cannot be fenced. Such a node could help an old history to
+  go on confirming puts. FIRST STOP, FOR GOOD, EVERY NODE OF THIS CLUSTER EXCEPT:";
+
 const ONLY_ADMITTING: &str = "\
 No shard has lost its quorum, and none will change. But some nodes wait with empty disks, and this gives them the cluster's id,
 so that they are rebuilt. If their volumes are only unmounted, mount them instead.";
@@ -53,6 +57,9 @@ pub(crate) struct Args {
     /// Where nothing shows which of a shard's histories is the latest, go on from the one on the first of these nodes
     #[arg(long, value_name = "NODES", value_delimiter = ',', conflicts_with = "cancel")]
     prefer: Vec<String>,
+    /// Give your word that nothing has moved to these silent nodes, or that they will never run with their disks again
+    #[arg(long, value_name = "NODES", value_delimiter = ',', conflicts_with = "cancel")]
+    rule_out: Vec<String>,
     /// Cancel a pending recovery, so that the old history can continue
     #[arg(long, group = "choice")]
     cancel: bool,
@@ -104,7 +111,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             (None, false) => Source::Replica,
         };
         let shards = args.shards.iter().cloned().flatten().collect();
-        let options = Options { shards, source, prefer: args.prefer.clone() };
+        let ruled_out = args.rule_out.iter().cloned().collect();
+        let options = Options { shards, source, prefer: args.prefer.clone(), ruled_out };
         let given = identify(&client, &args.remote.addr, &placement).await;
         let shell = Shell { args: &args, client, files, began: Instant::now(), connections: BTreeMap::new(), given };
         let command = Command::new(shell, placement, options, args.remote.timeout, args.wait);
@@ -270,9 +278,13 @@ impl Shell<'_> {
             row
         };
         let header = ["WHAT", "GOES ON FROM", "KEYS", "DURABLE", "LAST ENTRY", "MAY HAVE HELD MORE"];
+        let may_be_stale =
+            plan.iter().any(|it| it.group == placement.meta_group_number()) || placement.generation() > 0;
+        let nodes: Vec<&str> = placement.nodes.iter().map(|node| node.id.as_str()).collect();
+        let unlisted = may_be_stale.then(|| format!("\n{UNLISTED_NODES} {}.", nodes.join(", "))).unwrap_or_default();
         format!(
             "These have lost their quorum. If any of the disks in the last column can be brought back, do that instead.\n\n\
-             {}\n\n{WHAT_MAY_BE_LOST}",
+             {}\n\n{WHAT_MAY_BE_LOST}{unlisted}",
             table(&header, plan.iter().map(row))
         )
     }
@@ -340,6 +352,14 @@ fn describe_problem(problem: &Problem, meta_group: u32) -> String {
             "{} needs {needed} of its nodes running and without a leader, and has {found}. Start a machine with an \
              empty disk under the id of each node that is gone, and if it has new addresses, add it to --addr",
             name(group)
+        ),
+        Problem::MayHaveMoved(group, nodes) => format!(
+            "the meta group has lost its quorum, now or earlier, so the placement may be out of date. If {} has moved to \
+             nodes that do not answer, its old history could go on confirming puts there. Start those nodes, with empty \
+             disks if theirs are gone. Or make sure that nothing has moved to them, or that they will never run with \
+             their disks again, and pass `--rule-out '{}'`",
+            name(group),
+            nodes.join(",")
         ),
         Problem::NoCopy(shards) => format!(
             "no running node has a copy of {}. Bring a disk back if you can. If not, say what to hold with \
