@@ -2,6 +2,7 @@
 #
 #     ./make-secrets secrets edkv "" a0 b0 c0
 #     docker compose up -d
+#     docker compose run --rm init      # only the first time
 
 name: edkv
 
@@ -65,11 +66,11 @@ services:
       - ca.pem
       - { source: c0.pem, target: node.pem }
       - { source: c0.key, target: node.key }
-  # Changes nothing if the cluster exists.
+  # The profile keeps this out of `docker compose up`, which would otherwise make a new, empty cluster if the volumes were missing.
   init:
     <<: *container
     command: [init, --cluster=/etc/edkv/cluster.toml]
-    restart: on-failure
+    profiles: [init]
     depends_on: [a0, b0, c0]
     environment:
       EDKV_PASSWORD_FILE: /run/secrets/admin-password

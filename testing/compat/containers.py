@@ -30,7 +30,7 @@ def compose():
 
 
 def kubernetes():
-    paths = sorted((DEPLOY / "kubernetes").glob("*.yaml"))
+    paths = sorted((DEPLOY / "kubernetes").glob("*.yaml")) + [DEPLOY / "kubernetes-init.yaml"]
     objects = [item for path in paths for item in yaml.safe_load_all(path.read_text())]
     [config], [service] = ([it for it in objects if it["kind"] == kind] for kind in ("ConfigMap", "Service"))
 

@@ -70,6 +70,8 @@ pub enum Outcome {
     ClaimedOtherwise(String),
     /// This node has data of an unknown cluster.
     Unidentified(String),
+    /// This node's data directory is empty, but has belonged to a cluster.
+    Emptied(String),
     /// The settings or the backup need this cluster version, which this node's build lacks.
     TooOld(String, Version),
     /// No node is claimed by an unfinished init any more.
@@ -176,6 +178,11 @@ impl Init {
         }
         if let Some((node, _)) = self.stages.iter().find(|(_, stage)| **stage == Stage::Unidentified) {
             return Step::Done(Outcome::Unidentified(node.clone()));
+        }
+        // Whoever restores a backup means to replace a cluster.
+        let is_emptied = |stage: &Stage| matches!(stage, Stage::Emptied { .. }) && self.claim.backup.is_none();
+        if let Some((node, _)) = self.stages.iter().find(|(_, stage)| is_emptied(stage)) {
+            return Step::Done(Outcome::Emptied(node.clone()));
         }
         if let Some((node, _)) = claims().find(|(_, claim)| !is_same_source(*claim)) {
             return Step::Done(Outcome::ClaimedOtherwise(node.clone()));

@@ -53,6 +53,14 @@ pub enum Stage {
     Sealed(ClusterId),
     /// The data directory has a log, but has lost both files that hold the placement. No init may claim the node.
     Unidentified,
+    /// Like [`Empty`](Self::Empty), but the directory [has belonged to a cluster](Volume::was_sealed). Its volume may
+    /// only be unmounted, so no init claims the node, except for a restore.
+    Emptied {
+        /// As in [`Empty`](Self::Empty).
+        token: u64,
+        /// As in [`Empty`](Self::Empty).
+        newest: Version,
+    },
 }
 
 /// Identifies an unfinished init.
@@ -118,6 +126,8 @@ pub trait Volume {
     fn disk(&self, create: bool) -> io::Result<Arc<dyn Disk>>;
     /// Opens the log and its freshness marker.
     fn open_log(&self, owner: &Owner) -> edkv_log::Result<(Log, Recovered)>;
+    /// Whether something outside the directory shows that a sealed node has run on it.
+    fn was_sealed(&self) -> bool;
 }
 
 /// A bootstrap failure that retrying will not fix.
@@ -151,13 +161,21 @@ impl Stage {
     pub fn claim(self) -> Option<Claim> {
         match self {
             Self::Claimed(claim) | Self::Created(claim) => Some(claim),
-            Self::Empty { .. } | Self::Sealed(_) | Self::Unidentified => None,
+            Self::Empty { .. } | Self::Emptied { .. } | Self::Sealed(_) | Self::Unidentified => None,
         }
     }
 
     /// A cluster version that the node is known to have, if an init may claim the node.
     fn version(self) -> Option<Version> {
-        if let Self::Empty { newest, .. } = self { Some(newest) } else { self.claim().map(|claim| claim.version) }
+        match self {
+            Self::Empty { newest, .. } | Self::Emptied { newest, .. } => Some(newest),
+            _ => self.claim().map(|claim| claim.version),
+        }
+    }
+
+    /// Whether the data directory is empty, whatever it may have held.
+    pub fn is_empty(self) -> bool {
+        matches!(self, Self::Empty { .. } | Self::Emptied { .. })
     }
 
     /// The cluster that the node belongs to, or is claimed for.
@@ -169,7 +187,7 @@ impl Stage {
 impl fmt::Display for Stage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Empty { .. } => f.write_str("empty"),
+            Self::Empty { .. } | Self::Emptied { .. } => f.write_str("empty"),
             Self::Claimed(claim) => write!(f, "claimed for cluster {}", claim.id),
             Self::Created(claim) => write!(f, "created for cluster {}", claim.id),
             Self::Sealed(id) => write!(f, "sealed in cluster {id}"),

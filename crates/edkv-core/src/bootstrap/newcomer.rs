@@ -63,7 +63,7 @@ impl Newcomer {
     /// Carries out `request` durably if it fits the node's stage. Returns the resulting stage.
     pub fn handle(&mut self, volume: &impl Volume, request: Request) -> Result<Stage, Error> {
         let (stage, own) = self.read(volume)?;
-        let is_claimable = stage.claim().is_some() || matches!(stage, Stage::Empty { .. });
+        let is_claimable = stage.claim().is_some() || stage.is_empty();
         match (request, stage, own) {
             (Request::Claim { seen, claim, placement }, ..)
                 if seen == stage && is_claimable && stage.cluster_id() != Some(claim.id) =>
@@ -105,9 +105,11 @@ impl Newcomer {
                 (self.token, self.loaded) = (self.token.wrapping_add(1), Loaded::default());
                 self.stage(volume)
             }
-            (Request::Join { seen, placement }, Stage::Empty { .. } | Stage::Unidentified, _) if seen == stage => {
-                self.join(volume, stage, placement)
-            }
+            (
+                Request::Join { seen, placement },
+                Stage::Empty { .. } | Stage::Emptied { .. } | Stage::Unidentified,
+                _,
+            ) if seen == stage => self.join(volume, stage, placement),
             _ => Ok(stage),
         }
     }
@@ -118,7 +120,7 @@ impl Newcomer {
         match agree(&self.node, stage.cluster_id(), answers) {
             _ if matches!(stage, Stage::Sealed(_)) => Ok(None),
             Ok(placement) => match find_group_without_quorum(placement, &self.node, answers) {
-                Some(shortfall) if matches!(stage, Stage::Empty { .. }) => Ok(Some(shortfall)),
+                Some(shortfall) if stage.is_empty() => Ok(Some(shortfall)),
                 _ => self.join(volume, stage, Arc::new(placement.clone())).map(|_| None),
             },
             Err(shortfall) => Ok(shortfall),
@@ -128,7 +130,7 @@ impl Newcomer {
     /// The stage, and the placement of an unfinished claim.
     fn read(&self, volume: &impl Volume) -> Result<(Stage, Option<Arc<Placement>>), Error> {
         let disk = match volume.disk(false) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((self.empty(), None)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok((self.empty(volume), None)),
             found => found?,
         };
         let identity = Identity::load(&*disk)?;
@@ -141,13 +143,14 @@ impl Newcomer {
             }
             (Some(placement), _) => (Stage::Sealed(placement.cluster_id), None),
             (None, Some(identity)) => (identity.stage, Some(identity.placement)),
-            (None, None) if edkv_log::is_blank(&*disk)? => (self.empty(), None),
+            (None, None) if edkv_log::is_blank(&*disk)? => (self.empty(volume), None),
             (None, None) => (Stage::Unidentified, None),
         })
     }
 
-    fn empty(&self) -> Stage {
-        Stage::Empty { token: self.token, newest: Versions::OF_BUILD.newest }
+    fn empty(&self, volume: &impl Volume) -> Stage {
+        let (token, newest) = (self.token, Versions::OF_BUILD.newest);
+        if volume.was_sealed() { Stage::Emptied { token, newest } } else { Stage::Empty { token, newest } }
     }
 
     fn accepts_name(&self, placement: &Placement) -> bool {
@@ -203,7 +206,7 @@ impl Newcomer {
                     return Err(Error::WrongOwner(found.to_string()));
                 }
             }
-            Stage::Empty { .. } | Stage::Created(_) | Stage::Sealed(_) => {}
+            Stage::Empty { .. } | Stage::Emptied { .. } | Stage::Created(_) | Stage::Sealed(_) => {}
         }
         self.save(volume, Stage::Sealed(placement.cluster_id), placement)
     }

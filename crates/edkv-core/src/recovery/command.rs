@@ -234,7 +234,7 @@ impl<E: Environment> Command<E> {
         let (numbers, requests): (Vec<_>, _) =
             silent.map(|node| (node.number, (node.clone(), bootstrap::Request::Describe))).unzip();
         let stages = numbers.into_iter().zip(self.environment.call_newcomers(requests).await);
-        let is_empty = |stage: &Stage| matches!(stage, Stage::Empty { .. } | Stage::Unidentified);
+        let is_empty = |stage: &Stage| stage.is_empty() || *stage == Stage::Unidentified;
         self.view.empty = stages.filter_map(|(node, stage)| Some((node, stage.filter(is_empty)?))).collect();
     }
 

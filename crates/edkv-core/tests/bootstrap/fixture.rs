@@ -46,6 +46,10 @@ impl Volume for Directories {
     fn open_log(&self, owner: &Owner) -> edkv_log::Result<(Log, Recovered)> {
         edkv_log::open(self.disk(true)?, FreshnessMarker::on(&self.runtime), owner, Options::default(), 1)
     }
+
+    fn was_sealed(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) struct Machine {

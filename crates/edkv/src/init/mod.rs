@@ -138,6 +138,11 @@ async fn init(
             format!("node {node} has data, but has lost the files that say of which cluster"),
             "Start the rest of that cluster, or move the node's data directory away.",
         ),
+        Outcome::Emptied(node) => refused(
+            format!("node {node} has an empty data directory, which belonged to a cluster since the machine booted"),
+            "No cluster was made. If the nodes' volumes are only unmounted, mount them. If the data is gone, restore a backup \
+             with --from. To start again with no keys, delete the `*.member` file in each node's --runtime-dir.",
+        ),
         Outcome::TooOld(node, needed) => refused(
             format!("node {node} runs a build without cluster version {needed}, which this init needs"),
             "Run a newer edkv there.",

@@ -29,6 +29,18 @@ fn elsewhere(node: &Node) -> PathBuf {
     node.data_dir().with_extension("unmounted")
 }
 
+fn delete_member_files(cluster: &Cluster) -> Result<()> {
+    for node in cluster.nodes() {
+        for entry in fs::read_dir(node.runtime_dir())? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|it| it == "member") {
+                fs::remove_file(path)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn a_disk_of_an_earlier_cluster_of_the_same_file_is_refused_named_and_left_alone() -> Result<()> {
     let cluster = start(small())?;
@@ -43,6 +55,7 @@ fn a_disk_of_an_earlier_cluster_of_the_same_file_is_refused_named_and_left_alone
     cluster.stop_all()?;
     c0.save_disk()?;
     start_empty(&cluster)?;
+    delete_member_files(&cluster)?;
     cluster.init(&[])?;
     router.save(&live)?;
 
@@ -88,7 +101,7 @@ fn a_shard_whose_every_disk_is_wiped_stays_down_even_through_an_init() -> Result
     for node in &victims {
         let placement = Arc::new(cluster.placement().clone());
         let seen = wait_for("the node to listen", || ask_newcomer(node, &Request::Describe))?;
-        ensure!(matches!(seen, Stage::Empty { .. }), "it is {seen}");
+        ensure!(matches!(seen, Stage::Emptied { .. }), "it is {seen}");
         ask_newcomer(node, &Request::Join { seen, placement })?;
     }
     for node in victims {
@@ -168,6 +181,23 @@ fn a_start_with_the_volumes_not_mounted_leaves_the_disks_usable() -> Result<()> 
     a0.start()?;
     router.check(&records)?;
     router.sync_from(&marks)
+}
+
+#[test]
+fn an_init_makes_no_cluster_on_nodes_whose_volumes_are_not_mounted() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
+    router.save(&records)?;
+    cluster.stop_all()?;
+    for node in cluster.nodes() {
+        fs::rename(node.data_dir(), elsewhere(node))?;
+        node.start()?;
+    }
+    assert!(edkv(&cluster, &["init"], 1)?.contains("only unmounted, mount them"));
+    assert!(cluster.nodes().iter().all(|node| !node.data_dir().exists()));
+    cluster.nodes().iter().try_for_each(|node| fs::rename(elsewhere(node), node.data_dir()))?;
+    cluster.wait_ready()?;
+    router.check(&records)
 }
 
 #[test]

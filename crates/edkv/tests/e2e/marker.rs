@@ -62,7 +62,8 @@ fn a_link_planted_in_place_of_the_marker_is_not_followed() -> Result<()> {
     let cluster = start(single())?;
     let (node, victim) = (cluster.node("a0"), cluster.dir().join("victim"));
     node.kill();
-    let marker = fs::read_dir(node.runtime_dir())?.next().context("there is no freshness marker")??.path();
+    let mut paths = fs::read_dir(node.runtime_dir())?.flatten().map(|entry| entry.path());
+    let marker = paths.find(|path| path.extension().is_some_and(|it| it == "marker")).context("there is no marker")?;
     fs::write(&victim, "precious")?;
     fs::remove_file(&marker)?;
     symlink(&victim, marker)?;

@@ -73,6 +73,11 @@ impl Volume for Disks {
         let marker = FreshnessMarker::on(self.tmpfs.borrow_mut().entry(owner.to_string()).or_default());
         edkv_log::open(Arc::new(self.data.clone()), marker, owner, LOG, self.entropy.get())
     }
+
+    /// As after a reboot, which is the harder case: an init may then meet unmounted volumes.
+    fn was_sealed(&self) -> bool {
+        false
+    }
 }
 
 impl Disks {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use edkv_cluster::{NodeEntry, Placement};
 use edkv_core::bootstrap::{self, Answer, ENOUGH_ANSWERS, Newcomer, Shortfall, Stage, Volume};
-use edkv_log::{Disk, FreshnessMarker, Log, Owner, RealDisk, Recovered};
+use edkv_log::{Disk, FreshnessMarker, Log, MemberFile, Owner, RealDisk, Recovered};
 use edkv_secure::PeerTls;
 use edkv_wire::Versions;
 use edkv_wire::status::NodeStatus;
@@ -40,6 +40,7 @@ const ASK_PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::f
 pub(crate) struct Directories {
     data: PathBuf,
     runtime: PathBuf,
+    member_file: MemberFile,
 }
 
 /// The state shared by the tasks of a node that is not yet sealed.
@@ -60,7 +61,8 @@ struct Unsealed {
 
 impl Directories {
     pub(crate) fn of(options: &Options) -> Self {
-        Self { data: options.data.clone(), runtime: options.runtime_dir.clone() }
+        let member_file = MemberFile::of(&options.runtime_dir, &options.node, &options.data);
+        Self { data: options.data.clone(), runtime: options.runtime_dir.clone(), member_file }
     }
 }
 
@@ -73,6 +75,10 @@ impl Volume for Directories {
         let disk = RealDisk::existing(&self.data)?;
         let marker = FreshnessMarker::find(&self.runtime, owner, &disk);
         edkv_log::open(Arc::new(disk), marker, owner, edkv_log::Options::default(), clock::entropy())
+    }
+
+    fn was_sealed(&self) -> bool {
+        self.member_file.exists()
     }
 }
 
@@ -90,6 +96,8 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
         let (heard, addresses, dialled, sealed) = Default::default();
         Arc::new(Unsealed { options, directories, newcomer, heard, addresses, dialled, sealed }).run(listeners).await?;
     }
+    // If the runtime directory cannot be used, opening the log warns of that.
+    drop(directories.member_file.create());
     let placement = directories.disk(false).and_then(|disk| bootstrap::load_placement(&*disk)).map_err(unusable)?;
     placement.ok_or_else(|| unusable(io::Error::other("it was emptied while the node was starting")))
 }
@@ -253,6 +261,9 @@ impl Unsealed {
             (None, Some(refusal)) => format!("waiting to join, but {refusal}"),
             (None, None) if origin.file().is_some_and(|file| file.node(node).is_none()) => {
                 format!("the cluster file has no [[node]] whose id is {node:?}; waiting to hear that it was added")
+            }
+            (None, None) if matches!(stage, Stage::Emptied { .. }) => {
+                "it has belonged to a cluster, and waits for its volume, for the other nodes, or for a restore".into()
             }
             (None, None) => "waiting for the other nodes of its cluster, or for `edkv init` to make a new one".into(),
         };

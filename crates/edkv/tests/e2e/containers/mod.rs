@@ -19,7 +19,7 @@ use crate::support::ROOT;
 #[ignore = "cargo xtask compat"]
 fn the_manifests_fit_their_schemas() -> Result<()> {
     let checks = [
-        "kubernetes-validate --strict kubernetes/*.yaml",
+        "kubernetes-validate --strict kubernetes/*.yaml kubernetes-init.yaml",
         "check-jsonschema --builtin-schema vendor.compose-spec compose.yaml",
     ];
     for check in checks {
@@ -38,6 +38,20 @@ fn the_zones_differ_only_in_their_names() -> Result<()> {
         anyhow::Ok(text.replace(&format!("edkv-{zone}"), "edkv-?").replace(&format!("zone-{zone}"), "zone-?"))
     };
     assert!(read("a")? == read("b")? && read("a")? == read("c")?);
+    Ok(())
+}
+
+/// A new container has an empty runtime directory, so nothing would tell an init that the volumes are only missing.
+#[test]
+fn deploying_again_runs_no_init() -> Result<()> {
+    for entry in fs::read_dir(format!("{ROOT}/deploy/kubernetes"))? {
+        let path = entry?.path();
+        assert!(!fs::read_to_string(&path)?.contains("[init,"), "`kubectl apply` runs the init in {}", path.display());
+    }
+    let compose = fs::read_to_string(format!("{ROOT}/deploy/compose.yaml"))?;
+    let (_, init) = compose.split_once("\n  init:\n").context("there is no init")?;
+    let mut lines = init.lines().take_while(|line| line.starts_with("    "));
+    assert!(lines.any(|line| line == "    profiles: [init]"), "`docker compose up` runs the init");
     Ok(())
 }
 

@@ -1,4 +1,5 @@
-# Makes the cluster, once every node answers. If the cluster exists, this changes nothing.
+# Makes the cluster, once every node answers. Create this job once, by hand, and keep it out of anything that is applied again: on new pods
+# with empty volumes it would make a new, empty cluster.
 
 apiVersion: batch/v1
 kind: Job
@@ -6,11 +7,11 @@ metadata:
   name: init
   namespace: edkv
 spec:
-  # A job cannot be edited, so a finished one would make the next `kubectl apply` with a new image fail.
   ttlSecondsAfterFinished: 600
+  backoffLimit: 0
   template:
     spec:
-      restartPolicy: OnFailure
+      restartPolicy: Never
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
