@@ -1,6 +1,7 @@
 //! What peers send each other after the handshake. [`framing`] delimits each [`Frame`].
 
 use edkv_cluster::NodeEntry;
+use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::framing::{self, BadFrame, HEADER_BYTES, Header};
@@ -10,7 +11,7 @@ use crate::replica::PeerMessage;
 /// Twice the largest entry.
 const MAX_BODY_BYTES: usize = 2 * edkv_store::MAX_EFFECT_BYTES;
 
-/// One message from a node to another node. The encoding is part of the [cluster version](edkv_wire::Version).
+/// One message from a node to another node. The encoding is part of the [cluster version](Version).
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {
     /// From one replica of a shard to another.
@@ -28,6 +29,8 @@ pub enum Frame {
     Addresses(NodeEntry),
     /// Padding that makes the following [health probes](PeerMessage::is_health_probe) as costly to deliver as entries.
     Padding(Vec<u8>),
+    /// The sender's cluster version. A recovered meta group may have gone on from a placement of before the finalizing.
+    ClusterVersion(Version),
 }
 
 impl Frame {

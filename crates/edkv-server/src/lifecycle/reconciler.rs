@@ -39,6 +39,8 @@ pub(crate) struct Reconciler {
     disk: Reserve,
     /// What opening the log found out about the disk: its incarnation, and any loss.
     boot: Boot,
+    /// The cluster version on the disk. After a recovery it can rise without a new version of the placement.
+    saved_cluster_version: edkv_wire::Version,
 }
 
 impl Reconciler {
@@ -46,7 +48,7 @@ impl Reconciler {
     pub(crate) fn new(host: LocalHost, data: PathBuf, disk: Reserve, log: &Recovered) -> Self {
         host.cluster.saved_version.store(host.cluster.placement().version, Ordering::Relaxed);
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
-        Self { host, data, disk, boot }
+        Self { host, data, disk, boot, saved_cluster_version: host.cluster.placement().cluster_version }
     }
 
     /// Starts the replica of `group`, from whatever `log` holds for it.
@@ -73,9 +75,11 @@ impl Reconciler {
     async fn follow(&mut self, placement: &Placement, is_quiet: bool) -> io::Result<()> {
         let saved = self.host.cluster.saved_version.load(Ordering::Relaxed);
         // A change that concerns only other nodes is saved once the placement stops changing.
-        if placement.version > saved && (is_quiet || rebalance::concerns(&self.host, placement, saved)) {
+        let is_due = placement.version > saved && (is_quiet || rebalance::concerns(&self.host, placement, saved));
+        if is_due || placement.cluster_version > self.saved_cluster_version {
             let (latest, disk) = (placement.clone(), self.disk.clone());
             tokio::task::spawn_blocking(move || save_placement(&disk, &latest)).await??;
+            self.saved_cluster_version = placement.cluster_version;
             self.host.cluster.saved_version.store(placement.version, Ordering::Relaxed);
         }
         if !self.host.replicas.is_stopping.load(Ordering::Relaxed) {

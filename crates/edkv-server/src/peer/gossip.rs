@@ -100,6 +100,10 @@ async fn send_updates(host: LocalHost, (mut stream, their_version): (Stream, u64
         let mut packet = Vec::new();
         Frame::Served(host.cluster.availability.ages(clock::now().time)).encode(&mut packet);
         Frame::Gossip(gossip_cursor.next(&host)).encode(&mut packet);
+        let placement = host.cluster.placement();
+        if placement.generation() > 0 {
+            Frame::ClusterVersion(placement.cluster_version).encode(&mut packet);
+        }
         send(&mut stream, &packet).await?;
         tokio::time::sleep(DEBOUNCE).await;
         tokio::select! {

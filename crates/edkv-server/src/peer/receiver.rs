@@ -66,6 +66,7 @@ pub(crate) async fn receive_from(
                     });
                 }
                 Frame::Padding(_) => {}
+                Frame::ClusterVersion(version) => host.cluster.raise_version(version),
                 Frame::Gossip(gossip_update) => gossip_update.apply(&host),
                 Frame::Served(ages) => host.cluster.availability.merge(now.time, ages),
                 Frame::Addresses(entry) => take_announcement(host, caller, entry),

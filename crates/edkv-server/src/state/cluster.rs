@@ -116,7 +116,8 @@ impl Cluster {
         self.unreadable.send_modify(|first| _ = first.get_or_insert(unreadable));
     }
 
-    /// Replaces the placement with a committed one, unless the current placement is at least as new.
+    /// Replaces the placement with a committed one, unless the current placement is at least as new. The cluster
+    /// version never falls.
     pub(crate) fn learn(&self, placement: Placement) {
         if let Err(why) = placement.cluster_version.check() {
             return self.stop_for(format!("cannot follow the cluster: {why}"));
@@ -128,7 +129,23 @@ impl Cluster {
             let is_later = placement.version > known.version;
             if is_later {
                 self.memory.set_limit(placement.settings.max_memory);
-                *known = Arc::new(placement);
+                let cluster_version = placement.cluster_version.max(known.cluster_version);
+                *known = Arc::new(Placement { cluster_version, ..placement });
+            }
+            is_later
+        });
+    }
+
+    /// Takes a member's word that the cluster was finalized to `version`. Finalizing cannot be undone, so this holds even
+    /// if a recovery of the meta group has lost the placement that said so.
+    pub(crate) fn raise_version(&self, version: edkv_wire::Version) {
+        if let Err(why) = version.check() {
+            return self.stop_for(format!("cannot follow the cluster: {why}"));
+        }
+        self.placement.send_if_modified(|known| {
+            let is_later = version > known.cluster_version;
+            if is_later {
+                Arc::make_mut(known).cluster_version = version;
             }
             is_later
         });

@@ -85,7 +85,7 @@ fn new_features_wait_for_finalizing_and_finalizing_waits_for_every_node() -> Res
 
 /// The meta group is recovered from a disk of before the finalizing, while the node with the sorted set is away.
 #[test]
-fn a_recovery_that_undoes_the_finalizing_does_not_invite_a_rollback() -> Result<()> {
+fn a_recovery_does_not_undo_the_finalizing() -> Result<()> {
     let cluster = start_at_version_1(Options { nodes_per_zone: 2, ..single() })?;
     let holds_meta_group = |node: &&Node| node.status().is_ok_and(|status| status.meta_group.is_some());
     let (holders, others): (Vec<_>, Vec<_>) = cluster.nodes().iter().partition(holds_meta_group);
@@ -99,14 +99,19 @@ fn a_recovery_that_undoes_the_finalizing_does_not_invite_a_rollback() -> Result<
 
     holder.restore_disk().and_then(|()| holder.start())?;
     let own = wait_for("the node to listen", || holder.status())?.replicas[0].shard;
-    edkv(&cluster, &["recover", "--yes", &format!("--shards={own}"), "--timeout=60s"], "", 0)?;
+    let (shards, rule_out) = (format!("--shards={own}"), format!("--rule-out={}", other.id()));
+    assert!(edkv(&cluster, &["recover", "--yes", &shards], "", 1)?.contains("the placement may be out of date"));
+    edkv(&cluster, &["recover", "--yes", &shards, &rule_out, "--timeout=60s"], "", 0)?;
     other.start()?;
-    wait_until("the earlier version to spread", || Ok(other.metric("edkv_cluster_version")? == 1.0))?;
+    wait_until("the recovered placement to spread", || Ok(other.placement()?.generation() > 0))?;
+    assert_eq!(other.metric("edkv_cluster_version")?, 2.0);
+    wait_until("the later version to spread", || Ok(holder.metric("edkv_cluster_version")? == 2.0))?;
 
     let shown = edkv(&cluster, &["upgrade"], "", 0)?;
-    assert!(shown.contains("Roll no node back") && !shown.contains("can still be rolled back"), "{shown}");
-    edkv(&cluster, &["upgrade", "finalize", "--timeout=60s"], "", 0)?;
+    assert!(shown.contains("is at version 2") && !shown.contains("can still be rolled back"), "{shown}");
     assert_eq!(Router::new(&cluster).call(&zadd.each_ref().map(String::as_str))?, Reply::Int(0));
+    let saved = || Ok(fs::read_to_string(holder.data_dir().join("cluster_meta"))?.lines().nth(1) == Some("2"));
+    wait_until("the later version to be saved", saved)?;
     Ok(())
 }
 
