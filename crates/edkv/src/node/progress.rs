@@ -45,6 +45,14 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         let summary = progress.summary();
         if progress.done || !wait {
             bar.finish_and_clear();
+            if let Some(Node { id, zone, .. }) = stuck_removal(&placement, op).filter(|_| progress.done) {
+                let why = format!("{id} has not been removed, because its replicas have nowhere to go");
+                let next = format!(
+                    "Keep it running. The removal is pending, and goes on once zone {zone} has another active node: add \
+                     one, or undrain one. `edkv node undrain {id}` cancels the removal."
+                );
+                return Err(Failure::new(Exit::Unknown, &why, &next));
+            }
             let json = serde_json::to_value(&progress).expect("it is plain data");
             return Ok(Report { exit: Exit::Done, text: line(summary), advice: progress.notes.join("\n"), json });
         }
@@ -63,6 +71,15 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         bar.set_message(summary);
         tokio::time::sleep(POLL_EVERY).await;
     }
+}
+
+/// A node that is still waiting to be removed: the one that `op` names, or with no operation, any.
+fn stuck_removal<'a>(placement: &'a Placement, op: Option<&AdminOp>) -> Option<&'a Node> {
+    let is_meant = |node: &&Node| match op {
+        Some(AdminOp::Remove(old) | AdminOp::Replace { old, .. }) => node.id == *old,
+        _ => op.is_none(),
+    };
+    placement.nodes.iter().filter(is_meant).find(|node| node.state == NodeState::Removing)
 }
 
 impl Progress {
@@ -97,6 +114,7 @@ impl Progress {
         let named = self.under_way[..self.under_way.len().min(MAX_NAMED)].join(", ");
         let more = if self.under_way.len() > MAX_NAMED { ", ..." } else { "" };
         match self {
+            Self { done: true, notes, .. } if !notes.is_empty() => "No more replicas can move.".to_owned(),
             Self { done: true, .. } => "Done: every replica is in its place.".to_owned(),
             Self { moves_left: 0, handovers_left: 0, .. } => "Finishing.".to_owned(),
             Self { moves_left: 0, handovers_left, .. } => format!("Handovers left: {handovers_left}."),

@@ -135,6 +135,18 @@ fn moves_to_a_node_that_never_starts_are_undone_by_removing_it() -> Result<()> {
 }
 
 #[test]
+fn a_removal_is_not_done_while_the_node_keeps_its_replicas() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, ..small() })?;
+    succeed(&cluster, "node drain a1")?;
+    for line in ["node remove a0", "node progress"] {
+        let Output { status, stdout, stderr } = edkv(&cluster, line)?;
+        let printed = String::from_utf8([stderr, stdout].concat())?;
+        assert!(status.code() == Some(5) && printed.contains("a0 has not been removed"), "{status}: {printed}");
+    }
+    succeed(&cluster, "node undrain a0").map(drop)
+}
+
+#[test]
 fn leaders_go_to_a_new_home_and_leave_a_drained_node_that_is_alone_in_its_zone() -> Result<()> {
     let cluster = start(small())?;
     let marks = Router::new(&cluster).mark_all()?;
