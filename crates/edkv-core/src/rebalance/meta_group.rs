@@ -13,6 +13,8 @@ use crate::framing;
 use crate::replica::{Now, Shard};
 
 const KEY: &[u8] = b"placement";
+/// The largest placement that an operator may ask for. The rest of a value's 4 MiB is for the planner's moves.
+const MAX_PLACEMENT_BYTES: usize = 3 << 20;
 
 /// One read of the meta group's key.
 struct Reading {
@@ -35,7 +37,13 @@ pub enum Outcome {
 pub fn submit_admin_op(host: &impl Host, op: &AdminOp) -> Result<Outcome, Refusal> {
     let reading = read(host)?;
     Ok(match reading.placement.apply(op) {
-        Ok(Some(next)) => write(host, reading.mark, &next).map(|()| Outcome::Pending)?,
+        Ok(Some(next)) => match check_size(&next) {
+            // Moves may have taken the placement past the limit, and the operator must be able to shrink it.
+            Err(why) if matches!(op, AdminOp::Add(_) | AdminOp::Announce(_) | AdminOp::Replace { .. }) => {
+                Outcome::Refused(why.into())
+            }
+            _ => write(host, reading.mark, &next).map(|()| Outcome::Pending)?,
+        },
         _ if !reading.is_durable => Outcome::Pending,
         Ok(None) => {
             // The caller may next ask this node for that version of the placement.
@@ -45,6 +53,14 @@ pub fn submit_admin_op(host: &impl Host, op: &AdminOp) -> Result<Outcome, Refusa
         }
         Err(why) => Outcome::Refused(why),
     })
+}
+
+/// Fails if the meta group could not go on storing `placement`.
+pub fn check_size(placement: &Placement) -> Result<(), edkv_cluster::Error> {
+    let (bytes, most) = (encode(placement).len(), MAX_PLACEMENT_BYTES);
+    let problem =
+        format!("would take {bytes} bytes, and may take {most}; use fewer nodes, or shorter ids and addresses");
+    if bytes > most { Err(edkv_cluster::Error::Invalid { field: "the placement".into(), problem }) } else { Ok(()) }
 }
 
 /// The version of the last placement in the local replica's uncommitted tail, if any.
@@ -129,13 +145,21 @@ fn read(host: &impl Host) -> Result<Reading, Refusal> {
 /// Stores `placement` if the meta group is still at `mark`. Otherwise does nothing, and the caller's next read shows
 /// that.
 fn write(host: &impl Host, mark: Receipt, placement: &Placement) -> Result<(), Refusal> {
-    let bytes = postcard::to_stdvec(placement).expect("plain data can be written to memory");
+    let (bytes, mut reply) = (encode(placement), Writer::default());
     visit(host, |meta_group| {
         if meta_group.mark(host.now())? == mark {
-            run(meta_group, host.now(), &[b"set", KEY, &bytes], &mut Writer::default())?;
+            run(meta_group, host.now(), &[b"set", KEY, &bytes], &mut reply)?;
         }
         Ok(())
-    })
+    })?;
+    if let Ok(Some((Reply::Error(why), _))) = Reply::parse(reply.as_bytes()) {
+        tracing::warn!("the meta group cannot store the placement: {why}");
+    }
+    Ok(())
+}
+
+fn encode(placement: &Placement) -> Vec<u8> {
+    postcard::to_stdvec(placement).expect("plain data can be written to memory")
 }
 
 fn visit<T>(host: &impl Host, visit: impl FnOnce(&mut Shard) -> Result<T, Refusal>) -> Result<T, Refusal> {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use edkv_client::{Client, Options};
-use edkv_cluster::{ClusterFile, ClusterId};
+use edkv_cluster::{ClusterFile, ClusterId, Placement};
 use edkv_core::bootstrap::{Init, Outcome, Resharder, Stage, Step};
 use edkv_secure::Credentials;
 use edkv_wire::{Version, Versions};
@@ -70,6 +70,9 @@ struct GaveUp(String);
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
+    if !args.cancel {
+        edkv_core::rebalance::check_size(&Placement::initial(&file))?;
+    }
     let backup = args.from.as_deref().map(|from| Backup::check(from, args.allow_missing_shards)).transpose()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(init(&args, &file, backup.as_ref(), credentials));

@@ -8,7 +8,8 @@ use std::process::{Command, Output};
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::{AdminOp, ClusterFile, NodeEntry};
 use edkv_lab::{Cluster, Node, Options, wait_for};
-use edkv_wire::key_for_shard;
+use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, key_for_shard};
 
 use crate::support::{EDKV, Records, Router, is_refusal, led_by_a0, single, small, start, wait_until};
 
@@ -144,6 +145,24 @@ fn a_removal_is_not_done_while_the_node_keeps_its_replicas() -> Result<()> {
         assert!(status.code() == Some(5) && printed.contains("a0 has not been removed"), "{status}: {printed}");
     }
     succeed(&cluster, "node undrain a0").map(drop)
+}
+
+#[test]
+fn a_node_that_would_make_the_placement_too_large_to_store_is_refused_for_that_reason() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 2, ..single() })?;
+    cluster.admin(&AdminOp::Pace(0))?;
+    let add = |id: &str| {
+        let http = Some(format!("{}:1", id.repeat(1_100_000)));
+        let op = serde_json::to_string(&AdminOp::Add(NodeEntry { http, ..cluster.node(id).entry() }))?;
+        wait_for("an outcome", || match cluster.node("a0").connect()?.call(&["ED.PLACE", &op])? {
+            Reply::Int(_) => Ok(String::new()),
+            Reply::Error(ErrorReply::Err(why)) => Ok(why.into_owned()),
+            other => anyhow::bail!("{other:?}"),
+        })
+    };
+    assert_eq!(add("a1")?, "");
+    assert!(add("a2")?.contains("the placement would take"));
+    cluster.admin(&AdminOp::Remove("a1".to_owned()))
 }
 
 #[test]
