@@ -37,6 +37,9 @@ pub enum StepError {
     /// Some of a backup's keys were dropped, or cannot be read.
     #[error("the copy of the backup stalled, or is malformed")]
     Interrupted,
+    /// The backup's keys were dropped, because they do not fit.
+    #[error("the backup's keys do not fit in its memory; raise max_memory with `edkv config set`")]
+    NoMemory,
 }
 
 impl Shard {

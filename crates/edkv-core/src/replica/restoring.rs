@@ -38,6 +38,7 @@ impl Shard {
                 incoming.progressed_at = now.time;
                 return Err(StepError::Busy);
             }
+            let counted = self.usage().incoming;
             self.receive_chunk(
                 now,
                 self.replica.id(),
@@ -46,6 +47,11 @@ impl Shard {
                 SnapshotChunk::Keys(keys.to_vec()),
             );
             self.schedule(Urgency::Immediate);
+            // A leader says how large its snapshot is. A backup's size in memory shows only as it arrives.
+            if self.budget.incoming.saturating_sub(counted) + self.usage().incoming > self.budget.free_for_snapshots {
+                self.abandon_incoming_snapshot();
+                return Err(StepError::NoMemory);
+            }
         }
         if self.chunks_restored(generation)? > number { Ok(()) } else { Err(StepError::Interrupted) }
     }

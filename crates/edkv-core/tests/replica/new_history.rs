@@ -2,7 +2,7 @@
 
 use ed_raft::{HistoryId, Refusal, Term};
 use edkv_core::recovery::QuorumStatus;
-use edkv_core::replica::StepError;
+use edkv_core::replica::{Budget, StepError};
 use edkv_wire::resp::Writer;
 
 use crate::group::Group;
@@ -215,4 +215,36 @@ fn a_replica_is_no_quorum_just_because_the_placement_has_forgotten_its_peers() {
     let group = Group::leaderless(&[0, 1, 2], &[]);
     let status = group.shards[2].status(group.now, |id| (id.0 == 2).then(|| "c0".to_owned()));
     assert_eq!(QuorumStatus::of(&[("c0", &status)]), QuorumStatus::Waiting(vec!["#0".into(), "#1".into()]));
+}
+
+impl Group {
+    /// Node 3 is empty, and has begun a restore. Also returns a backup of 4 MiB.
+    fn restoring() -> (Self, Vec<Vec<u8>>) {
+        let mut group = Self::new();
+        group.fill(4);
+        let (mut keys, mut chunk) = (group.shards[0].export().unwrap().keys, Vec::new());
+        let backup = std::iter::from_fn(|| keys.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk))).collect();
+        group.fence(&[3], 100);
+        group.shards[3].begin_restore(group.now, Term(100)).unwrap();
+        (group, backup)
+    }
+
+    fn restore(&mut self, backup: &[Vec<u8>]) -> Result<(), StepError> {
+        (0..).zip(backup).try_for_each(|(before, chunk)| {
+            self.turn(3);
+            self.shards[3].restore_keys(self.now, Term(100), before, chunk)
+        })
+    }
+}
+
+#[test]
+fn a_backup_that_does_not_fit_in_memory_is_refused_and_dropped() {
+    let (mut group, backup) = Group::restoring();
+    group.shards[3].set_budget(Budget { free_for_snapshots: 3 << 20, ..Budget::default() });
+    assert_eq!(group.restore(&backup), Err(StepError::NoMemory));
+    assert_eq!(group.shards[3].usage().incoming, 0);
+
+    group.shards[3].set_budget(Budget { free_for_snapshots: 6 << 20, ..Budget::default() });
+    group.shards[3].begin_restore(group.now, Term(100)).unwrap();
+    assert_eq!(group.restore(&backup), Ok(()));
 }
