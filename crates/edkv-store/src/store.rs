@@ -89,6 +89,7 @@ impl Store {
         out: &mut Writer,
         commands: impl FnOnce(&mut Transaction, &mut Writer),
     ) -> Result<Outcome, MustWait> {
+        self.watches.note_time(context.now_ms);
         let mut transaction = Transaction::new(&mut self.keyspace, &mut self.scratch, context, out);
         commands(&mut transaction, out);
         let outcome = transaction.finish(out)?;
@@ -266,7 +267,8 @@ impl Store {
 
     /// Starts to watch `key`.
     pub fn watch(&mut self, key: &[u8], now_ms: u64) -> Watch {
-        self.watches.add(key, self.live(key, now_ms).is_some())
+        let table = &self.keyspace.table;
+        self.watches.add(key, table.get(table.key(key)).map(|record| record.expiries().1), now_ms)
     }
 
     /// Whether the key has been neither written nor deleted, and has not expired, since the watch began.
@@ -275,7 +277,7 @@ impl Store {
         let live = self.live(watch.key(), now_ms);
         // A member that has expired is a write that the log is still to get.
         let has_expired_member = live.is_some_and(|record| record.expiries().0 < now_ms);
-        self.watches.is_unwritten(watch) && live.is_some() == watch.existed && !has_expired_member
+        self.watches.is_unbroken(watch) && live.is_some() == watch.existed && !has_expired_member
     }
 
     /// Ends a watch.

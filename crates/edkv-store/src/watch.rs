@@ -1,5 +1,8 @@
 //! `WATCH`. All watchers of a key share one token, and the store drops the token when the key is written. Deleting a
 //! key leaves the token: the watcher detects that the key no longer exists.
+//!
+//! A key that has expired counts as absent before its deletion is logged. If the clock then steps back, commands can
+//! see that key again, and its watchers could not tell a later delete from the expiry. So such a step breaks the watch.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +14,8 @@ use crate::effect::{Change, Kind, decode};
 pub struct Watch {
     token: Arc<[u8]>,
     pub(crate) existed: bool,
+    /// [`Watches::steps_back`] at the start, if the key had expired and was still stored.
+    steps_back: Option<u64>,
 }
 
 impl Watch {
@@ -20,35 +25,54 @@ impl Watch {
     }
 }
 
-/// The tokens of the keys that are watched and have not been written since.
 #[derive(Default)]
-pub(crate) struct Watches(BTreeSet<Arc<[u8]>>);
+pub(crate) struct Watches {
+    /// The tokens of the keys that are watched and have not been written since.
+    tokens: BTreeSet<Arc<[u8]>>,
+    /// The latest deadline of a key that had expired, and was still stored, when a watch on it began.
+    hidden_until: Option<u64>,
+    /// How often a command has run at or before `hidden_until`.
+    steps_back: u64,
+}
 
 impl Watches {
-    pub(crate) fn add(&mut self, key: &[u8], existed: bool) -> Watch {
-        let token = self.0.get(key).cloned().unwrap_or_else(|| key.into());
-        self.0.insert(token.clone());
-        Watch { token, existed }
+    /// `deadline` is the last millisecond of the key's life, if the key is stored.
+    pub(crate) fn add(&mut self, key: &[u8], deadline: Option<u64>, now_ms: u64) -> Watch {
+        let passed = deadline.filter(|&deadline| deadline < now_ms);
+        self.hidden_until = self.hidden_until.max(passed);
+        let token = self.tokens.get(key).cloned().unwrap_or_else(|| key.into());
+        self.tokens.insert(token.clone());
+        Watch { token, existed: deadline.is_some() && passed.is_none(), steps_back: passed.map(|_| self.steps_back) }
+    }
+
+    /// Call this with the time of every command.
+    pub(crate) fn note_time(&mut self, now_ms: u64) {
+        self.steps_back += u64::from(self.hidden_until.take_if(|until| now_ms <= *until).is_some());
+    }
+
+    /// Whether the key has not been written, and has not come back from an expiry.
+    pub(crate) fn is_unbroken(&self, watch: &Watch) -> bool {
+        self.is_unwritten(watch) && watch.steps_back.is_none_or(|then| then == self.steps_back)
     }
 
     pub(crate) fn remove(&mut self, watch: Watch) {
         // The set holds one reference, and `watch` holds the other.
         if self.is_unwritten(&watch) && Arc::strong_count(&watch.token) == 2 {
-            self.0.remove(watch.key());
+            self.tokens.remove(watch.key());
         }
     }
 
-    pub(crate) fn is_unwritten(&self, watch: &Watch) -> bool {
-        self.0.get(watch.key()).is_some_and(|token| Arc::ptr_eq(token, &watch.token))
+    fn is_unwritten(&self, watch: &Watch) -> bool {
+        self.tokens.get(watch.key()).is_some_and(|token| Arc::ptr_eq(token, &watch.token))
     }
 
     pub(crate) fn invalidate(&mut self, effect: &[u8]) {
-        if self.0.is_empty() {
+        if self.tokens.is_empty() {
             return;
         }
         for (change, _) in decode::<Change>(effect) {
             if !matches!(change.kind, Kind::Delete | Kind::Clear | Kind::Feed) {
-                self.0.remove(change.key);
+                self.tokens.remove(change.key);
             }
         }
     }

@@ -188,8 +188,10 @@ impl World {
                 let key = key.to_string();
                 let entry = self.newest().get(&key).filter(|(_, at)| at.is_none_or(|at| at >= context.now_ms));
                 let (was_live, expires_at) = (entry.is_some(), entry.and_then(|(_, at)| *at));
+                // `check` reads every key at time zero, which brings back a key that has expired but is still stored.
+                let broken = !was_live && self.newest().contains_key(&key);
                 let watch = self.leader.store.watch(key.as_bytes(), context.now_ms);
-                self.watchers.push(Watcher { watch, key, expires_at, was_live, broken: false });
+                self.watchers.push(Watcher { watch, key, expires_at, was_live, broken });
                 if self.watchers.len() > 4 {
                     self.leader.store.unwatch(self.watchers.remove(0).watch);
                 }

@@ -180,3 +180,36 @@ fn a_long_batch_commits_as_its_entries_would_one_by_one() {
     assert_eq!(contents(&mut at_once), contents(&mut one_by_one));
     assert_eq!(contents(&mut leader.store), contents(&mut one_by_one));
 }
+
+#[test]
+fn a_watch_on_an_expired_key_breaks_once_the_clock_has_stepped_back_to_show_that_key() {
+    for (command, exec_ms) in [("DEL lock", 1000), ("GET lock", 1006)] {
+        let mut leader = Leader::new();
+        leader.run("SET lock mine PXAT 1005");
+        let watch = leader.store.watch(b"lock", 1006);
+        leader.context.now_ms = 1006;
+        leader.run("GET other");
+        assert!(leader.store.is_unchanged(&watch, 1006));
+
+        leader.context.now_ms = 1000;
+        assert_eq!(leader.run("GET lock"), "mine");
+        leader.run(command);
+        assert!(!leader.store.is_unchanged(&watch, exec_ms), "EXEC would run after {command}");
+    }
+}
+
+#[test]
+fn a_watch_on_an_expired_key_survives_the_logging_of_that_expiry_but_not_a_write() {
+    for command in ["GET lock", "DEL lock", "PEXPIRE lock 100"] {
+        let mut leader = Leader::new();
+        leader.run("SET lock mine PXAT 1005");
+        leader.context.now_ms = 1006;
+        let watch = leader.store.watch(b"lock", 1006);
+        assert!(leader.store.is_unchanged(&watch, 1006));
+        leader.run(command);
+        assert!(leader.store.is_empty() && leader.store.is_unchanged(&watch, 1006), "{command}");
+        leader.run("SET lock yours");
+        leader.run("DEL lock");
+        assert!(!leader.store.is_unchanged(&watch, 1006));
+    }
+}
