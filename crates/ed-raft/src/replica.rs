@@ -176,9 +176,13 @@ impl Replica {
         self.core.log.commit().min(self.core.disk.flushed())
     }
 
-    /// Replaces the settings. Leases already granted keep their length.
+    /// Replaces the settings. Leases already granted keep their length. The [deadline](Self::deadline) may come sooner.
     pub fn configure(&mut self, config: Config) {
+        let is_quicker = config.heartbeat < self.core.config.heartbeat;
         self.core.config = config;
+        if let (Role::Leader(leader), true) = (&mut self.role, is_quicker) {
+            leader.review_heartbeat(&self.core);
+        }
     }
 }
 

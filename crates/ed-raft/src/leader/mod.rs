@@ -209,7 +209,9 @@ impl Leader {
         let is_replaceable = self.was_replaceable(core, last_contact);
         let limit = if is_replaceable { core.config.step_down_timeout() } else { core.config.grace_period() };
         let handover = self.handover.filter(|_| core.log.is_all_committed());
+        // A lease that was granted before the setting was shortened outlasts the limit.
         (last_contact + limit)
+            .max(self.lease_end)
             .min(handover.map_or(Time::NEVER, |it| it.waiting_since + core.config.step_down_timeout()))
     }
 

@@ -1,5 +1,7 @@
 //! Log replication: sending `AppendEntries` and lease probes, handling responses, and advancing the commit index.
 
+use std::time::Duration;
+
 use super::Leader;
 use super::progress::{FollowerState, Progress, Transfer};
 use crate::log::trim;
@@ -16,7 +18,7 @@ impl Leader {
         self.review_handover(core, now);
         let is_heartbeat = now >= self.heartbeat_at;
         if is_heartbeat {
-            self.heartbeat_at = now.next_multiple_of(core.config.heartbeat);
+            self.heartbeat_at = now.next_multiple_of(self.heartbeat_interval(core));
         }
         let wanted = std::mem::take(&mut self.round_wanted);
         let round_id = RoundId { round: self.round + 1, sent: now, lease: core.config.lease };
@@ -54,13 +56,32 @@ impl Leader {
     /// Sends a round of lease probes, if the heartbeat is overdue by a whole interval.
     pub(crate) fn send_lease_probes(&mut self, core: &mut RaftCore, now: Time) {
         let now = now.max(self.own_answer.sent);
-        let is_overdue = (core.config.heartbeat..core.config.grace_period()).contains(&(now - self.heartbeat_at));
-        if is_overdue && now >= self.probed_at + core.config.heartbeat {
+        let interval = self.heartbeat_interval(core);
+        let is_overdue = (interval..core.config.grace_period()).contains(&(now - self.heartbeat_at));
+        if is_overdue && now >= self.probed_at + interval {
             self.probed_at = now;
             self.round += 1;
             let round_id = RoundId { round: self.round, sent: now, lease: core.config.lease };
             self.followers.keys().for_each(|&id| core.send(id, Body::LeaseProbe(round_id)));
             self.confirm(core, round_id);
+        }
+    }
+
+    /// The configured interval, unless a follower grants less than the configured lease, as it does until it has stored
+    /// a longer one. That follower would campaign between two heartbeats.
+    fn heartbeat_interval(&self, core: &RaftCore) -> Duration {
+        let (asked, now) = (core.config.lease, self.own_answer.sent);
+        let answers = self.followers.values().filter_map(|progress| progress.answered);
+        let short = answers.filter(|it| !it.lease.is_zero() && it.lease < asked && now - it.sent < asked);
+        short.map(|it| it.lease / 4).fold(core.config.heartbeat, Duration::min)
+    }
+
+    /// Brings the next heartbeat forward if the interval has become shorter.
+    pub(crate) fn review_heartbeat(&mut self, core: &RaftCore) {
+        let due = self.own_answer.sent.next_multiple_of(self.heartbeat_interval(core));
+        if due < self.heartbeat_at {
+            // The wanted round makes the host poll, and so learn of the new deadline.
+            (self.heartbeat_at, self.round_wanted) = (due, true);
         }
     }
 
@@ -114,6 +135,9 @@ impl Leader {
         self.advance_commit(core);
         self.review_handover(core, now);
         self.confirm(core, RoundId { round: self.round, sent: now, lease: core.config.lease });
+        if response.round_id.lease < core.config.lease {
+            self.review_heartbeat(core);
+        }
     }
 
     /// Whether the next round would send anything besides regular heartbeats.

@@ -89,10 +89,11 @@ impl Group {
         let change = |change| move |replica: &mut Replica, now| replica.change(now, change);
         match words {
             ["hand", "over", "from", host, "to", to] => self.ask(host, |replica, now| replica.hand_over(now, id(to))),
-            ["set", "lease", lease, "at", hosts @ ..] => {
+            ["set", setting @ ("lease" | "heartbeat"), value, "at", hosts @ ..] => {
                 for id in ids(hosts) {
                     let host = self.host(id);
-                    host.config.lease = span(lease);
+                    *(if *setting == "lease" { &mut host.config.lease } else { &mut host.config.heartbeat }) =
+                        span(value);
                     let config = host.config.clone();
                     host.call(|replica, _| replica.configure(config));
                 }

@@ -60,7 +60,11 @@ enum Stage {
 impl Shard {
     /// Updates the timeouts and the window from `config`.
     pub fn configure(&mut self, Config { lease, heartbeat, stagger, window, .. }: Config) {
+        let deadline = self.replica.deadline();
         self.replica.configure(Config { lease, heartbeat, stagger, window, ..self.replica.config().clone() });
+        if self.replica.deadline() < deadline {
+            self.schedule(super::Urgency::Immediate);
+        }
     }
 
     /// Sets the preferred leader.
