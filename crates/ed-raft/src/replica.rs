@@ -431,6 +431,11 @@ impl Replica {
         &self.core.config
     }
 
+    /// The lease that a restart would wait out: at least the one that this replica last granted or, as leader, asked for.
+    pub fn stored_lease(&self) -> std::time::Duration {
+        self.core.hard.lease
+    }
+
     /// The current term.
     pub fn term(&self) -> Term {
         self.core.term()

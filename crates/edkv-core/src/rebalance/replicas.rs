@@ -1,6 +1,8 @@
 //! Reconciling a node's replicas with the placement: starting missing replicas, giving each replica its target, and
 //! removing replicas whose deletion the shard's leader has confirmed.
 
+use std::time::Duration;
+
 use std::collections::BTreeSet;
 
 use ed_raft::{Boot, Config, NodeId, Window};
@@ -10,6 +12,9 @@ use edkv_store::FeedSetting;
 
 use super::Host;
 use crate::replica::{RecoveryError, Shard, Start, Target};
+
+/// Several round trips between any two places on Earth.
+const AMPLE_LEASE: Duration = Duration::from_secs(2);
 
 /// Whether `placement` affects `host` since version `saved`. If so, save the placement before acting on it, or a
 /// restart would recreate a deleted replica, empty.
@@ -37,7 +42,7 @@ pub fn start_replica(
     let start = Start {
         shard: group,
         node: host.id(),
-        config: protocol_config(placement, group),
+        config: protocol_config(placement, group, Duration::ZERO),
         boot: Boot { seed: host.entropy(), ..boot },
     };
     let mut shard = Shard::recover(start, log, || host.now())?;
@@ -76,7 +81,8 @@ pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
 
 fn apply_placement(shard: &mut Shard, placement: &Placement, home: &Node) {
     let placed = placement.group(shard.number());
-    shard.configure(protocol_config(placement, shard.number()));
+    let former_lease = shard.replica().stored_lease().max(shard.replica().config().lease);
+    shard.configure(protocol_config(placement, shard.number(), former_lease));
     shard.configure_feed(feed_setting(placement, shard.number()));
     shard.set_cluster_version(placement.cluster_version);
     shard.set_home(NodeId(home.number));
@@ -96,12 +102,13 @@ fn ids(numbers: &[u32]) -> Vec<NodeId> {
 }
 
 /// The protocol's settings for `group`. No setting may stop the meta group, which is needed to change the setting back.
-/// So the meta group keeps the default window, and never uses a lease shorter than the default.
-fn protocol_config(placement: &Placement, group: u32) -> Config {
+/// So the meta group keeps the default window, and never uses a lease shorter than the default. Long links may need more
+/// than that, so it also keeps the lease that it has been using, `former_lease`, up to [`AMPLE_LEASE`].
+fn protocol_config(placement: &Placement, group: u32, former_lease: Duration) -> Config {
     let Settings { mut timing, mut window, .. } = placement.settings;
     if group == placement.meta_group_number() {
         window = Default::default();
-        timing.lease = timing.lease.max(Timing::default().lease);
+        timing.lease = timing.lease.max(Timing::default().lease).max(former_lease.min(AMPLE_LEASE));
     }
     Config {
         lease: timing.lease,

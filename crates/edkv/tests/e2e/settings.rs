@@ -100,6 +100,21 @@ fn a_lease_too_short_for_the_network_can_be_set_back() -> Result<()> {
 }
 
 #[test]
+fn a_lease_can_be_set_back_on_links_that_are_too_long_for_the_default_lease() -> Result<()> {
+    let timing = Timing { lease: Duration::from_secs(2), ..small().timing };
+    let cluster = start(Options { rtt: "300ms".parse()?, timing, ..small() })?;
+    let a0 = &address(&cluster, "a0");
+    succeed(a0, "config set timing.lease 100ms")?;
+    wait_for_lease(cluster.nodes(), Duration::from_millis(100))?;
+    wait_until("the shards to stop serving", || Ok(cluster.node("a0").serving()?.is_empty()))?;
+    // The meta group must remember its lease, which the placement no longer has.
+    cluster.nodes().iter().for_each(Node::kill);
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    succeed(a0, "config set timing.lease 2s")?;
+    cluster.wait_ready()
+}
+
+#[test]
 fn nodes_that_return_with_a_shorter_lease_keep_the_promises_that_they_made_under_the_longer() -> Result<()> {
     let long = Timing { lease: Duration::from_secs(5), ..small().timing };
     let cluster = start(Options { timing: long, ..small() })?;
