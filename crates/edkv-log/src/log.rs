@@ -274,7 +274,8 @@ impl Log {
         // Check before measuring, so that a file deleted between the two steps is counted by at least one of them.
         let can_delete = self.can_delete();
         let Some(measured) = self.disk.measure()? else { return Ok(None) };
-        let review = Review::new(&groups, measured, self.options, is_idle);
+        let closed_ends: Vec<_> = self.closed.iter().map(|segment| segment.end).collect();
+        let review = Review::new(&groups, &closed_ends, measured, self.options, is_idle);
         let space;
         let paced = self.due_within(review.log_budget(|bytes| self.usual_budget(bytes)));
         (space, self.limits) = review.decide(paced, can_delete);

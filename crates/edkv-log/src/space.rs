@@ -118,6 +118,8 @@ fn needed<'a>(groups: impl Iterator<Item = &'a GroupUse> + Clone) -> u64 {
 /// The figures of one space review. The module comment defines `headroom`, `spare` and `garbage`.
 pub(crate) struct Review<'a> {
     groups: &'a [GroupUse],
+    /// Where each segment that takes no more frames ends, in order.
+    closed_ends: &'a [Position],
     measured: Measurement,
     segment: u64,
     is_idle: bool,
@@ -134,7 +136,13 @@ pub(crate) struct Review<'a> {
 }
 
 impl<'a> Review<'a> {
-    pub(crate) fn new(groups: &'a [GroupUse], measured: Measurement, options: Options, is_idle: bool) -> Self {
+    pub(crate) fn new(
+        groups: &'a [GroupUse],
+        closed_ends: &'a [Position],
+        measured: Measurement,
+        options: Options,
+        is_idle: bool,
+    ) -> Self {
         let data = groups.iter().map(|it| it.size.data).sum();
         let largest = groups.iter().map(|it| it.size.data).max().unwrap_or(0);
         let available = measured.capacity.free + measured.reserved;
@@ -143,6 +151,7 @@ impl<'a> Review<'a> {
         let ours = available + measured.used;
         Review {
             groups,
+            closed_ends,
             measured,
             segment: options.segment_bytes,
             is_idle,
@@ -246,7 +255,20 @@ impl<'a> Review<'a> {
             .iter()
             .try_fold(self.room, |room, it| (it.size.data <= room).then(|| room + it.checkpoint - it.size.data));
         let others = self.groups.iter().filter(|it| it.shrinkage() == 0 && it.first_record.is_some());
-        room.is_none_or(|room| room < needed(others))
+        room.is_none_or(|room| room < needed(others.clone()) && !self.fit_oldest_first(others.collect(), room))
+    }
+
+    /// Whether checkpoints of `dirty` fit one after another, given that each may free the oldest segments.
+    fn fit_oldest_first(&self, mut dirty: Vec<&GroupUse>, mut room: u64) -> bool {
+        dirty.sort_by_key(|it| it.first_record);
+        // A shrunken group may hold the log back too, but its checkpoint is already paid for.
+        let mut freed_to = dirty.first().and_then(|it| it.first_record).unwrap_or(0);
+        dirty.iter().all(|it| {
+            let unneeded = self.closed_ends.iter().rfind(|&&end| Some(end) <= it.first_record);
+            let freed = unneeded.map_or(0, |end| end.saturating_sub(freed_to));
+            freed_to += freed;
+            (room + freed).checked_sub(it.size.data).inspect(|left| room = left + it.checkpoint).is_some()
+        })
     }
 
     fn checkpoints_due(&self, paced: Vec<Group>, is_stuck: bool) -> Vec<Group> {
@@ -319,7 +341,7 @@ mod tests {
             let group = GroupUse { group: 0, size, checkpoint: 0, first_record: None, written: None, may_begin: true };
             let capacity = crate::Capacity { total: 64 << 20, free: 64 << 20 };
             let measured = Measurement { capacity, used: 0, reserved: 0, was_refused: false };
-            Review::new(&[group], measured, Options::default(), false).decide(Vec::new(), false).0.is_full
+            Review::new(&[group], &[], measured, Options::default(), false).decide(Vec::new(), false).0.is_full
         };
         assert!(!is_full(1 << 20, 0) && is_full(40 << 20, 0));
         for size in (1..=40).map(|mebibytes| mebibytes << 20) {

@@ -70,6 +70,8 @@ pub fn create_replicas(
             if batch.len() >= CREATE_BATCH_BYTES {
                 log.write([&batch])?;
                 batch.clear();
+                // Without this the segments grow oversized, and a tight disk could never free the first.
+                log.maintenance().map_or(Ok(()), |maintenance| maintenance.run())?;
             }
             batch.record(shard, |bytes| record.encode(bytes));
         }

@@ -34,6 +34,8 @@ struct State {
     locked: bool,
     steps_left: Option<u64>,
     capacity: Option<u64>,
+    /// Whether the capacity is enforced without being reported.
+    is_quota: bool,
     failing_flushes: bool,
 }
 
@@ -98,6 +100,12 @@ impl MemDisk {
     /// limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity = bytes;
+    }
+
+    /// Like [`Self::set_capacity`], but the disk goes on reporting ample space.
+    pub fn set_quota(&self, bytes: u64) {
+        let mut state = self.0.lock();
+        (state.capacity, state.is_quota) = (Some(bytes), true);
     }
 
     /// Makes file syncs fail as they do on Linux: the bytes stay readable, but no later sync makes them durable. The
@@ -231,6 +239,7 @@ impl Disk for MemDisk {
         let state = self.0.lock();
         Ok(state
             .capacity
+            .filter(|_| !state.is_quota)
             .map_or(Capacity::UNKNOWN, |total| Capacity { total, free: total.saturating_sub(state.used()) }))
     }
 

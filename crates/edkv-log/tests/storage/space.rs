@@ -150,6 +150,34 @@ fn checkpoints_that_the_log_has_not_heard_of_do_not_make_the_disk_full() {
     assert!(!host.space.is_full, "{:?}", host.space);
 }
 
+/// A restore writes all the keys to the log, one shard after another, and no checkpoint.
+#[test]
+fn a_log_that_takes_over_half_of_the_disk_is_checkpointed_a_segment_at_a_time() {
+    let (mut host, groups) = (Host::new(16, Some(4 * SEGMENT), 0), 16);
+    host.values.fill(SEGMENT * 34 / 16 / groups / VALUE);
+    for (group, &values) in (0..).zip(&host.values) {
+        let mut batch = Batch::new();
+        (0..values).for_each(|_| batch.record(group, |bytes| bytes.extend([Write::Add as u8; VALUE as usize])));
+        host.log.write([&batch]).unwrap();
+        host.log.maintenance().into_iter().for_each(|maintenance| maintenance.run().unwrap());
+    }
+    host.restart();
+    host.settle(false);
+    assert!(!host.space.is_full, "{:?}", host.space);
+    host.restart();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the quota is forgotten")]
+fn a_quota_that_has_been_met_is_remembered() {
+    let (mut host, quota) = (Host::new(8, None, 0), 6 * SEGMENT);
+    (0..SEGMENT / VALUE).for_each(|_| assert!(host.write(Write::Add)));
+    host.disk.set_quota(quota);
+    let mut refusals = |count| (0..count).filter(|_| !host.write(Write::Overwrite)).count();
+    refusals(3 * quota / VALUE);
+    assert_eq!(refusals(5 * quota / VALUE), 0, "known issue: the quota is forgotten");
+}
+
 #[test]
 fn growth_is_refused_in_time_and_deletes_give_the_disk_back() {
     each_layout(|groups, capacity, seed| {

@@ -1,6 +1,6 @@
 //! Small disks, and disks that another program fills. No node may exit, or need an operator afterwards.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::Window;
@@ -224,4 +224,62 @@ fn a_node_that_starts_on_a_full_disk_waits_for_room() -> Result<()> {
     node.set_disk_size(1 << 30, 0)?;
     cluster.wait_ready()?;
     Router::new(&cluster).check(&records)
+}
+
+/// A copy adds far more data than its entry has bytes, so the data outgrow the disk and no checkpoint fits.
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: expiries have used up the reserve")]
+fn flushall_frees_a_disk_after_a_stream_of_expiries_while_it_was_full() {
+    let is_freed = || -> Result<bool> {
+        let window = Window { age: Duration::from_secs(600), ..Window::default() };
+        let cluster = start(Options { shards: 1, window, ..single() })?;
+        let (node, key, value) = (cluster.node("a0"), "k".repeat(8 << 10), "x".repeat(64 << 10));
+        let mut client = node.connect()?;
+        assert_eq!(client.call(&["SET", &key, "x"])?, ok());
+        for field in 0..64 {
+            client.call(&["HSET", "{0}template", &field.to_string(), &value])?;
+        }
+        receipt(&client.call(&["ED.SET", "{0}", "", "DURABLE"])?)?;
+        node.set_disk_size(SMALL_DISK, 0)?;
+        // The node measures its disk between flushes, so it takes every copy.
+        node.set_flushes(Flushes::Hung)?;
+        client
+            .send_raw((0..30).map(|it| format!("COPY {{0}}template {{0}}{it}\r\n")).collect::<String>().as_bytes())?;
+        (0..30).try_for_each(|_| client.receive().map(drop))?;
+        node.set_flushes(Flushes::Normal)?;
+        // These stop when the log has no room, or else at twice the disk's size.
+        let (mut renewals, mut renewed_at) = (0, Instant::now());
+        while renewals < 16_000 && renewed_at.elapsed() < Duration::from_secs(10) {
+            if client.call(&["EXPIRE", &key, "3600"])? == Reply::Int(1) {
+                (renewals, renewed_at) = (renewals + 1, Instant::now());
+            }
+        }
+        let deadline = Instant::now() + Duration::from_secs(15);
+        while Instant::now() < deadline {
+            if client.call(&["FLUSHALL"])? == ok() && client.call(&["SET", "probe", "x"])? == ok() {
+                return Ok(true);
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(false)
+    };
+    assert!(is_freed().unwrap(), "known issue: expiries have used up the reserve");
+}
+
+#[test]
+fn a_backup_restores_onto_a_disk_as_small_as_the_one_that_held_it() -> Result<()> {
+    let options = || Options { shards: 16, ..single() };
+    let (old, records) = (start(options())?, large(0..34 * 16));
+    Router::new(&old).save(&records)?;
+    let backup = old.dir().join("backup").to_string_lossy().into_owned();
+    ensure!(old.tool(&["backup", &backup])?.output()?.status.success(), "the backup failed");
+
+    let new = Cluster::start_uninitialized(options())?;
+    new.node("a0").set_disk_size(SMALL_DISK, 0)?;
+    new.init(&["--from", &backup])?;
+    new.wait_ready()?;
+    let mut router = Router::new(&new);
+    wait_for_puts(&mut router, true)?;
+    router.check(&records)
 }
