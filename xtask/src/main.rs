@@ -50,7 +50,7 @@ enum Task {
         #[arg(long, default_value_t = 0)]
         from: u64,
     },
-    /// The larger exhaustive searches of ed-raft, which take minutes each
+    /// The larger exhaustive searches of ed-raft, and the overloads with more seeds, which take minutes each
     Exhaustive(Selection),
     /// The tests that print figures for the documents
     Measure(Selection),

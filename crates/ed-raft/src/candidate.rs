@@ -78,6 +78,14 @@ pub(crate) fn share_release(core: &mut RaftCore, candidate: NodeId, request: &Re
     }
 }
 
+/// Whether a pre-candidate refuses a rival with a weaker claim. If each granted the other's pre-vote, both would start
+/// the next term and split its vote. The refusal lasts one lease in a term, since only the rival may reach a quorum.
+pub(crate) fn withholds_pre_vote(core: &mut RaftCore, now: Time) -> bool {
+    let term = core.term();
+    core.election.withholds.take_if(|(earlier, _)| *earlier != term);
+    now < core.election.withholds.get_or_insert((term, now + core.config.lease)).1
+}
+
 /// Grants a `RequestVote` of the current term if Raft's rules allow. The caller has checked the follower lease. Returns
 /// whether this replica should delay its own campaign for the candidate.
 pub(crate) fn grant_vote(core: &mut RaftCore, now: Time, candidate: Header, request: RequestVote) -> bool {

@@ -14,6 +14,9 @@ pub struct Config {
     pub stagger: Duration,
     /// Whether this replica campaigns before the others, because the host prefers it as leader.
     pub preferred: bool,
+    /// Decides between pre-votes that cross with equal logs: the lowest id wins, after an exclusive or with this. The
+    /// members of a group should agree on it. Groups should differ, or one node would win most of their elections.
+    pub tie_break: u32,
     /// The limits on uncommitted writes.
     pub window: Window,
     /// The most entry bytes in one message or write, unless a single entry is larger.
@@ -78,6 +81,7 @@ impl Default for Config {
             heartbeat: Duration::from_millis(25),
             stagger: Duration::from_millis(50),
             preferred: false,
+            tie_break: 0,
             window: Window::default(),
             batch_bytes: 256 << 10,
             in_flight_bytes: 2 << 20,

@@ -80,6 +80,9 @@ pub(crate) struct ElectionState {
     /// Whether this replica has yielded to another's pre-vote. It yields only once, since the other may not be
     /// receiving.
     pub(crate) has_yielded: bool,
+    /// The last term in which this replica's pre-vote crossed a weaker one, and until when it withholds its own from
+    /// such rivals.
+    pub(crate) withholds: Option<(Term, Time)>,
     /// After voting, the replica starts no campaign before this time. The candidate may be waiting for a slower voter's
     /// disk.
     pub(crate) waits_until: Time,

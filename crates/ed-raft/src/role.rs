@@ -249,20 +249,24 @@ impl Role {
     }
 
     fn on_request_vote(&mut self, core: &mut RaftCore, now: Time, from: Header, request: RequestVote) {
-        if !candidate::grant_vote(core, now, from, request) {
+        // If two pre-votes cross, the longer log continues, or else the lower rank.
+        let rank = |id: NodeId| id.0 ^ core.config.tie_break;
+        let has_better_claim = (request.last, rank(core.id)) < (core.log.last(), rank(from.from));
+        let keeps_claim = request.pre && has_better_claim && matches!(self, Self::Candidate(own) if own.pre);
+        if (keeps_claim && candidate::withholds_pre_vote(core, now)) || !candidate::grant_vote(core, now, from, request)
+        {
             return;
         }
         if !request.pre {
             core.election.waits_until = now + core.config.lease;
         }
-        // Yield to the candidate. If two pre-votes cross, the longer log continues, or else the lower id.
-        let has_better_claim = (request.last, core.id) < (core.log.last(), from.from);
+        // Yield to the candidate.
         match self {
             Self::Follower(follower) => {
                 follower.likely_leader = (!request.pre).then_some(from.from);
                 core.await_campaign(now);
             }
-            Self::Candidate(own) if own.pre && !(request.pre && has_better_claim) => {
+            Self::Candidate(own) if own.pre && !keeps_claim => {
                 self.become_follower(core, now);
                 core.await_campaign(now);
             }

@@ -225,6 +225,7 @@ fn draw_config(rng: &mut Rng) -> Config {
         heartbeat: lease / rng.pick(&[3, 4, 8]),
         stagger: lease / rng.pick(&[2, 4, 16]),
         preferred: false,
+        tie_break: 0,
         window: Window {
             age: rng.scaled(lease * 2, 3),
             entries: rng.pick(&[1, 4, 16, 50_000]),

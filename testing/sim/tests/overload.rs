@@ -1,6 +1,7 @@
 //! What flow control must achieve in each scenario. The times are simulated, so they are the same on any machine.
 //! `journal/084-overload-in-the-simulator.md` has the same figures for the mechanisms that flow control replaced.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use edkv_sim::overload::{self, Outcome, Scenario};
@@ -9,9 +10,15 @@ use edkv_sim::overload::{self, Outcome, Scenario};
 const SHARDS_OF_A_ZONE: u64 = 21;
 
 fn run(scenario: Scenario) -> Outcome {
-    let outcome = overload::run(scenario, 0);
-    println!("{scenario:?}\n{outcome}");
-    outcome
+    run_each(scenario, 0..1).next().unwrap()
+}
+
+fn run_each(scenario: Scenario, seeds: Range<u64>) -> impl Iterator<Item = Outcome> {
+    seeds.map(move |seed| {
+        let outcome = overload::run(scenario, seed);
+        println!("{scenario:?}, seed {seed}\n{outcome}");
+        outcome
+    })
 }
 
 fn ms(milliseconds: u64) -> Duration {
@@ -60,8 +67,12 @@ fn a_follower_catches_up_under_full_load_and_holds_no_put() {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_zone_returns_with_no_needless_election_and_no_long_queue() {
-    for scenario in [Scenario::ZoneReturn, Scenario::ZoneRebuilt] {
-        let outcome = run(scenario);
+    a_zone_returns(Scenario::ZoneReturn, 0..3);
+    a_zone_returns(Scenario::ZoneRebuilt, 0..1);
+}
+
+fn a_zone_returns(scenario: Scenario, seeds: Range<u64>) {
+    for outcome in run_each(scenario, seeds) {
         assert_eq!((outcome.elections, outcome.throttled), (SHARDS_OF_A_ZONE, 0));
         assert!(outcome.catch_up.is_some());
         assert!(outcome.longest_queue < ms(100));
@@ -71,9 +82,14 @@ fn a_zone_returns_with_no_needless_election_and_no_long_queue() {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_zone_is_lost_and_returns_beside_a_machine_that_is_short_of_packets() {
-    let outcome = run(Scenario::ZoneLoss);
-    assert!(outcome.elections <= 2 * SHARDS_OF_A_ZONE);
-    assert!(outcome.longest_outage() < ms(1000));
+    a_zone_is_lost(0..3);
+}
+
+fn a_zone_is_lost(seeds: Range<u64>) {
+    for outcome in run_each(Scenario::ZoneLoss, seeds) {
+        assert!(outcome.elections <= 2 * SHARDS_OF_A_ZONE);
+        assert!(outcome.longest_outage() < ms(1000));
+    }
 }
 
 #[test]
@@ -105,11 +121,16 @@ fn full_load_is_sent_in_every_round() {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_follower_catches_up_although_writers_could_fill_its_link() {
-    let outcome = run(Scenario::CatchUpOverloaded);
-    assert!(outcome.catch_up.is_some_and(|time| time < ms(6000)));
-    // The link has room for 70% of the puts.
-    assert!(100 * outcome.carried() > 60 * outcome.offered());
-    assert!(outcome.longest_outage() < ms(500));
+    a_follower_catches_up_in_an_overload(0..4);
+}
+
+fn a_follower_catches_up_in_an_overload(seeds: Range<u64>) {
+    for outcome in run_each(Scenario::CatchUpOverloaded, seeds) {
+        assert!(outcome.catch_up.is_some_and(|time| time < ms(6000)));
+        // The link has room for 70% of the puts.
+        assert!(100 * outcome.carried() > 60 * outcome.offered());
+        assert!(outcome.longest_outage() < ms(500));
+    }
 }
 
 #[test]
@@ -132,7 +153,12 @@ fn a_slower_follower_catches_up_and_keeps_up_in_a_flood_that_fills_the_cores() {
     for scenario in
         [Scenario::BusyCores, Scenario::SharedCores, Scenario::BrieflyBusyCores, Scenario::BrieflySharedCores]
     {
-        let outcome = run(scenario);
+        a_slower_follower_catches_up(scenario, 0..3);
+    }
+}
+
+fn a_slower_follower_catches_up(scenario: Scenario, seeds: Range<u64>) {
+    for outcome in run_each(scenario, seeds) {
         assert!(outcome.ready_percent() > 25);
         // The return needs one for each of the six shards.
         assert!(outcome.snapshots <= 12);
@@ -155,4 +181,16 @@ fn six_shards_go_home_with_one_election_each_although_a_flood_fills_every_link()
 fn a_load_that_the_quorum_can_carry_does_not_stay_paced_to_a_slower_voter() {
     let outcome = run(Scenario::SlowerVoter);
     assert_eq!((outcome.refused, outcome.throttled), (0, 0));
+}
+
+/// Each of these scenarios once missed its bounds with a few of these seeds.
+#[test]
+#[ignore = "cargo xtask exhaustive"]
+fn the_bounds_hold_with_sixteen_seeds() {
+    std::thread::scope(|scope| {
+        scope.spawn(|| a_zone_returns(Scenario::ZoneReturn, 0..16));
+        scope.spawn(|| a_zone_is_lost(0..16));
+        scope.spawn(|| a_follower_catches_up_in_an_overload(0..16));
+        scope.spawn(|| a_slower_follower_catches_up(Scenario::BrieflyBusyCores, 0..16));
+    });
 }

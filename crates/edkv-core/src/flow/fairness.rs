@@ -13,7 +13,7 @@
 
 use ed_raft::Time;
 
-use super::tuning::INTERVAL;
+use super::tuning::{INTERVAL, PACKET_BYTES};
 
 /// The bytes that one connection has written lately, to any shard.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,6 +36,11 @@ impl WriteRate {
             self.bytes /= 1.0 + (now - self.at).div_duration_f32(INTERVAL);
             self.at = now;
         }
+    }
+
+    /// Whether the request that is about to run, and the last write, each fit in a packet.
+    pub(crate) fn is_small(&self) -> bool {
+        self.request_bytes.max(self.last_write_bytes) <= PACKET_BYTES as f32
     }
 
     pub(crate) fn add(&mut self, bytes: u64) {

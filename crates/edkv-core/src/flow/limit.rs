@@ -6,7 +6,7 @@ use std::time::Duration;
 use ed_raft::Time;
 
 use super::load::{Sample, Traffic};
-use super::tuning::{FAIR_STEP_BYTES, INTERVAL, PACKET_BYTES};
+use super::tuning::{INTERVAL, PACKET_BYTES};
 
 /// The most bytes that one shard may have in flight to a peer. All shards have the same limit, so a busy shard cannot
 /// take a quiet shard's share of the link.
@@ -40,8 +40,8 @@ struct Sum {
 }
 
 impl Limit {
-    /// Records one round trip. A limit that has grown to `most` is removed.
-    pub(super) fn observe(&mut self, sample: Sample, most: u64) {
+    /// Records one round trip. An adjustment adds `step`. A limit that has grown to `most` is removed.
+    pub(super) fn observe(&mut self, sample: Sample, step: u64, most: u64) {
         let (bytes, answered_at) = (sample.in_flight as f64, sample.sent_at + sample.round_trip);
         self.queued_since = (sample.queue > 2 * sample.target).then(|| self.queued_since.unwrap_or(answered_at));
         self.sum = Sum {
@@ -52,7 +52,7 @@ impl Limit {
         };
         // Only entries sent after the last adjustment show the effect of that adjustment.
         if sample.sent_at >= self.adjusted_at {
-            self.adjust(answered_at, sample, most);
+            self.adjust(answered_at, sample, step, most);
         }
     }
 
@@ -66,7 +66,7 @@ impl Limit {
         }
     }
 
-    fn adjust(&mut self, now: Time, Sample { traffic, target, slow_flushes, .. }: Sample, most: u64) {
+    fn adjust(&mut self, now: Time, Sample { traffic, target, slow_flushes, .. }: Sample, step: u64, most: u64) {
         let Sum { bytes, round_trip, queue, most_in_flight } = std::mem::take(&mut self.sum);
         (self.adjusted_at, self.queue) = (now, Duration::from_secs_f64(queue / bytes.max(1.0)));
         (self.in_flight, self.round_trip) = (bytes as u64, Duration::from_secs_f64(round_trip / bytes.max(1.0)));
@@ -90,6 +90,6 @@ impl Limit {
             Some(limit) if now > self.used_at && now - self.used_at < 3 * INTERVAL => limit as f64,
             Some(limit) => limit as f64 * ratio.sqrt(),
         };
-        self.bytes = Some(PACKET_BYTES.max(next as u64 + FAIR_STEP_BYTES)).filter(|&limit| limit < most);
+        self.bytes = Some(PACKET_BYTES.max(next as u64 + step)).filter(|&limit| limit < most);
     }
 }

@@ -37,7 +37,7 @@ pub(crate) use self::pacing::{Bottleneck, Pacing};
 pub(crate) use self::packets::Packets;
 pub use self::rounds::Rounds;
 pub use self::scaler::{Scaler, Utilization};
-use self::tuning::{MAX_TRANSFERS, PACKET_BYTES};
+use self::tuning::{AWAITED_STEP_BYTES, FAIR_STEP_BYTES, MAX_TRANSFERS, PACKET_BYTES};
 
 /// The limits on one replication thread's traffic to each peer. The thread's shards share these limits.
 #[derive(Debug, Default)]
@@ -56,15 +56,17 @@ pub(crate) struct TransferPermit {
 impl Limits {
     /// Records a round trip to `peer`. `most` is the largest limit that could have any effect.
     pub(crate) fn observe(&mut self, peer: NodeId, sample: Sample, most: u64) {
+        let is_awaited = self.pacing.is_bottleneck(sample.sent_at, peer);
+        let step = if is_awaited { AWAITED_STEP_BYTES } else { FAIR_STEP_BYTES };
         let limit = self.limits.entry((peer, sample.traffic)).or_default();
         if sample.traffic == Traffic::CatchUp {
             limit.bytes.get_or_insert(PACKET_BYTES);
-            limit.observe(sample, u64::MAX);
+            limit.observe(sample, step, u64::MAX);
             limit.bytes = limit.bytes.min(Some(most));
         } else {
             // While writers wait for another peer, this peer has no queue. That is no reason to raise the limit.
             let ceiling = limit.bytes.filter(|_| self.pacing.spares(sample.sent_at, peer));
-            limit.observe(sample, most);
+            limit.observe(sample, step, most);
             limit.bytes = limit.bytes.into_iter().chain(ceiling).min();
         }
     }

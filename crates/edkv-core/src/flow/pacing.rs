@@ -99,6 +99,11 @@ impl Pacing {
         self.bottlenecks(now).count() > 0 && self.bottlenecks(now).all(|other| other != id)
     }
 
+    /// Whether writers wait for peer `id`.
+    pub(super) fn is_bottleneck(&self, now: Time, id: NodeId) -> bool {
+        self.bottlenecks(now).any(|other| other == id)
+    }
+
     fn bottlenecks(&self, now: Time) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(move |(_, peer)| now < peer.bottleneck_until).map(|(&id, _)| id)
     }

@@ -26,6 +26,10 @@ pub const PACKET_BYTES: u64 = 4 << 10;
 /// shares.
 pub const FAIR_STEP_BYTES: u64 = 256;
 
+/// [`FAIR_STEP_BYTES`] for a follower that writers wait for. Shares converge in proportion to their steps, so that
+/// follower's backlog is not crowded out by other traffic, such as the writes that its own node takes as a leader.
+pub const AWAITED_STEP_BYTES: u64 = 8 * FAIR_STEP_BYTES;
+
 /// The time that a flush of up to this size takes is the disk's latency, which flow control cannot shorten. The time
 /// for further bytes counts as a queue. The size is 100 ms of the load that a node is sized for.
 pub const FLUSH_BYTES: u64 = 4 << 20;

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::pacing::Credits;
 use super::{Now, Shard, Urgency};
-use crate::flow::tuning::PACKET_BYTES;
+use crate::flow::tuning::{INTERVAL, PACKET_BYTES};
 use crate::flow::{Bottleneck, Limits, Packets, Sample, Traffic, WriteRate, Writers};
 
 /// A leader's flow control state, for one term.
@@ -30,6 +30,8 @@ pub(super) struct Flow {
     writers: Writers,
     /// The bytes appended since the last poll.
     unsent: u64,
+    /// When the last write was appended.
+    written_at: Time,
     /// The size of the tail at the last poll.
     tail: u64,
     /// A decaying sum of the bytes committed over about the window's age, and the time of its last update.
@@ -90,11 +92,19 @@ impl Shard {
         let bottleneck = self.bottleneck(now)?;
         if self.flow.writers.is_light(rate) {
             self.flow.credits.exhausted(self.flow.unsent).filter(|_| self.flow.writers.is_large_request(rate))
-        } else if self.flow.draining_for.is_none() && self.flow.writers.has_allowance_for(rate) {
+        } else if self.flow.draining_for.is_none()
+            && (self.flow.writers.has_allowance_for(rate) || self.is_overdue(now, bottleneck, rate))
+        {
             None
         } else {
             Some(bottleneck)
         }
+    }
+
+    /// Whether a small write has its turn although a follower gives no credit. Light writers can leave a debt that
+    /// takes many round trips to repay, and the shard would take no other write meanwhile.
+    fn is_overdue(&self, now: Now, bottleneck: Bottleneck, rate: &WriteRate) -> bool {
+        bottleneck != Bottleneck::Quorum && rate.is_small() && now.time - self.flow.written_at >= INTERVAL
     }
 
     /// What a heavy writer must wait for. `None` if the shard takes no writes at all, so that the client gets that
@@ -113,6 +123,7 @@ impl Shard {
     /// Counts a write of `bytes`, and schedules the poll that will send the write.
     pub(super) fn note_unsent(&mut self, now: Now, bytes: u64) {
         self.flow.unsent += bytes;
+        self.flow.written_at = self.flow.written_at.max(now.time);
         if self.flow.limit.is_some() {
             // Under a limit, writers will soon be waiting for this write to commit.
             self.schedule(Urgency::Awaited);
@@ -171,7 +182,7 @@ impl Shard {
         let tail = self.replica.tail(now.time).unwrap_or_default().bytes;
         for (follower, traffic) in &before {
             // A follower may have more in flight than writers may add, so that a lagging follower catches up.
-            let share = tail.max(self.paced_limit(follower.id, limits).unwrap_or(0)) * 3 / 2;
+            let share = self.paced_share(follower.id, limits).max(tail * 3 / 2);
             let stream = self.flow.streams.entry(follower.id).or_default();
             let earlier = std::mem::replace(&mut stream.answered, follower.answered);
             if earlier > Time::ZERO && follower.answered - earlier > config.lease {

@@ -34,6 +34,13 @@ impl Shard {
         Some(limit.min(limits.bytes(id, Traffic::Live).unwrap_or(limit)))
     }
 
+    /// The bytes that follower `id` may have in flight if writers are paced to it, and otherwise 0. This is more than
+    /// writers may add, so that the follower gains. The quorum's limit has no say: it cannot grow while writers wait
+    /// for the follower.
+    pub(super) fn paced_share(&self, id: NodeId, limits: &Limits) -> u64 {
+        self.paced_limit(id, limits).map_or(0, |limit| limits.bytes(id, Traffic::Live).unwrap_or(limit) * 3 / 2)
+    }
+
     /// Ends a poll that found the followers as they were `before`, and so many bytes `written` since the last poll.
     pub(super) fn update_credits(
         &mut self,

@@ -228,11 +228,12 @@ impl Shard {
         }
         let boot = Boot { seed: rng.u64(..), ..start.boot };
         let is_new_loss = boot.loss.is_some() && boot.loss != replay.stored.hard.and_then(|hard| hard.loss);
+        let config = Config { tie_break: fastrand::Rng::with_seed(start.shard.into()).u32(..), ..start.config };
         let now = now();
         let mut shard = Self {
             number: start.shard,
             instance: rng.u64(..),
-            replica: Replica::start(start.node, start.config, replay.stored, boot, now.time),
+            replica: Replica::start(start.node, config, replay.stored, boot, now.time),
             store: replay.store,
             leading: None,
             is_undoing: false,

@@ -245,7 +245,7 @@ impl Shard {
             outgoing.has_snapshot = true;
             outgoing.rate = self.next_copy_rate(to);
         }
-        let share = self.paced_limit(to, limits).unwrap_or(0) * 3 / 2;
+        let share = self.paced_share(to, limits);
         outgoing.source.chunk_bytes = limits.snapshot_bytes(to).max(share) / CHUNKS_IN_FLIGHT;
         outgoing.request_chunks(now.time, &mut self.output.chunks)
     }

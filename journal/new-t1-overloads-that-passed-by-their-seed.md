@@ -1,0 +1,35 @@
+# Overload tests that passed by their seed
+
+2027-01-05
+
+The overload tests ran only seed 0. Of seeds 0 to 15, seven missed a bound in at least one of four scenarios, so any change that shifted the draws could fail CI.
+We printed every link's queue and every leader's limits through the failing runs. There were five causes, all in the system. No scenario and no bound has changed.
+
+| Scenario, seeds | How it showed | The cause | The fix |
+|---|---|---|---|
+| `zone-return` 8, 13, 14, 15 | Writers were throttled for 10 s and more | Between crossing pre-votes the lower id won, in every shard. So one zone took most of a lost zone's shards, and its link had no room for their catching up. | Each shard has its own order of the nodes, `Config::tie_break`. |
+| `zone-loss` 12 | One shard had no leader for 1.5 s | Two pre-candidates granted each other's pre-votes. With round trips near the election timeout, they split three terms in a row. | The one with the better claim withholds its pre-vote, for at most a lease in each term. |
+| `catch-up-overloaded` 9, 12 | One shard took no put for over 500 ms | Light writers had left a debt of 50 KB with the follower that writers were paced to, and it is repaid at one byte for three. | A shard that has taken no write for 100 ms takes a small one. |
+| `briefly-busy-cores` 8 | All replicas were ready for 18% of the time | The follower had taken one shard home, and that shard's flood crowded out the others' backlogs: 700 KB in flight against 13 KB. Shares converged by 256 bytes in a round trip. | The limit of a follower that writers wait for grows by 2 KiB. |
+| The same, with other draws | The same | The follower was sent at most one and a half times the *quorum's* limit, which can only fall while writers wait for that follower. | Its own limit decides. |
+
+Over seeds 0 to 23 of `briefly-busy-cores`, the time ready was 0 to 72% without the last two fixes, 14 to 73% with the last, and 38 to 78% with both.
+
+## Tried, and not kept
+
+A follower may always have one and a half tails in flight, and a tail grows with the queue. So on a link that cannot carry that, the queue grows until writers wait.
+We lowered that share as the queue grew, in two ways. The first kept `zone-loss` from ever catching up. The second only put off the throttling, in the seeds with the most uneven zones.
+
+## The tests
+
+Three scripts in `elections/` hold the first two fixes. CI now runs three or four seeds of these scenarios, and `cargo xtask exhaustive sixteen` runs sixteen.
+
+## What it costs
+
+- If the replica with the better claim reaches no quorum, and its rival needs its pre-vote, the election takes one lease longer.
+- In `catch-up-overloaded` the follower catches up in about 3 s, where it took 1.2 to 2.2 s.
+- No format or message has changed. Nothing was measured on real processes.
+
+## What is left
+
+Which zone takes a shard is still chance. `zone-return` holds when one zone takes 15 of the 21 shards, which was the most in 32 seeds. It does not hold with 18.
