@@ -95,7 +95,8 @@ pub(crate) fn grant_vote(core: &mut RaftCore, now: Time, candidate: Header, requ
     // A retiring replica votes only in a handover, which has no pre-vote. Any other term that needed this vote would
     // soon end in a cut.
     let is_retiring = request.pre && core.retiring;
-    if !is_free || is_retiring || request.last < core.log.last() || core.abstains_from(request.last) {
+    let has_conflicted = core.conflict.is_some_and(|(leader, _)| leader == candidate.from);
+    if !is_free || is_retiring || has_conflicted || request.last < core.log.last() || core.abstains_from(request.last) {
         return false;
     }
     if !request.pre {

@@ -154,6 +154,15 @@ impl CommittedMeta {
         }
     }
 
+    /// Whether another entry than `entry` has committed at its index.
+    pub(crate) fn contradicts(&self, entry: Position) -> bool {
+        let committed_term = || {
+            let begun = &self.epochs[..self.epochs.partition_point(|epoch| epoch.first <= entry.index)];
+            begun.last().map_or(Term(0), |epoch| epoch.term)
+        };
+        entry.index <= self.last.index && entry.term != committed_term()
+    }
+
     /// Applies the next committed entry.
     pub(crate) fn commit(&mut self, entry: &Entry) {
         self.last = Position { term: entry.term, index: self.last.index + 1 };

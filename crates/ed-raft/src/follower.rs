@@ -48,7 +48,7 @@ impl Follower {
         self.leaders_commit = self.leaders_commit.max(append.commit);
         self.floor = append.floor;
 
-        // Entries committed here are in every later leader's log, so they need no consistency check.
+        // The caller has checked the entries that are committed here, which may no longer be in memory.
         if append.previous.index > core.log.commit() && !core.log.holds(append.previous) {
             let outcome = Outcome::Missing(core.log.last_possible_match(append.previous));
             let response = AppendResponse { round_id, phase: core.phase(now), outcome, may_overtake: false };
@@ -58,6 +58,7 @@ impl Follower {
         let is_heartbeat = append.entries.is_empty();
         self.held = self.held.max(extend(core, append.previous.index, append.entries));
         core.log.commit_to(append.commit.min(self.held));
+        core.conflict.take_if(|_| self.held >= core.log.commit());
         // Otherwise respond when the entries are flushed: the leader needs nothing sooner.
         self.owes_response |= is_heartbeat || self.held <= core.disk.flushed();
         core.try_verify();
@@ -118,6 +119,14 @@ impl Follower {
     pub(crate) fn is_caught_up(&self) -> bool {
         self.round_id != RoundId::default() && self.held >= self.leaders_commit
     }
+}
+
+/// Whether `append` shows that the leader has another entry in place of one that is committed here. Two logs that agree
+/// on an entry agree on all earlier ones, so only the last entry that both cover is compared.
+pub(crate) fn contradicts(core: &RaftCore, append: &AppendEntries) -> bool {
+    let covered = (core.log.commit().since(append.previous.index) as usize).min(append.entries.len());
+    let term = append.entries[..covered].last().map_or(append.previous.term, |entry| entry.term);
+    core.log.committed_meta().contradicts(Position { term, index: append.previous.index + covered as u64 })
 }
 
 /// Appends `entries` after `previous`, truncating only at a conflict. Returns the index of the last of `entries`.

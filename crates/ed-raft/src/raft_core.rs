@@ -44,6 +44,9 @@ pub(crate) struct RaftCore {
     pub(crate) disk_wait: Duration,
     /// See [`Replica::set_committed_elsewhere`](crate::Replica::set_committed_elsewhere).
     pub(crate) committed_elsewhere: Option<Position>,
+    /// The last leader whose log contradicted an entry that is committed here, and its term. Cleared once this replica
+    /// leads, or its log matches another leader's.
+    pub(crate) conflict: Option<(NodeId, Term)>,
     /// A release that matched the end of this log. Kept apart, because the release of a later term that never settled
     /// replaces `hard.release`.
     released_end: Option<Release>,
@@ -114,6 +117,7 @@ impl RaftCore {
             received: 0,
             disk_wait: Duration::ZERO,
             committed_elsewhere: Some(Position::default()),
+            conflict: None,
             released_end: None,
             stepped_down: None,
             quickest_message: Default::default(),
@@ -180,7 +184,7 @@ impl RaftCore {
         self.enter_term(first.term);
         (self.hard.release, self.released_end) = (None, None);
         self.hard.disk_state = DiskState { incarnation: Incarnation(self.random()), status: Status::Unverified };
-        (self.ending_loss, self.election) = Default::default();
+        (self.ending_loss, self.election, self.conflict) = Default::default();
         self.drop_messages();
         self.campaign_after(now);
     }

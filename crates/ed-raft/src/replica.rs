@@ -532,6 +532,12 @@ impl Replica {
         self.core.election.data_lost
     }
 
+    /// The leader that this replica refuses to follow, because their committed logs differ. One of the two logs has lost
+    /// durable writes. `None` again once this replica leads, or matches another leader.
+    pub fn conflicts_with(&self) -> Option<NodeId> {
+        self.core.conflict.map(|(leader, _)| leader)
+    }
+
     /// The number of campaigns that a [death notice](Self::death_notice) let this replica start early, since it
     /// started.
     pub fn death_notices_used(&self) -> u64 {

@@ -10,7 +10,7 @@
 //! ```
 
 use crate::candidate::{self, Candidate};
-use crate::follower::Follower;
+use crate::follower::{Follower, contradicts};
 use crate::leader::Leader;
 use crate::probe::Probation;
 use crate::raft_core::RaftCore;
@@ -85,6 +85,8 @@ impl Role {
         match (body, &mut *self) {
             // A term has only one leader, so these messages are invalid.
             (Body::AppendEntries(_) | Body::LeaseProbe(_), Self::Leader(_)) => {}
+            (Body::AppendEntries(_) | Body::LeaseProbe(_), _) if core.conflict == Some((header.from, header.term)) => {}
+            (Body::AppendEntries(append), _) if contradicts(core, &append) => self.refuse_leader(core, now, header),
             (Body::AppendEntries(append), _) => {
                 core.note_delay(now, append.round_id);
                 self.follow(core, now, header).on_append(core, now, header.from, append)
@@ -133,10 +135,24 @@ impl Role {
         now: Time,
         SnapshotMeta { header, committed_meta }: SnapshotMeta,
     ) -> bool {
-        shares_history(core, header)
-            && self.shares_term(core, now, header)
-            && !matches!(self, Self::Leader(_))
-            && self.follow(core, now, header).on_snapshot(core, now, committed_meta)
+        if !shares_history(core, header) || !self.shares_term(core, now, header) || matches!(self, Self::Leader(_)) {
+            return false;
+        }
+        let ours = core.log.committed_meta();
+        if ours.contradicts(committed_meta.last())
+            || (ours.history().is_some() && committed_meta.contradicts(ours.last()))
+        {
+            self.refuse_leader(core, now, header);
+            return false;
+        }
+        self.follow(core, now, header).on_snapshot(core, now, committed_meta)
+    }
+
+    /// Ignores the rest of the term of a leader whose log contradicts a committed entry. That takes more lost disks than
+    /// the group tolerates. Following the leader would leave two states at one index, and nothing to show it.
+    fn refuse_leader(&mut self, core: &mut RaftCore, now: Time, leader: Header) {
+        core.conflict = Some((leader.from, leader.term));
+        self.become_follower(core, now);
     }
 
     pub(crate) fn tick(&mut self, core: &mut RaftCore, now: Time) {
@@ -330,6 +346,7 @@ impl Role {
             Self::Candidate(candidate) if candidate.pre => self.campaign(core, now, false),
             Self::Candidate(_) => {
                 core.prober.probation = core.prober.probation.and(Some(Probation::MayCampaign));
+                core.conflict = None;
                 *self = Self::Leader(Leader::start(core, now));
             }
             _ => {}

@@ -17,6 +17,8 @@ pub enum Change {
     Promote(NodeId),
     /// Makes a learner a voter even if it is down or behind, provided that a majority of the voters is up and current.
     PromoteUnfit(NodeId),
+    /// Makes a voter a learner.
+    Demote(NodeId),
     /// Removes a voter or a learner.
     Remove(NodeId),
 }
@@ -55,7 +57,11 @@ impl Leader {
         if membership != core.log.committed_meta().membership() {
             return Err(ChangeError::Busy);
         }
-        let (Change::Add(id) | Change::Promote(id) | Change::PromoteUnfit(id) | Change::Remove(id)) = change;
+        let (Change::Add(id)
+        | Change::Promote(id)
+        | Change::PromoteUnfit(id)
+        | Change::Demote(id)
+        | Change::Remove(id)) = change;
         let next = match (change, membership.member(id)) {
             (Change::Add(_), None) => membership.with(Member { id, voter: false, admission: None }),
             (Change::Promote(_), Some(member)) if !member.voter && !self.is_fit(core, now, member) => {
@@ -63,6 +69,9 @@ impl Leader {
             }
             (Change::Promote(_) | Change::PromoteUnfit(_), Some(&member)) if !member.voter => {
                 membership.with(Member { voter: true, ..member })
+            }
+            (Change::Demote(_), Some(&member)) if member.voter && id != core.id => {
+                membership.with(Member { voter: false, ..member })
             }
             (Change::Remove(_), Some(_)) if id != core.id => membership.without(id),
             _ => return Err(ChangeError::Inapplicable),

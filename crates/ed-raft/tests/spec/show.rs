@@ -42,7 +42,8 @@ pub(crate) fn status(Process { replica, .. }: &Process) -> String {
         Status::Abstaining => "abstaining",
     };
     let alarm = if replica.suspects_data_loss() { ", suspects data loss" } else { "" };
-    format!("{role} in term {}, {disk_state}{alarm}", replica.term())
+    let conflict = replica.conflicts_with().map(|id| format!(", conflicts with {}", name(id))).unwrap_or_default();
+    format!("{role} in term {}, {disk_state}{alarm}{conflict}", replica.term())
 }
 
 /// Whether the replica may shut down.

@@ -11,7 +11,7 @@ use edkv_log::Recovered;
 use edkv_store::FeedSetting;
 
 use super::Host;
-use crate::replica::{RecoveryError, Shard, Start, Target};
+use crate::replica::{RecoveryError, Shard, Start, Target, Zones};
 
 /// Several round trips between any two places on Earth.
 const AMPLE_LEASE: Duration = Duration::from_secs(2);
@@ -46,14 +46,14 @@ pub fn start_replica(
         boot: Boot { seed: host.entropy(), ..boot },
     };
     let mut shard = Shard::recover(start, log, || host.now())?;
-    apply_placement(&mut shard, placement, placement.home_node(group));
+    apply_placement(&mut shard, placement, placement.home_node(group), zones_of(placement));
     host.add_replica(shard);
     Ok(())
 }
 
 /// Starts, updates and removes replicas to match `placement`.
 pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
-    let mut homes = placement.homes();
+    let (mut homes, zones) = (placement.homes(), zones_of(placement));
     for (group, placed) in placement.groups() {
         if host.with_shard(group, |shard| shard.is_gone()) == Some(true) {
             host.remove_replica(group);
@@ -61,7 +61,7 @@ pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
         }
         let heard = host.leaders().of(group);
         let reconcile = |shard: &mut Shard| {
-            apply_placement(shard, placement, homes.node_of(group));
+            apply_placement(shard, placement, homes.node_of(group), zones.clone());
             heard
                 .into_iter()
                 .for_each(|leader_info| shard.on_gossiped_leader(host.now(), leader_info.epoch, leader_info.leader));
@@ -79,13 +79,14 @@ pub fn reconcile_replicas(host: &impl Host, placement: &Placement, boot: Boot) {
     }
 }
 
-fn apply_placement(shard: &mut Shard, placement: &Placement, home: &Node) {
+fn apply_placement(shard: &mut Shard, placement: &Placement, home: &Node, zones: Zones) {
     let placed = placement.group(shard.number());
     let former_lease = shard.replica().stored_lease().max(shard.replica().config().lease);
     shard.configure(protocol_config(placement, shard.number(), former_lease));
     shard.configure_feed(feed_setting(placement, shard.number()));
     shard.set_cluster_version(placement.cluster_version);
     shard.set_home(NodeId(home.number));
+    shard.set_zones(zones);
     let (members, joining, leaving) = (ids(&placed.replicas), ids(&placed.joining), ids(&placed.leaving));
     let rate = Some(placement.settings.move_rate);
     shard.set_target(Target { members, joining, leaving, revision: placed.revision, rate });
@@ -95,6 +96,10 @@ fn apply_placement(shard: &mut Shard, placement: &Placement, home: &Node) {
 pub(crate) fn feed_setting(placement: &Placement, group: u32) -> FeedSetting {
     let keep = if group == placement.meta_group_number() { 0 } else { placement.settings.feed.keep };
     FeedSetting { keep, version: placement.version }
+}
+
+fn zones_of(placement: &Placement) -> Zones {
+    Zones::new(placement.nodes.iter().map(|node| (NodeId(node.number), node.zone.clone())).collect())
 }
 
 fn ids(numbers: &[u32]) -> Vec<NodeId> {

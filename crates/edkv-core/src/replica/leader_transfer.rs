@@ -200,7 +200,7 @@ impl Shard {
         }
         // When the whole cluster is stopping, the followers must receive the release before they exit.
         self.leader_transfer.is_quorum_leaving = self.replica.is_quorum_leaving(now.time);
-        let blocks_move = self.leading.is_some() && self.transfer_candidates().is_some();
+        let blocks_move = self.leading.is_some() && self.blocks_move();
         self.leader_transfer.blocks_move_since =
             blocks_move.then(|| self.leader_transfer.blocks_move_since.unwrap_or(now.time));
     }
@@ -227,9 +227,10 @@ impl Shard {
         let LeaderTransfer { home, stage, blocks_move_since, .. } = self.leader_transfer;
         let fit = self.replica.successors(now.time);
         let timeout = self.replica.config().lease * LEASES_TO_WAIT_FOR_HOME;
-        let has_waited = blocks_move_since.is_some_and(|since| now.time - since >= timeout);
-        let transfer_candidates = self.transfer_candidates().filter(|_| has_waited).unwrap_or_default();
-        let anyone = fit.iter().copied().find(|id| stage != Stage::Running || transfer_candidates.contains(id));
+        // A home that is still a learner cannot be promoted until this leader has gone.
+        let is_home_voter = home.is_some_and(|home| self.replica.membership().is_voter(home));
+        let has_waited = blocks_move_since.is_some_and(|since| !is_home_voter || now.time - since >= timeout);
+        let anyone = fit.first().copied().filter(|_| stage != Stage::Running || has_waited);
         home.filter(|home| fit.contains(home)).or(anyone)
     }
 

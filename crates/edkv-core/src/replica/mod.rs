@@ -48,7 +48,7 @@ pub use self::fence::StepError;
 use self::leader_transfer::LeaderTransfer;
 pub use self::leader_transfer::StopStatus;
 use self::moving::Moving;
-pub use self::moving::{GcAck, Target};
+pub use self::moving::{GcAck, Target, Zones};
 use self::new_history::HistorySearch;
 pub use self::new_history::{Export, HistoryInfo};
 use self::output::LogEntry;
@@ -351,6 +351,7 @@ impl Shard {
     /// send.
     fn after_step(&mut self, now: Now, is_routine: bool, slice: Work) {
         self.update_store(slice);
+        self.review_roll_call();
         self.wake_waiters(now);
         if !is_routine || !self.is_serving(now) {
             self.schedule(Urgency::Immediate);

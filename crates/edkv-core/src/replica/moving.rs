@@ -4,11 +4,18 @@
 //! learner once it has caught up, hand over if needed, and remove the old member. Each step depends only on the
 //! membership and the target. So a new leader continues the move, and a reverted target undoes the move.
 //!
+//! Moves of one shard may overlap, but their swaps of voters do not. A learner is promoted only while the shard has no
+//! extra voter, and the extra voter goes only if every zone that is needed keeps one. So the voters are in as many zones
+//! as the target has members, and at most one zone has two of them, which is never a quorum.
+//!
 //! A target may be out of date, so a target alone never deletes a replica. Deletion needs a [`GcAck`], in which the
 //! leader confirms that a membership without the replica has *committed*, and that every voter has flushed that
 //! membership.
 
-use ed_raft::{Change, ChangeError, HistoryId, Index, Member, NodeId, Term, Time};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ed_raft::{Change, ChangeError, HistoryId, Index, NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
@@ -36,6 +43,9 @@ impl Target {
     }
 }
 
+/// The zone of each node. A node that is not listed counts as a zone of its own.
+pub type Zones = Arc<BTreeMap<NodeId, String>>;
+
 /// The leader's confirmation that the receiver is not in the membership committed at `commit`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GcAck {
@@ -46,6 +56,7 @@ pub struct GcAck {
 #[derive(Default)]
 pub(super) struct Moving {
     target: Option<Target>,
+    zones: Zones,
     /// The number of snapshot transfers to new members since the target was set.
     copies_begun: u32,
     /// When an unwanted replica may send its next `GcRequest`.
@@ -64,6 +75,18 @@ impl Shard {
             self.review_roll_call();
             self.schedule(Urgency::Immediate);
         }
+    }
+
+    /// Sets the nodes' zones. Call this before setting a target that names a new node.
+    pub fn set_zones(&mut self, zones: Zones) {
+        self.moving.zones = zones;
+    }
+
+    /// The number of zones that `nodes` are in.
+    pub(super) fn count_zones(&self, nodes: impl Iterator<Item = NodeId> + Clone) -> usize {
+        let zone_of = |id| self.moving.zones.get(&id).ok_or(id);
+        let is_first_in_zone = |&id: &NodeId| nodes.clone().find(|&other| zone_of(other) == zone_of(id)) == Some(id);
+        nodes.clone().filter(is_first_in_zone).count()
     }
 
     /// Begins one membership change, for a host that sets no target and chooses each step itself.
@@ -126,10 +149,21 @@ impl Shard {
         rate.checked_mul(1u64.checked_shl(self.moving.copies_begun - 1)?)
     }
 
-    /// The target's members, if they all vote and exclude this replica. A leader must then hand over to be removed.
-    pub(super) fn transfer_candidates(&self) -> Option<&[NodeId]> {
-        let target = self.moving.target.as_ref()?;
-        (!target.members.contains(&self.replica.id()) && self.has_all_voters(target)).then_some(&target.members)
+    /// Whether this replica is the only spare voter. A leader must then hand over to be removed.
+    pub(super) fn blocks_move(&self) -> bool {
+        self.spare_voters().eq([self.replica.id()])
+    }
+
+    /// The voters outside the target, any one of which may go now: the shard has an extra voter, and the others are in
+    /// enough zones.
+    fn spare_voters(&self) -> impl Iterator<Item = NodeId> {
+        let (voters, wanted) = (self.replica.membership().voters().map(|voter| voter.id), self.members_wanted());
+        let target = self.moving.target.as_ref().filter(|_| voters.clone().count() > wanted);
+        voters.clone().filter(move |id| {
+            let zones_left = || self.count_zones(voters.clone().filter(|other| other != id));
+            target.is_some_and(|target| !target.members.contains(id))
+                && zones_left() >= self.count_zones(voters.clone()).min(wanted)
+        })
     }
 
     /// On a leader, takes the next step towards the target. On an unwanted replica, requests deletion.
@@ -155,28 +189,38 @@ impl Shard {
         }
     }
 
-    /// The changes that would bring the membership closer to the target. No voter is removed until all the new members
-    /// vote.
+    /// The changes that would bring the membership closer to the target, most urgent first.
     fn steps(&self, now: Now) -> Vec<Change> {
         let Some(target) = &self.moving.target else { return Vec::new() };
         let membership = self.replica.membership();
         if self.old_quorum_may_exist(now, target) {
             return target.holders().filter(|&id| membership.member(id).is_none()).map(Change::Add).collect();
         }
-        let coming = target.members.iter().filter_map(|&id| match membership.member(id) {
+        // While another move of the shard is unfinished, an old replica stays as a learner. It keeps up with the leader,
+        // so it can redirect clients, and its own move can be reversed without a copy.
+        let may_stay = |id| target.leaving.contains(&id) && !self.has_all_voters(target);
+        let mut spare = Vec::from_iter(self.spare_voters());
+        spare.sort_by_key(|&id| self.replica.is_fit(now.time, id));
+        let mut steps = Vec::from_iter(
+            spare.into_iter().map(|id| if may_stay(id) { Change::Demote(id) } else { Change::Remove(id) }),
+        );
+
+        let may_promote = membership.voters().count() <= target.members.len();
+        steps.extend(target.members.iter().filter_map(|&id| match membership.member(id) {
             None => Some(Change::Add(id)),
-            Some(member) => (!member.voter).then_some(Change::Promote(id)),
-        });
-        let is_spare =
-            |member: &Member| if member.voter { self.has_all_voters(target) } else { !self.is_under_replicated() };
-        let may_go = |member: &&Member| !target.members.contains(&member.id) && is_spare(member);
-        // Three voters would commit on two copies instead of three. So a recovery of five that lacks two nodes promotes
-        // one of the missing nodes anyway.
-        let absent = target.members.iter().filter(|_| self.is_under_replicated()).map(|&id| Change::PromoteUnfit(id));
-        coming
-            .chain(absent)
-            .chain(membership.members().iter().filter(may_go).map(|member| Change::Remove(member.id)))
-            .collect()
+            Some(member) => (!member.voter && may_promote).then_some(Change::Promote(id)),
+        }));
+        if !self.is_under_replicated() {
+            let keeps_up = |id| self.replica.followers().any(|it| it.id == id && it.unsent_bytes.is_some());
+            let learners = membership.members().iter().filter(|member| !member.voter).map(|member| member.id);
+            let may_go = |&id: &NodeId| !target.members.contains(&id) && !(may_stay(id) && keeps_up(id));
+            steps.extend(learners.filter(may_go).map(Change::Remove));
+        } else if may_promote {
+            // Fewer voters would commit on fewer copies, or in one zone during a move. So a recovery promotes even the
+            // nodes that are down.
+            steps.extend(target.members.iter().map(|&id| Change::PromoteUnfit(id)));
+        }
+        steps
     }
 
     /// Whether this is a new history, and the nodes that have not joined could be a quorum of the old history if their
@@ -184,7 +228,7 @@ impl Shard {
     /// the shard cannot serve.
     fn old_quorum_may_exist(&self, now: Now, target: &Target) -> bool {
         let absent = target.holders().filter(|&id| !self.replica.is_fit(now.time, id));
-        self.is_under_replicated() && 2 * absent.count() > target.members.len()
+        self.is_recovering() && 2 * absent.count() > target.members.len()
     }
 
     pub(super) fn on_gc_request(&mut self, now: Now, asker: NodeId) {

@@ -2,8 +2,9 @@
 //!
 //! Once a majority is [fenced](super::fence), one replica begins the history. In a single write, that replica becomes
 //! the only member, with its own keys or a backup's. Receipts of the old history become invalid. The replica then
-//! leads, and [adds](super::moving) the other nodes. Until a commit makes the usual number of copies, the history is
-//! **under-replicated**: it serves no client, and only replicas fenced for it may join.
+//! leads, and [adds](super::moving) the other nodes. Until it has voters in the usual number of zones, the history is
+//! **under-replicated**: it serves no client. Until its quorum is a majority of the replicas, only replicas fenced for
+//! it may join.
 //!
 //! A replica is **superseded** when it receives a message from the history that it is fenced for, or when a majority of
 //! the shard's nodes report another history. The host then saves the replica's [orphaned data](Shard::orphaned_data),
@@ -95,26 +96,29 @@ impl Shard {
         (self.instance, self.last_write, self.is_superseded) = (self.rng.u64(..), Default::default(), false);
         self.is_tail_applied = false;
         self.reset_leader_transfer();
+        self.roll_call = Default::default();
         self.review_roll_call();
         self.output.log.push(LogEntry::Forget);
         self.store_fence(self.fence);
         self.update_store(Work::UNLIMITED);
     }
 
-    /// Whether the replica has a recovery's history, and its latest membership has too few voters to serve.
+    /// Whether the replica has a recovery's history, and a quorum of its latest membership is less than a majority of
+    /// the shard's replicas. The recovery can then still be cancelled.
     pub fn is_recovering(&self) -> bool {
-        self.has_too_few_voters(self.replica.membership())
-    }
-
-    /// Whether the replica has a recovery's history, and a commit would still make fewer copies than the placement
-    /// requires.
-    pub(super) fn is_under_replicated(&self) -> bool {
-        self.has_too_few_voters(self.replica.committed_meta().membership())
-    }
-
-    fn has_too_few_voters(&self, membership: &Membership) -> bool {
         self.replica.committed_meta().recovery_generation().is_some()
-            && membership.voters().count() / 2 < self.members_wanted() / 2
+            && self.replica.membership().voters().count() / 2 < self.members_wanted() / 2
+    }
+
+    /// Whether the replica has a recovery's history, and its committed membership [lacks zones](Self::lacks_zones).
+    pub(super) fn is_under_replicated(&self) -> bool {
+        self.lacks_zones(self.replica.committed_meta().membership())
+    }
+
+    /// Whether this is a recovery's history, and `membership` has voters in fewer zones than the placement requires.
+    pub(super) fn lacks_zones(&self, membership: &Membership) -> bool {
+        self.replica.committed_meta().recovery_generation().is_some()
+            && self.count_zones(membership.voters().map(|voter| voter.id)) < self.members_wanted()
     }
 
     pub(super) fn has_begun(&self, generation: Term) -> bool {
@@ -130,6 +134,7 @@ impl Shard {
     ) {
         self.gather_writes();
         self.replica.force_new_history(now.time, history, self.fence.generation);
+        self.roll_call.begun = Some(history);
         let (id, write) = self.replica.poll_write().expect("a new history must be stored");
         self.last_write = id;
         self.output.log.push(LogEntry::Record(record(write)));

@@ -4,14 +4,18 @@
 //! [move](super::moving) deleted has lost that evidence without any fault. If a later move starts it again, empty, then
 //! one old disk and one removed member could elect a leader with its vote.
 //!
-//! So such a replica asks every other node in its target how far that node has committed. Until all have answered, the
+//! A [new history](super::new_history) begins with fewer voters than it should have. An old disk from that time has
+//! nobody to refuse it, or only a voter that missed the rest. So an unverified replica with such a membership is in the
+//! same position, unless its own process began the history.
+//!
+//! Such a replica asks every other node in its target how far that node has committed. Until all have answered, the
 //! replica counts in no quorum. Afterwards it refuses any log that ends before the furthest answer. Nothing is stored,
 //! so the rule also holds on a node whose disk was replaced after the deletion. Being filled and verified by a leader
 //! needs no roll call.
 
 use std::collections::BTreeMap;
 
-use ed_raft::{NodeId, Position, Time};
+use ed_raft::{HistoryId, NodeId, Position, Status, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Now, PeerMessage, Shard};
@@ -29,11 +33,14 @@ pub struct CommitQuery {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CommitInfo {
     query: CommitQuery,
+    history: Option<HistoryId>,
     committed: Position,
 }
 
 #[derive(Default)]
 pub(super) struct RollCall {
+    /// The history that this process began, if any. No later membership of it can exist unknown to this replica.
+    pub(super) begun: Option<HistoryId>,
     next_query: Time,
     /// Each node's latest answer. Only the target's nodes are kept.
     answers: BTreeMap<NodeId, CommitInfo>,
@@ -46,7 +53,14 @@ impl Shard {
     }
 
     fn needs_roll_call(&self) -> bool {
-        self.replica.disk_state().status.has_lost_data() && self.is_coming_or_going()
+        match self.replica.disk_state().status {
+            Status::Verified(_) => false,
+            status if status.has_lost_data() && self.is_coming_or_going() => true,
+            _ => {
+                self.lacks_zones(self.replica.membership())
+                    && self.roll_call.begun != self.replica.committed_meta().history()
+            }
+        }
     }
 
     /// Tells the protocol what the answers so far allow.
@@ -59,7 +73,10 @@ impl Shard {
     fn committed_elsewhere(&self) -> Option<Position> {
         self.other_holders().try_fold(Position::default(), |furthest, id| {
             let answer = self.roll_call.answers.get(&id).filter(|it| it.query == self.commit_query())?;
-            Some(furthest.max(answer.committed))
+            // A new history need not be longer than the one that it replaces.
+            let is_replaced = self.lacks_zones(self.replica.membership())
+                && answer.history != self.replica.committed_meta().history();
+            Some(if is_replaced { furthest } else { furthest.max(answer.committed) })
         })
     }
 
@@ -82,7 +99,8 @@ impl Shard {
     /// An asker with an older target gets no answer, because the shard may be on nodes that it does not ask.
     pub(super) fn on_commit_query(&mut self, from: NodeId, query: CommitQuery) {
         if query.revision >= self.target_revision() {
-            let info = CommitInfo { query, committed: self.replica.committed_meta().last() };
+            let committed_meta = self.replica.committed_meta();
+            let info = CommitInfo { query, history: committed_meta.history(), committed: committed_meta.last() };
             self.output.peer_messages.push((from, PeerMessage::CommitInfo(info)));
         }
     }
@@ -90,7 +108,6 @@ impl Shard {
     pub(super) fn on_commit_info(&mut self, from: NodeId, info: CommitInfo) {
         if info.query == self.commit_query() && self.other_holders().any(|id| id == from) {
             self.roll_call.answers.insert(from, info);
-            self.review_roll_call();
         }
     }
 

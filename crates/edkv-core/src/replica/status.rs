@@ -64,6 +64,10 @@ impl Shard {
         Some(match self.serving(now) {
             _ if self.is_superseded => "the shard has a new history, so this replica's keys are being set aside",
             _ if self.is_fenced() => "a recovery is pending, and this replica takes no part in the old history",
+            _ if replica.conflicts_with().is_some() => {
+                "a leader's log contradicts what this replica has committed, so it refuses that leader: old disks have \
+                 come back, and synced data may be only here; copy this node's data directory before wiping it"
+            }
             _ if self.postponed.is_some() => {
                 "this replica needs a snapshot, and waits for the memory to hold it; if this lasts, raise max_memory, \
                  delete keys, or move shards off the node"

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
 use edkv_core::flow::Limits;
-use edkv_core::replica::{FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, Start, Target, create_replicas};
+use edkv_core::replica::{
+    FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, Start, Target, Zones, create_replicas,
+};
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner, Recovered};
 use edkv_wire::resp::Writer;
 
@@ -30,6 +32,9 @@ pub(crate) struct Group {
     pub(crate) flushes: Vec<(u32, Time, FlushToken)>,
     /// The latest target.
     pub(crate) target: Target,
+    pub(crate) zones: Zones,
+    /// If set, everything that node 0 stores.
+    pub(crate) stored: Option<Batch>,
 }
 
 impl Group {
@@ -39,6 +44,12 @@ impl Group {
 
     /// The seed decides the history.
     pub(crate) fn with_seed(seed: u64) -> Self {
+        let mut group = Self::before_the_first_tick(seed);
+        group.wait();
+        group
+    }
+
+    pub(crate) fn before_the_first_tick(seed: u64) -> Self {
         let now = Now { time: Time::ZERO, unix_ms: 1 << 40 };
         let start = |node: u32| {
             let boot = Boot { disk_incarnation: 1, loss: None, seed: seed + u64::from(node) };
@@ -48,7 +59,7 @@ impl Group {
             shard.set_home(NodeId(0));
             shard
         };
-        let mut group = Self {
+        Self {
             shards: (0..4).map(start).collect(),
             limits: (0..4).map(|_| Limits::default()).collect(),
             now,
@@ -60,9 +71,9 @@ impl Group {
             disk_rates: BTreeMap::new(),
             flushes: Vec::new(),
             target: Target::default(),
-        };
-        group.wait();
-        group
+            zones: Zones::default(),
+            stored: None,
+        }
     }
 
     pub(crate) fn set_target(&mut self, members: &[u32], leaving: &[u32]) {
@@ -73,7 +84,10 @@ impl Group {
     /// Gives every node `target`, and lets no time pass.
     pub(crate) fn announce(&mut self, target: Target) {
         self.target = Target { rate: self.rate, ..target };
-        self.shards.iter_mut().for_each(|shard| shard.set_target(self.target.clone()));
+        for shard in &mut self.shards {
+            shard.set_zones(self.zones.clone());
+            shard.set_target(self.target.clone());
+        }
     }
 
     /// Starts `node` as after a reboot, on `log` or else empty. The node may be one more than there are.
@@ -83,6 +97,7 @@ impl Group {
         let start = Start { shard: 0, node: NodeId(node), config: Config::default(), boot };
         let mut shard = Shard::recover(start, log, || self.now).unwrap();
         shard.set_home(NodeId(0));
+        shard.set_zones(self.zones.clone());
         if !self.target.members.is_empty() {
             shard.set_target(self.target.clone());
         }
@@ -129,6 +144,7 @@ impl Group {
                 end = end + Duration::from_nanos(batch.len() as u64 * 1_000_000_000 / rate);
             }
             self.flushes.push((node, end, token));
+            self.stored.iter_mut().filter(|_| node == 0).for_each(|stored| stored.append(&mut batch));
         }
         for (_, _, token) in self.flushes.extract_if(.., |&mut (on, end, _)| on == node && end <= self.now.time) {
             shard.flushed(now, token);
@@ -175,10 +191,18 @@ pub(crate) fn ids(numbers: &[u32]) -> Vec<NodeId> {
 
 /// What an init leaves on the disk of one of `voters`.
 pub(crate) fn first_log(history: HistoryId, voters: &[u32]) -> Recovered {
+    log_with(history, voters, &Batch::new())
+}
+
+/// The same, followed by `later`.
+pub(crate) fn log_with(history: HistoryId, voters: &[u32], later: &Batch) -> Recovered {
     let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "test".into(), node: 0 });
     let open =
         || edkv_log::open(disk.clone(), FreshnessMarker::on(&MemDisk::new()), &owner, Options::default(), 1).unwrap();
     let replica = FirstReplica { shard: 0, voters: ids(voters), chunks: Vec::new() };
-    create_replicas(&mut open().0, history, [replica]).unwrap();
+    let mut log = open().0;
+    create_replicas(&mut log, history, [replica]).unwrap();
+    log.write([later]).unwrap();
+    drop(log);
     open().1
 }

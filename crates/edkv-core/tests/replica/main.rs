@@ -14,3 +14,4 @@ mod old_disks;
 mod reports;
 mod snapshots;
 mod waiting;
+mod zones;

@@ -9,7 +9,7 @@ use crate::group::Group;
 
 impl Group {
     /// Every node is partitioned, so no replica knows a leader.
-    fn leaderless(members: &[u32], leaving: &[u32]) -> Self {
+    pub(crate) fn leaderless(members: &[u32], leaving: &[u32]) -> Self {
         let mut group = Self::new();
         group.set(0, b"old", b"synced").unwrap();
         group.wait();
@@ -19,7 +19,7 @@ impl Group {
         group
     }
 
-    fn fence(&mut self, nodes: &[u32], generation: u64) {
+    pub(crate) fn fence(&mut self, nodes: &[u32], generation: u64) {
         for &node in nodes {
             let (now, history) = (self.now, HistoryId(generation));
             let fence = |group: &mut Self| group.shards[node as usize].fence(now, Term(generation), history);
@@ -34,7 +34,7 @@ impl Group {
     }
 
     /// Reconnects `nodes`, and waits. Returns the nodes that were superseded and then reset.
-    fn reconnect(&mut self, nodes: &[u32]) -> Vec<usize> {
+    pub(crate) fn reconnect(&mut self, nodes: &[u32]) -> Vec<usize> {
         self.cut_off.retain(|node| !nodes.contains(node));
         self.wait();
         let superseded: Vec<usize> = (0..4).filter(|&node| self.shards[node].is_superseded()).collect();

@@ -1,9 +1,10 @@
 //! One old disk must not bring back a membership that has been replaced.
 
-use ed_raft::HistoryId;
+use ed_raft::{HistoryId, NodeId, Term};
 use edkv_core::replica::Target;
+use edkv_log::Batch;
 
-use crate::group::{Group, first_log, ids};
+use crate::group::{Group, first_log, ids, log_with};
 
 impl Group {
     /// Moves the shard from node 2, which is cut off and never hears of it, to node 3. Then moves it from node 1 to
@@ -57,7 +58,72 @@ fn a_new_voter_that_loses_its_disk_before_the_move_has_ended_still_votes() {
     assert_eq!(group.voters(), [0, 1, 3]);
     group.start(3, None);
     group.start(1, Some(&first_log(HistoryId(0), &[0, 1, 2])));
-    group.shards[0].on_gossiped_leader(group.now, ed_raft::Term(9), ed_raft::NodeId(1));
+    group.shards[0].on_gossiped_leader(group.now, Term(9), NodeId(1));
     (0..5).for_each(|_| group.wait());
+    assert_eq!(group.serving(), [0]);
+}
+
+impl Group {
+    /// Recovers from node 0. Returns node 0's disk at the moment when the new history has this many `voters`.
+    fn recover_and_copy(voters: usize) -> (Self, Batch) {
+        let mut group = Self { stored: Some(Batch::new()), ..Self::before_the_first_tick(0) };
+        group.wait();
+        group.cut_off.extend(0..3);
+        group.set_target(&[0, 1, 2], &[]);
+        group.fence(&[0, 1, 2], 100);
+        group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+        group.wait();
+        group.cut_off.clear();
+        while group.shards[0].replica().membership().voters().count() < voters {
+            group.tick();
+            group.shards.iter_mut().for_each(|shard| shard.reset_to_empty(group.now));
+        }
+        let copy = group.stored.take().unwrap();
+        (group, copy)
+    }
+}
+
+#[test]
+fn a_disk_from_the_start_of_a_recovery_does_not_elect_itself() {
+    let (mut group, copy) = Group::recover_and_copy(1);
+    group.reconnect(&[]);
+    group.set(0, b"trip", b"paid").unwrap();
+    group.wait();
+
+    group.cut_off.insert(0);
+    group.start(0, Some(&log_with(HistoryId(0), &[0, 1, 2], &copy)));
+    group.wait();
+    assert_eq!(group.shards[0].replica().leading(), None);
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    assert_eq!((group.serving(), group.shards[0].count(group.now)), (vec![0], Ok(1)));
+}
+
+/// Node 1 has the same two voters as the old disk, because it has heard nothing since.
+#[test]
+fn a_disk_from_when_a_recovery_had_two_voters_is_not_elected_by_the_other() {
+    let (mut group, copy) = Group::recover_and_copy(2);
+    group.turn(1);
+    group.cut_off.insert(1);
+    group.wait();
+    assert_eq!((group.voters(), group.shards[1].replica().membership().voters().count()), (vec![0, 1, 2], 2));
+    group.set(0, b"trip", b"paid").unwrap();
+    group.wait();
+
+    group.cut_off = [2].into();
+    group.start(0, Some(&log_with(HistoryId(0), &[0, 1, 2], &copy)));
+    group.wait();
+    assert!(group.shards.iter().all(|shard| shard.replica().leading().is_none()));
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    assert_eq!((group.serving(), group.shards[0].count(group.now)), (vec![0], Ok(1)));
+}
+
+#[test]
+fn a_recovery_goes_on_after_its_source_has_rebooted() {
+    let (mut group, disk) = Group::recover_and_copy(1);
+    group.start(0, Some(&log_with(HistoryId(0), &[0, 1, 2], &disk)));
+    group.wait();
+    group.reconnect(&[]);
     assert_eq!(group.serving(), [0]);
 }

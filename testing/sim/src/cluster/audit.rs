@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use ed_raft::{Index, Position, Term};
+use ed_raft::{Index, NodeId, Position, Term};
 use edkv_cluster::{ClusterId, NodeState, Placement};
 use edkv_core::bootstrap::Outcome;
 use edkv_core::rebalance::Host;
@@ -300,6 +300,23 @@ impl Cluster {
                 self.note_serving(id, group, history);
             }
         }
+    }
+
+    /// Checks the zones of the voters of every leader that serves.
+    pub(super) fn watch_zones(&mut self) {
+        let mut crowded = None;
+        for (_, node) in self.awake().filter(|_| self.file.replicas > 1) {
+            let placement = node.placement();
+            for (group, shard) in node.shards.borrow().iter().filter(|(_, shard)| shard.serving(node.now()).is_ok()) {
+                let zone_of = |id: NodeId| placement.node(id.0).map(|node| &node.zone).ok_or(id);
+                let zones: Vec<_> = shard.replica().membership().voters().map(|voter| zone_of(voter.id)).collect();
+                let has_quorum = |zone| 2 * zones.iter().filter(|&other| other == zone).count() > zones.len();
+                if zones.iter().any(has_quorum) || BTreeSet::from_iter(&zones).len() < self.file.replicas {
+                    crowded = Some(format!("group {group} serves with voters in {zones:?}"));
+                }
+            }
+        }
+        crowded.into_iter().for_each(|says| self.violations.report(Rule::Zones, || says));
     }
 
     fn note_serving(&mut self, id: MachineId, group: u32, history: u64) {

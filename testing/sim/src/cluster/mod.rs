@@ -164,6 +164,7 @@ impl Cluster {
             }
         }
         self.watch_histories();
+        self.watch_zones();
         self.be_a_client();
     }
 
