@@ -17,6 +17,8 @@ const KEPT_LAST_WRITES: usize = 200;
 
 pub(crate) struct Keyspace {
     pub table: Table,
+    /// See [`Store::name_order`](crate::Store::name_order).
+    pub order_name: u64,
     /// Ordered by log index. Bounded by the window, through `Context::room`.
     undo_log: SharedQueue<Speculation>,
     /// The log index of each key's last speculative change, by the key's hash. If two keys share a hash, a read of one
@@ -38,6 +40,7 @@ impl Keyspace {
     pub(crate) fn new(hasher: Hasher) -> Self {
         Self {
             table: Table::new(hasher),
+            order_name: hasher.hash(b"cursor"),
             undo_log: SharedQueue::new(),
             last_writes: HashTable::new(),
             last_clear: 0,

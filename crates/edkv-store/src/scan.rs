@@ -1,8 +1,9 @@
 //! `SCAN`, `HSCAN` and `ZSCAN`. Keys are visited in hash order, and a cursor is a position in that order. So a key that
 //! exists throughout the scan is found, however the table changes between steps.
 //!
-//! The order depends on the store's seed, and a scan may continue on a new leader. So half of a cursor is a fingerprint
-//! of the seed. A cursor with another fingerprint restarts the scan: `SCAN` may repeat keys, but must not miss any.
+//! The order depends on the store's seed, and a scan may continue on a new leader. So half of a cursor
+//! [names the order](crate::Store::name_order). A cursor with another name restarts the scan: `SCAN` may repeat keys, but
+//! must not miss any.
 
 use crate::commands::Error;
 use crate::commands::arguments::{integer, keyword};
@@ -12,8 +13,8 @@ use crate::table::{Slot, Table};
 use crate::work::{ELEMENT, TooMuchWork, Work};
 
 /// Every cursor of [`Store::scan`](crate::Store::scan) fits in this many bits.
-pub const CURSOR_BITS: u32 = FINGERPRINT_BITS + POSITION_BITS;
-const FINGERPRINT_BITS: u32 = 20;
+pub const CURSOR_BITS: u32 = NAME_BITS + POSITION_BITS;
+const NAME_BITS: u32 = 20;
 const POSITION_BITS: u32 = 20;
 /// `COUNT` is only a hint. A step also ends early if its keys take much [`Work`].
 const MAX_COUNT: usize = 1000;
@@ -83,14 +84,15 @@ impl<'a> Scan<'a> {
     pub(crate) fn step<'t>(
         &self,
         table: &'t Table,
+        order_name: u64,
         cursor: u64,
         work: &mut Work,
         reply_bytes: fn(&Record) -> usize,
         mut found: impl FnMut(&'t Record),
     ) -> Result<u64, TooMuchWork> {
         let position = |slot: &Slot| slot.hash.get() >> (u64::BITS - POSITION_BITS);
-        let fingerprint = table.hasher().hash(b"cursor") >> (u64::BITS - FINGERPRINT_BITS);
-        let start = if cursor >> POSITION_BITS == fingerprint { cursor % (1 << POSITION_BITS) } else { 0 };
+        let name = order_name % (1 << NAME_BITS);
+        let start = if cursor >> POSITION_BITS == name { cursor % (1 << POSITION_BITS) } else { 0 };
 
         let in_order = table.leaves_from(start << (u64::BITS - POSITION_BITS)).flat_map(|leaf| {
             let mut slots: Vec<_> = leaf.slots().filter(|slot| position(slot) >= start).collect();
@@ -102,7 +104,7 @@ impl<'a> Scan<'a> {
             let is_full = seen >= self.step_size() || bytes >= MAX_STEP_BYTES || work.should_pause();
             // Keys that share a position must be in one step, since no cursor lies between them.
             if seen > 0 && is_full && position(slot) != previous {
-                return Ok(fingerprint << POSITION_BITS | position(slot));
+                return Ok(name << POSITION_BITS | position(slot));
             }
             work.pay(ELEMENT)?;
             previous = position(slot);

@@ -301,7 +301,14 @@ impl Store {
         work: &mut Work,
         mut found: impl FnMut(&[u8]),
     ) -> Result<u64, TooMuchWork> {
-        scan.step(&self.keyspace.table, cursor, work, |record| record.key().len(), |record| found(record.key()))
+        let Keyspace { table, order_name, .. } = &self.keyspace;
+        scan.step(table, *order_name, cursor, work, |record| record.key().len(), |record| found(record.key()))
+    }
+
+    /// Names the order in which this store scans. Cursors hold the name's low 20 bits, so those must differ between any
+    /// two stores that one scan may visit. Until this is called the name is random, and differs only by luck.
+    pub fn name_order(&mut self, name: u64) {
+        self.keyspace.order_name = name;
     }
 
     /// How many keys there are, speculation included.

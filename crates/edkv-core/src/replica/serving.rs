@@ -44,6 +44,7 @@ impl Shard {
         commands: impl FnOnce(&mut Transaction, &mut Writer),
     ) -> Result<Receipt, Refusal> {
         let committed = self.serving(now)?;
+        self.name_order(committed);
         let (context, version) = (self.context(now), self.cluster_version);
         let commands = |transaction: &mut Transaction, out: &mut Writer| {
             transaction.limit_version(version);
@@ -59,7 +60,7 @@ impl Shard {
 
     /// One step of a scan. Returns the next cursor, and a receipt that covers every key that the step saw or skipped.
     pub fn scan(
-        &self,
+        &mut self,
         now: Now,
         cursor: u64,
         scan: &Scan,
@@ -67,7 +68,13 @@ impl Shard {
         found: impl FnMut(&[u8]),
     ) -> Result<(Result<u64, TooMuchWork>, Receipt), Refusal> {
         let receipt = self.mark(now)?;
+        self.name_order(receipt);
         Ok((self.store.scan(cursor, scan, work, found), receipt))
+    }
+
+    /// An epoch has one leader, so a cursor that names its epoch cannot be taken for another leader's.
+    fn name_order(&mut self, current: Receipt) {
+        self.store.name_order(current.history.wrapping_add(current.epoch));
     }
 
     /// The number of keys.

@@ -149,6 +149,11 @@ impl<'a> Transaction<'a> {
         self.version = version;
     }
 
+    /// See [`Store::name_order`](crate::Store::name_order).
+    pub(crate) fn order_name(&self) -> u64 {
+        self.keyspace.order_name
+    }
+
     /// Whether the work limit has been reached.
     pub fn is_out_of_work(&self) -> bool {
         matches!(self.abort, Some(Abort::Work(_)))

@@ -44,6 +44,16 @@ fn when_a_replica_with_another_seed_takes_over() {
 }
 
 #[test]
+fn when_a_replica_takes_over_whose_order_has_another_name() {
+    assert_scan_misses_nothing(|leader, step| {
+        if step == 10 {
+            leader.store = reload(leader.store.snapshot(), 2);
+        }
+        leader.store.name_order(if step < 10 { u64::MAX } else { 0 });
+    });
+}
+
+#[test]
 fn options_filter_keys() {
     let mut leader = Leader::new();
     leader.exec(&["SET trip:1 v", "HSET trip:2 f v", "HSET driver:1 f v"]);

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use edkv_lab::{Cluster, Connection, Options, wait_for};
+use edkv_wire::Receipt;
 use edkv_wire::resp::Reply;
 
-use crate::support::{Records, Router, is_refusal, ok, ready_to_lose, small, start, wait_until};
+use crate::support::{Records, Router, is_refusal, losing, ok, ready_to_lose, receipt, small, start, wait_until};
 
 fn names(reply: &Reply) -> Result<Vec<String>> {
     let names = reply.as_array().and_then(|keys| keys.iter().map(|key| Some(key.as_str()?.to_owned())).collect());
@@ -127,6 +128,59 @@ fn when_leaders_change_a_node_s_scan_fails_and_a_shard_s_scan_goes_on() -> Resul
         }
     }
     Ok(())
+}
+
+/// A cursor that held a hash of the leader's seed would fit one new leader in a million, which then skipped keys.
+#[test]
+fn a_cursor_names_its_epoch_and_so_fits_no_other_leader() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut router = Router::new(&cluster);
+    router.save(&Records::small(0..500))?;
+    for element in (0..1000).map(|number| number.to_string()) {
+        router.call(&["HSET", "hash", &element, "v"])?;
+        router.call(&["ZADD", "set", "1", &element])?;
+    }
+    for [command, key] in [["ZSCAN", "set"], ["ED.SCAN", "any"], ["HSCAN", "hash"]] {
+        cluster.node("a0").restart()?;
+        cluster.wait_ready()?;
+        let (cursor, mark) = wait_for("a step within one epoch", || {
+            let before: Receipt = receipt(&router.call(&["ED.MARK", key])?)?.parse()?;
+            let (cursor, _) = page(&router.call(&[command, key, "0"])?)?;
+            let after: Receipt = receipt(&router.call(&["ED.MARK", key])?)?.parse()?;
+            ensure!(before.epoch == after.epoch, "the leader changed");
+            Ok((cursor.parse::<u64>()?, after))
+        })?;
+        assert_eq!(cursor >> 20, mark.history.wrapping_add(mark.epoch) % (1 << 20), "{command}");
+    }
+    Ok(())
+}
+
+/// A library scans the masters that it last heard of. A node cannot tell such a scan from one that has the right list.
+#[test]
+#[should_panic(expected = "known issue: a scan of the known masters misses a shard in silence")]
+fn a_scan_of_the_masters_finds_every_key_or_fails() {
+    let scan_after_a_handover = || {
+        let timing = losing().timing;
+        let (cluster, records) = (start(Options { shards: 2, timing, ..small() })?, Records::small(0..500));
+        Router::new(&cluster).save(&records)?;
+        let b0 = cluster.node("b0");
+        b0.stop()?;
+        cluster.wait_for_leader(1)?;
+        let mut masters = [cluster.node("a0").connect()?, cluster.node("c0").connect()?];
+        b0.start()?;
+        let found = wait_for("a scan while b0 leads a shard again", || {
+            ensure!(!b0.serving()?.is_empty(), "b0 leads nothing");
+            let lists = masters.iter_mut().map(|master| scan(|cursor| master.call(&["SCAN", cursor])));
+            let found = match lists.collect::<Result<Vec<_>>>() {
+                Err(error) if error.to_string().contains("start it again") => None,
+                lists => Some(BTreeSet::from_iter(lists?.concat())),
+            };
+            ensure!(!b0.serving()?.is_empty(), "b0 leads nothing");
+            Ok(found)
+        })?;
+        anyhow::Ok(found.is_none_or(|found| found == keys_of(&records)))
+    };
+    assert!(scan_after_a_handover().unwrap(), "known issue: a scan of the known masters misses a shard in silence");
 }
 
 #[test]

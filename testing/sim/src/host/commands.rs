@@ -68,7 +68,7 @@ impl Connection {
 }
 
 /// `DBSIZE`, and then `SCAN` in the smallest steps.
-fn count_and_scan(shard: &Shard, now: Now) -> Result<(Vec<Option<i64>>, Receipt), Refusal> {
+fn count_and_scan(shard: &mut Shard, now: Now) -> Result<(Vec<Option<i64>>, Receipt), Refusal> {
     let (count, scan) = (shard.count(now)?, Scan { pattern: None, type_name: None, count: 1 });
     let (mut cursor, mut found) = (0, 0);
     loop {

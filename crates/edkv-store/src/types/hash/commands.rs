@@ -196,7 +196,7 @@ fn write_pair(out: &mut Writer, (name, value): Pair) {
 }
 
 fn hscan(mut call: Call) -> Result {
-    let cursor = Scan::cursor(call.args[1])?;
+    let (cursor, order) = (Scan::cursor(call.args[1])?, call.transaction.order_name());
     let record = hash(&mut call)?;
     let (fields, work) = (fields_of(record.as_ref())?, call.transaction.work());
     // Redis does not look at the options if the key is missing.
@@ -204,7 +204,9 @@ fn hscan(mut call: Call) -> Result {
     let (scan, _) = Scan::of_elements(options, None)?;
     let mut found = Vec::new();
     let next = match fields {
-        Fields::Indexed(table) => scan.step(table, cursor, work, Record::memory, |field| found.push(as_pair(field)))?,
+        Fields::Indexed(table) => {
+            scan.step(table, order, cursor, work, Record::memory, |field| found.push(as_pair(field)))?
+        }
         Fields::Packed(_) => {
             for pair in fields.pairs(work)? {
                 found.extend(scan.matches(pair.0, work)?.then_some(pair));

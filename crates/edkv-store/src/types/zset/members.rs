@@ -197,13 +197,14 @@ pub(super) fn zrandmember(mut call: Call) -> Result {
 pub(super) fn zscan(call: Call) -> Result {
     /// Valkey returns a set of up to this size in one step, in order.
     const MAX_WHOLE: usize = 128;
-    let (key, cursor) = (call.args[0], Scan::cursor(call.args[1])?);
+    let (key, cursor, order) = (call.args[0], Scan::cursor(call.args[1])?, call.transaction.order_name());
     let set = peek(call.transaction, key)?;
     // Valkey does not look at the options if the key is missing.
     let (scan, no_scores) = Scan::of_elements(if set.len() == 0 { &[] } else { &call.args[2..] }, Some("noscores"))?;
     let (work, mut found) = (call.transaction.work(), Vec::new());
     let next = if set.len() > MAX_WHOLE {
-        scan.step(&set.by_name, cursor, work, Record::memory, |record| found.push(Member::from_record(record.clone())))?
+        let add = |record: &Record| found.push(Member::from_record(record.clone()));
+        scan.step(&set.by_name, order, cursor, work, Record::memory, add)?
     } else {
         for member in set.by_score.at(0..set.len()) {
             work.pay(ELEMENT + 2 * member.name().len())?;
