@@ -22,7 +22,6 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Options, wait_for};
 use edkv_wire::{Receipt, key_for_shard, shard_of, slot};
-use redis::cluster_async::ClusterConnection;
 use redis::{AsyncCommands, RedisResult};
 
 use crate::support::{Process, ROOT, Records, Router, address, losing, small, start};
@@ -58,6 +57,34 @@ fn node_redis_comes_through_a_handover_and_a_crash() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn redis_rs_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::redis_rs)
+}
+
+/// A handover can fall in the middle of a pipeline. redis-rs sends all of a pipeline again if any part is refused.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn redis_rs_applies_a_pipeline_once_through_handovers() -> Result<()> {
+    const LENGTH: u64 = 500;
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "b0"), None, None))?;
+    let (mut pipeline, mut counted) = (redis::pipe(), 0);
+    (0..LENGTH).for_each(|_| _ = pipeline.incr("trips", 1));
+    thread::scope(|scope| {
+        let handovers = scope.spawn(|| {
+            ["b", "c", "a"].into_iter().cycle().take(6).try_for_each(|zone| {
+                let mut home = Process(cluster.tool(&["home", zone, "--shards", "0"])?.spawn()?);
+                ensure!(home.wait_for_exit()?.success(), "edkv home failed");
+                Ok(())
+            })
+        });
+        while !handovers.is_finished() {
+            let counts: Vec<u64> = runtime.block_on(pipeline.query_async(&mut redis))?;
+            let is_right = counts.iter().copied().eq(counted + 1..=counted + LENGTH);
+            ensure!(is_right, "after {counted}, {LENGTH} increments gave {:?}", counts.last());
+            counted += LENGTH;
+        }
+        handovers.join().expect("it returns its errors")
+    })
 }
 
 /// A frozen node closes no connection. node-redis is not tested, because it has no setting that makes it abandon such a
@@ -293,7 +320,7 @@ impl Puppet {
     }
 }
 
-async fn obey(redis: &mut ClusterConnection, order: &str, answers: &mut PipeWriter) -> RedisResult<String> {
+async fn obey(redis: &mut recipe::Connection, order: &str, answers: &mut PipeWriter) -> RedisResult<String> {
     match order.split(' ').collect::<Vec<_>>()[..] {
         ["set", key, value] => redis.set(key, value).await,
         ["count", key] => {
@@ -303,7 +330,7 @@ async fn obey(redis: &mut ClusterConnection, order: &str, answers: &mut PipeWrit
         }
         ["find", pattern] => redis.keys(pattern).await.map(|keys: Vec<String>| keys.len().to_string()),
         ["bill", key] => {
-            let read_aloud = async |redis: &mut ClusterConnection| {
+            let read_aloud = async |redis: &mut recipe::Connection| {
                 let fare: RedisResult<String> = redis.get(key).await;
                 writeln!(answers, "read {}", fare.as_deref().unwrap_or("nothing"))?;
                 fare
