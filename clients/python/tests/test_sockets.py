@@ -89,6 +89,19 @@ class GivenUpWrites(unittest.IsolatedAsyncioTestCase):
             self.assertRaises(edkv.Unknown, client.put, "stall", b"old" + bytes(256 << 10))
         self.assert_never_arrives(cluster)
 
+    def test_a_silent_node_gets_no_more_puts_on_a_connection_that_was_idle(self):
+        cluster = Cluster(self)
+        with edkv.Client(cluster.seed, reply_timeout=5, suspect_after=PATIENCE, timeout=5) as client:
+            first = threading.Thread(target=client.put, args=("stall", "one"))
+            first.start()
+            cluster.is_stalled.wait()
+            client.put("key", "two")
+            cluster.may_go_on.set()
+            first.join()
+            cluster.silent.add(b"a")
+            self.assertRaises(edkv.Unknown, client.put, "key", "old")
+            self.assertRaises(edkv.Unavailable, client.put, "key", "new")
+
     async def test_a_put_that_timed_out_is_not_sent_on_by_asyncio(self):
         for size in (256 << 10, 7 << 20):
             cluster = Cluster(self)

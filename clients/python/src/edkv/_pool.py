@@ -60,9 +60,11 @@ class Pool:
                 await self._exchange(connection, requests, replies, give_up, blocks_for)
             else:
                 replies = [NotApplied("an earlier write to the key was cancelled, and may still land")] * len(requests)
-        except redis.RedisError as error:
+        except BaseException as error:
             # The node may only be paused. It must answer a new dial before it gets a write that could overtake these.
             await self.close(address)
+            if not isinstance(error, redis.RedisError):
+                raise
             return replies + [Unanswered(f"{address}: {error}")] * (len(requests) - len(replies))
         with self._lock:
             idle = self._idle.setdefault(address, [])
