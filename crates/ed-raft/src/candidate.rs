@@ -38,7 +38,7 @@ impl Candidate {
 
     pub(crate) fn request_votes(&mut self, core: &mut RaftCore, now: Time) {
         self.resend_at = now + core.config.heartbeat;
-        let request = RequestVote { pre: self.pre, last: core.log.last(), release: core.hard.release };
+        let request = RequestVote { pre: self.pre, last: core.log.last(), release: core.hard.releases.latest() };
         let undecided = |id: &NodeId| *id != core.id && !self.votes.contains_key(id);
         let voters: Vec<NodeId> = core.log.membership().voters().map(|member| member.id).filter(undecided).collect();
         for voter in voters {
@@ -73,7 +73,7 @@ impl Candidate {
 /// replicas that know of a handover may refuse theirs.
 pub(crate) fn share_release(core: &mut RaftCore, candidate: NodeId, request: &RequestVote) {
     let release = Release(request.last);
-    if core.hard.release == Some(release) && request.release < Some(release) {
+    if core.hard.releases.contains(release) && request.release != Some(release) {
         core.send(candidate, Body::Release { release, successor: Some(core.id), may_overtake: true });
     }
 }
@@ -102,6 +102,9 @@ pub(crate) fn grant_vote(core: &mut RaftCore, now: Time, candidate: Header, requ
     if !request.pre {
         core.hard.vote = Some(name);
     }
-    core.send(candidate.from, Body::VoteResponse { pre: request.pre, candidate: name.1, release: core.hard.release });
+    core.send(
+        candidate.from,
+        Body::VoteResponse { pre: request.pre, candidate: name.1, release: core.hard.releases.latest() },
+    );
     !request.pre || !std::mem::replace(&mut core.election.has_yielded, true)
 }

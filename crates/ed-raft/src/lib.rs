@@ -98,4 +98,4 @@ pub use message::{
     StallReport,
 };
 pub use replica::{Replica, RoleName};
-pub use storage::{Boot, Gap, HardState, Stored, Write, WriteId};
+pub use storage::{Boot, Gap, HardState, Releases, Stored, Write, WriteId};

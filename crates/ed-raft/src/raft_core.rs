@@ -12,7 +12,7 @@ use crate::log::Log;
 use crate::probe::{Probation, Prober};
 use crate::{
     Body, Boot, CommittedMeta, Config, DiskState, Entry, HardState, Header, HistoryId, Incarnation, Index, Membership,
-    Message, NodeId, Payload, Phase, Position, Release, RoundId, Status, Stored, Term, Time, WriteId,
+    Message, NodeId, Payload, Phase, Position, Release, Releases, RoundId, Status, Stored, Term, Time, WriteId,
 };
 
 /// The most messages that may wait for the host or the disk. Further messages are dropped, as a network might drop
@@ -47,9 +47,6 @@ pub(crate) struct RaftCore {
     /// The last leader whose log contradicted an entry that is committed here, and its term. Cleared once this replica
     /// leads, or its log matches another leader's.
     pub(crate) conflict: Option<(NodeId, Term)>,
-    /// A release that matched the end of this log. Kept apart, because the release of a later term that never settled
-    /// replaces `hard.release`.
-    released_end: Option<Release>,
     /// The latest term whose leader is known to have stepped down with no successor.
     pub(crate) stepped_down: Option<Term>,
     /// The term, send time and arrival time of the leader's fastest message: the baseline for [`Self::note_delay`].
@@ -118,7 +115,6 @@ impl RaftCore {
             disk_wait: Duration::ZERO,
             committed_elsewhere: Some(Position::default()),
             conflict: None,
-            released_end: None,
             stepped_down: None,
             quickest_message: Default::default(),
             death_notices_used: 0,
@@ -182,7 +178,7 @@ impl RaftCore {
         self.disk.install(committed_meta.clone(), Index(0));
         self.log = Log::after(committed_meta);
         self.enter_term(first.term);
-        (self.hard.release, self.released_end) = (None, None);
+        self.hard.releases = Releases::None;
         self.hard.disk_state = DiskState { incarnation: Incarnation(self.random()), status: Status::Unverified };
         (self.ending_loss, self.election, self.conflict) = Default::default();
         self.drop_messages();
@@ -210,7 +206,7 @@ impl RaftCore {
         if self.stepped_down != Some(self.term()) {
             self.campaign_after(self.pre_vote_from.max(self.starting_until));
         }
-        if self.hard.release == Some(Release::for_death_notice(self.term())) {
+        if self.hard.releases.latest() == Some(Release::for_death_notice(self.term())) {
             self.campaign_at = now;
         }
         lease
@@ -305,24 +301,20 @@ impl RaftCore {
     /// Whether the follower lease would still be in force without the leader's death notice.
     pub(crate) fn is_freed_by_death_notice(&self, now: Time) -> bool {
         let (term, until) = self.follower_lease;
-        now < until && self.hard.release == Some(Release::for_death_notice(term))
+        now < until && self.hard.releases.latest() == Some(Release::for_death_notice(term))
     }
 
     pub(crate) fn is_released_from(&self, term: Term) -> bool {
-        self.hard.release.is_some_and(|Release(end)| end.term >= term)
+        self.hard.releases.latest().is_some_and(|Release(end)| end.term >= term)
     }
 
     pub(crate) fn learn(&mut self, release: Option<Release>) {
-        let own_end = Some(Release(self.log.last()));
-        if [self.hard.release, release].contains(&own_end) {
-            self.released_end = own_end;
-        }
-        self.hard.release = self.hard.release.max(release);
+        self.hard.releases.learn(release, Release(self.log.last()));
     }
 
     /// Whether the log ends exactly at a known release.
     pub(crate) fn holds_a_whole_term(&self) -> bool {
-        [self.hard.release, self.released_end].contains(&Some(Release(self.log.last())))
+        self.hard.releases.contains(Release(self.log.last()))
     }
 
     /// Schedules the next campaign a random time after `free`, to avoid split votes.

@@ -488,7 +488,7 @@ impl Replica {
 
     /// The latest known release.
     pub fn release(&self) -> Option<Release> {
-        self.core.hard.release
+        self.core.hard.releases.latest()
     }
 
     /// The last entry of the log.

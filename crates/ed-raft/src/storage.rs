@@ -28,8 +28,8 @@ pub struct HardState {
     pub term: Term,
     /// The vote in that term: Raft's `votedFor`. Another incarnation of the same member is a different candidate.
     pub vote: Option<(NodeId, Incarnation)>,
-    /// The latest known release. Storing it lets a group restart after a clean shutdown without a cut.
-    pub release: Option<Release>,
+    /// Storing these lets a group restart after a clean shutdown without a cut.
+    pub releases: Releases,
     /// An upper bound on every follower lease in force. After a restart, the replica waits this long before voting.
     pub lease: Duration,
     /// The replica's incarnation and status.
@@ -51,10 +51,52 @@ impl HardState {
             None if !has_snapshot => Status::Empty,
             _ => Status::Unverified,
         };
-        let (term, vote, release) = stored.map(|stored| (stored.term, stored.vote, stored.release)).unwrap_or_default();
+        let (term, vote, releases) =
+            stored.map(|stored| (stored.term, stored.vote, stored.releases)).unwrap_or_default();
         let disk_state = DiskState { incarnation: fresh, status };
         let lease = stored.map_or(lease, |stored| stored.lease);
-        Self { term, vote, release, lease, disk_state, disk_incarnation: boot.disk_incarnation, loss: boot.loss }
+        Self { term, vote, releases, lease, disk_state, disk_incarnation: boot.disk_incarnation, loss: boot.loss }
+    }
+}
+
+/// The releases that a replica remembers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Releases {
+    /// It knows of none.
+    #[default]
+    None,
+    /// The latest that it knows of.
+    Latest(Release),
+    /// The latest, and an earlier one. The later term may never have settled, so the earlier may yet be needed.
+    Both {
+        /// The latest that it knows of.
+        latest: Release,
+        /// The last that matched the end of its log.
+        own_end: Release,
+    },
+}
+
+impl Releases {
+    pub(crate) fn latest(self) -> Option<Release> {
+        match self {
+            Self::None => None,
+            Self::Latest(latest) | Self::Both { latest, .. } => Some(latest),
+        }
+    }
+
+    pub(crate) fn contains(self, release: Release) -> bool {
+        self.latest() == Some(release) || matches!(self, Self::Both { own_end, .. } if own_end == release)
+    }
+
+    /// Adds `new`, for a replica whose log ends at `end`.
+    pub(crate) fn learn(&mut self, new: Option<Release>, end: Release) {
+        let Some(latest) = self.latest().max(new) else { return };
+        let own_end = match *self {
+            _ if self.contains(end) || new == Some(end) => end,
+            Self::Both { own_end, .. } => own_end,
+            _ => latest,
+        };
+        *self = if own_end == latest { Self::Latest(latest) } else { Self::Both { latest, own_end } };
     }
 }
 
