@@ -50,8 +50,14 @@ impl Shard {
             transaction.limit_version(version);
             commands(transaction, out);
         };
+        let reply_start = out.len();
         let outcome =
             self.store.execute_all(context, out, commands).map_err(|reason| self.refuse_write(context, reason))?;
+        // A write that a speculative one has made needless is lost with that one, so the window bounds it too.
+        if outcome.has_write && outcome.effect.is_none() && outcome.depends_on > committed.index && context.room == 0 {
+            out.truncate(reply_start);
+            return Err(self.refuse_write(context, MustWait::Window));
+        }
         Ok(match outcome.effect {
             Some(effect) => self.propose(now, effect),
             None => Receipt { index: committed.index.max(outcome.depends_on), ..committed },

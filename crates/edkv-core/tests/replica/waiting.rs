@@ -65,3 +65,24 @@ fn one_poll_ends_the_waits_of_every_client_that_has_left() {
     group.turn(0);
     assert_eq!(alarms.each_ref().map(Arc::strong_count), [2, 1, 2, 1]);
 }
+
+#[test]
+fn a_write_that_changes_nothing_waits_for_the_window_if_it_could_be_lost() {
+    let mut group = Group::new();
+    group.set(0, b"trip", b"open").unwrap();
+    group.wait();
+    group.slow_disks.extend((0..3).map(|node| (node, std::time::Duration::from_secs(1))));
+    let call = |group: &mut Group, name: &[u8], key: &[u8]| {
+        let (spec, mut out) = (edkv_store::lookup(name).unwrap(), edkv_wire::resp::Writer::default());
+        let result = group.shards[0].execute(group.now, &mut out, |keys, out| keys.run(spec, &[name, key], out));
+        assert_eq!(result.is_err(), out.as_bytes().is_empty());
+        result.map(drop)
+    };
+    assert_eq!([call(&mut group, b"del", b"trip"), call(&mut group, b"del", b"trip")], [Ok(()); 2]);
+
+    (0..300).for_each(|_| group.tick());
+    assert_eq!(call(&mut group, b"del", b"trip"), Err(ed_raft::Refusal::WindowFull));
+    assert_eq!([call(&mut group, b"get", b"trip"), call(&mut group, b"del", b"other")], [Ok(()); 2]);
+    group.wait();
+    assert_eq!(call(&mut group, b"del", b"trip"), Ok(()));
+}

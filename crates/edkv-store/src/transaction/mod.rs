@@ -36,6 +36,8 @@ pub struct Outcome {
     pub effect: Option<Effect>,
     /// The last speculative entry that changed a key which the command read, or 0.
     pub depends_on: u64,
+    /// Whether any of the commands was a write command, even one that changed nothing.
+    pub has_write: bool,
 }
 
 /// How many keys read commands have found, and have not found: Redis's `keyspace_hits` and `keyspace_misses`.
@@ -79,6 +81,7 @@ pub struct Transaction<'a> {
     work: Work,
     version: Version,
     depends_on: u64,
+    has_write: bool,
     /// The bytes of values that were copied without being logged. They count towards the effect's size limit. Otherwise
     /// a small `MULTI` could fill the memory of every replica.
     copied: usize,
@@ -109,6 +112,7 @@ impl<'a> Transaction<'a> {
             work: Work::LIMIT,
             version: Versions::OF_BUILD.newest,
             depends_on: 0,
+            has_write: false,
             copied: 0,
             old_versions: 0,
             memory_at_start,
@@ -126,6 +130,7 @@ impl<'a> Transaction<'a> {
         if self.is_aborted() {
             return;
         }
+        self.has_write |= spec.writes;
         self.lookups_to_count = if spec.writes { 0 } else { spec.count_keys(args) };
         let paid = self.pay(work::COMMAND + args.len() * work::ARGUMENT).map_err(Error::from);
         match paid.and_then(|()| spec.run(self, args, out)).and_then(|()| Ok(self.check_reply(out)?)) {
@@ -381,7 +386,7 @@ impl<'a> Transaction<'a> {
         self.scratch.effect.clear();
         self.scratch.effect.shrink_to(KEPT_EFFECT_BYTES);
         self.scratch.undos.shrink_to(KEPT_UNDOS);
-        Ok(Outcome { effect: effect?, depends_on: self.depends_on })
+        Ok(Outcome { effect: effect?, depends_on: self.depends_on, has_write: self.has_write })
     }
 
     fn keep(&mut self) -> Option<Effect> {
