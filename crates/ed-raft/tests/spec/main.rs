@@ -6,6 +6,7 @@
 mod exhaustive;
 mod group;
 mod host;
+mod known_issues;
 mod network;
 mod script;
 mod show;

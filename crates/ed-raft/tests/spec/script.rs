@@ -25,17 +25,21 @@ impl Runner for Group {
         let mut arguments = command.consume_args();
         let words: Vec<&str> = std::iter::successors(Some(&*command.name), |_| arguments.next_pos()).collect();
         arguments.reject_next()?;
-        let vocabularies = [Self::story, Self::client, Self::operator, Self::network, Self::machine, Self::show];
-        if !vocabularies.iter().any(|obey| obey(self, &words)) {
-            return Err("no such command".into());
-        }
-        self.come_to_rest();
-        Ok(std::mem::take(&mut self.story).join("\n"))
+        Ok(self.obey(&words).ok_or("no such command")?)
     }
 }
 
 /// The commands, by topic. Each function returns whether it recognised the command.
 impl Group {
+    /// Runs one command, and returns its output.
+    pub(crate) fn obey(&mut self, words: &[&str]) -> Option<String> {
+        let vocabularies = [Self::story, Self::client, Self::operator, Self::network, Self::machine, Self::show];
+        vocabularies.iter().any(|obey| obey(self, words)).then(|| {
+            self.come_to_rest();
+            std::mem::take(&mut self.story).join("\n")
+        })
+    }
+
     fn story(&mut self, words: &[&str]) -> bool {
         match words {
             ["set", "window_age", limit] => self.config.window.age = span(limit),

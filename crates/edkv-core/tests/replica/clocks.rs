@@ -314,3 +314,26 @@ fn a_report_of_an_earlier_term_is_ignored() {
     shard.receive(now, NodeId(0), message);
     assert!(shard.shortages(now).all(|(from, _, age)| from != NodeId(0) || !age.is_zero()));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the wrong clocks erase the key")]
+fn a_majority_of_wrong_clocks_expires_nothing_early() {
+    let mut group = Group::new();
+    group.call(0, "SET key 1 EX 3600");
+    group.skews.extend([(1, TWO_HOURS), (2, TWO_HOURS)]);
+    group.wait();
+    group.skews.clear();
+    group.wait();
+    assert_eq!(group.call(0, "EXISTS key"), "1", "known issue: the wrong clocks erase the key");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the key outlives its deadline")]
+fn a_wrong_clock_delays_no_expiry_while_a_replica_is_down() {
+    let mut group = Group::new();
+    group.call(0, "SET key 1 EX 3");
+    group.cut_off.insert(2);
+    group.skews.insert(1, -TWO_HOURS);
+    group.pass(Duration::from_secs(4));
+    assert_eq!(group.call(0, "EXISTS key"), "0", "known issue: the key outlives its deadline");
+}

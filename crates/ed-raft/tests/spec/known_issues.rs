@@ -1,0 +1,28 @@
+//! Promises that the protocol cannot keep, as tests that are expected to fail.
+
+use crate::group::Group;
+
+/// Runs commands that are separated by commas, and returns the output of the last.
+fn play(group: &mut Group, commands: &str) -> String {
+    let run = |command: &str| group.obey(&command.split(' ').collect::<Vec<_>>()).expect("the command exists");
+    commands.split(", ").map(run).collect::<Vec<_>>().pop().unwrap_or_default()
+}
+
+#[test]
+#[should_panic(expected = "known issue: the old disks serve without the put")]
+fn a_synced_put_survives_a_majority_of_old_disks() {
+    let mut group = Group::default();
+    assert_eq!(play(&mut group, "group a b c, save a b, partition c, put x at a, sync at a"), "the sync at a succeeds");
+    let answer = play(&mut group, "restore_disk a b, heal, start a b, elect a, get at a");
+    assert_ne!(answer, "a reads nothing", "known issue: the old disks serve without the put");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the deposed leader answers")]
+fn a_leader_whose_clock_stopped_during_a_pause_shows_nothing_stale() {
+    let mut group = Group::default();
+    let sync = play(&mut group, "group a b c, partition a, stop_clock a, elect b, put x at b, sync at b from x");
+    assert_eq!(sync, "the sync at b succeeds");
+    let answer = play(&mut group, "start_clock a, get at a");
+    assert_ne!(answer, "a reads nothing", "known issue: the deposed leader answers");
+}
