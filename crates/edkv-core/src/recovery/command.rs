@@ -20,6 +20,8 @@ use crate::replica::StepError;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause before a step is sent again.
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
+/// The pause before a backup is copied again doubles, and the command gives up rather than pause for longer than this.
+const LONGEST_COPY_PAUSE: Duration = Duration::from_secs(8);
 
 /// A shard's chunks of keys in a backup, or the error from reading them.
 pub type Chunks = Box<dyn Iterator<Item = Result<Vec<u8>, String>>>;
@@ -315,6 +317,20 @@ impl<E: Environment> Command<E> {
     }
 
     async fn begin_history(&mut self, attempt: &mut Attempt<'_>, node: u32) -> Result<(), Problem> {
+        let mut pause = POLL_INTERVAL;
+        loop {
+            match self.try_begin_history(attempt, node).await {
+                // A node drops the keys that it is receiving if its disk is nearly full, even for a moment.
+                Err(Problem::Step(_, _, Some(StepError::Interrupted))) if pause <= LONGEST_COPY_PAUSE => {
+                    self.environment.pause(pause).await;
+                    pause *= 2;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_begin_history(&mut self, attempt: &mut Attempt<'_>, node: u32) -> Result<(), Problem> {
         let Planned { group, source, .. } = *attempt.planned;
         let last_step = if source == Source::Replica {
             Step::BeginFromReplica
@@ -323,7 +339,8 @@ impl<E: Environment> Command<E> {
             let keys = if source == Source::Backup { self.environment.backup(group) } else { empty() };
             let (keys, mut chunks) = (keys.map_err(Problem::Backup)?, 0);
             // A replica that holds keys is superseded by the first step, which cannot be undone.
-            attempt.is_committed = self.view.replicas(group).any(|(number, it)| number == node && it.history.is_some());
+            attempt.is_committed |=
+                self.view.replicas(group).any(|(number, it)| number == node && it.history.is_some());
             self.take_step(attempt, node, Step::BeginRestore).await?;
             for chunk in keys {
                 let chunk = chunk.map_err(Problem::Backup)?;

@@ -1,4 +1,4 @@
-//! What the command decides, given what the nodes say. The nodes here only keep their fences. `edkv-sim cluster` runs the
+//! What the command decides, given what the nodes say. The nodes here only note each step. `edkv-sim cluster` runs the
 //! command against real replicas.
 
 use std::collections::BTreeMap;
@@ -6,11 +6,15 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use ed_raft::Term;
 use edkv_cluster::{ClusterFile, Node, Placement};
 use edkv_wire::status::ReplicaStatus;
 
-use super::{Answer, Body, Chunks, Command, Description, Environment, Options, Planned, Problem, Reply, Request, Step};
+use super::{
+    Answer, Body, Chunks, Command, Description, Environment, Options, Planned, Problem, Reply, Request, Source, Step,
+};
 use crate::bootstrap::{self, Stage};
+use crate::replica::StepError;
 
 /// A cluster of one shard. The shard and the meta group are on a0, b0 and c0.
 struct Nodes {
@@ -18,8 +22,10 @@ struct Nodes {
     /// The replicas of the nodes that answer.
     running: BTreeMap<&'static str, Vec<ReplicaStatus>>,
     elapsed: Duration,
-    /// The plan that the operator was shown, and declined.
+    /// The plan that the operator was shown.
     shown: Vec<Planned>,
+    /// How many more copies of a backup the nodes will drop.
+    drops: u32,
 }
 
 impl Nodes {
@@ -34,7 +40,7 @@ impl Nodes {
         (placement.shards[0].replicas, placement.meta_group.replicas) = (holders.clone(), holders);
         let mut meta_group = Some(ReplicaStatus { shard: 1, serving: true, ..replica(None, 1) });
         let running = shard.map(|(id, replica)| (id, [replica].into_iter().chain(meta_group.take()).collect()));
-        Self { placement, running: running.into(), elapsed: Duration::ZERO, shown: Vec::new() }
+        Self { placement, running: running.into(), elapsed: Duration::ZERO, shown: Vec::new(), drops: 0 }
     }
 
     fn command(&mut self, options: Options) -> Command<&mut Self> {
@@ -65,12 +71,21 @@ impl Environment for &mut Nodes {
                 let description = Description { version, placement: None, replicas, epochs, saved: version };
                 return Some(Reply(Answer::Description(description)));
             };
-            for (group, generation, step) in &steps {
-                assert!(matches!(step, Step::LiftFence), "the operator agreed to nothing");
-                let replica = &mut replicas[*group as usize];
-                (replica.fenced, replica.fence_generation) = (false, generation.0);
-            }
-            Some(Reply(Answer::Steps(vec![Ok(()); steps.len()])))
+            let take = |(group, Term(generation), step): (u32, Term, Step)| {
+                let held = &mut replicas[group as usize];
+                match step {
+                    Step::Fence(_) => (held.fenced, held.fence_generation) = (true, generation),
+                    Step::LiftFence => (held.fenced, held.fence_generation) = (false, generation),
+                    Step::RestoreKeys { .. } if self.drops > 0 => {
+                        self.drops -= 1;
+                        return Err(StepError::Interrupted);
+                    }
+                    Step::FinishRestore { .. } => *held = ReplicaStatus { serving: true, ..replica(Some(1), 1) },
+                    Step::BeginFromReplica | Step::BeginRestore | Step::RestoreKeys { .. } => {}
+                }
+                Ok(())
+            };
+            Some(Reply(Answer::Steps(steps.into_iter().map(take).collect())))
         };
         requests.into_iter().map(answer).collect()
     }
@@ -91,13 +106,14 @@ impl Environment for &mut Nodes {
         1
     }
 
+    /// The operator agrees only to restores.
     async fn confirm(&mut self, _: &Placement, plan: &[Planned]) -> bool {
         self.shown = plan.to_vec();
-        false
+        plan.iter().all(|planned| planned.source == Source::Backup)
     }
 
     fn backup(&mut self, _: u32) -> Result<Chunks, String> {
-        Err("there is none".into())
+        Ok(Box::new([Ok(Vec::new())].into_iter()))
     }
 }
 
@@ -207,4 +223,15 @@ fn a_voter_that_the_placement_has_never_listed_counts_as_a_silent_node() {
     let mut nodes = Nodes::new(&[], [("a0", empty()), ("c0", ReplicaStatus { voters, ..replica(None, 1) })]);
     nodes.placement = nodes.placement.recovered_in(2, 0).unwrap();
     assert_eq!(nodes.source(Options::default()), Err(Problem::MayHaveMoved(0, vec!["#3".into()])));
+}
+
+/// A node drops an incoming snapshot whenever its disk is nearly full, which may last only until a checkpoint ends.
+#[test]
+fn a_copy_of_a_backup_that_a_node_drops_is_sent_again_but_not_for_ever() {
+    let gives_up = Problem::Step(0, "a0".into(), Some(StepError::Interrupted));
+    for (drops, expected) in [(3, None), (u32::MAX, Some(gives_up))] {
+        let mut nodes = Nodes { drops, ..Nodes::new(&[], [("a0", empty()), ("b0", empty())]) };
+        let outcome = finish(nodes.command(Options { source: Source::Backup, ..Options::default() }).recover());
+        assert_eq!(outcome.err().map(|failure| failure.problem), expected);
+    }
 }

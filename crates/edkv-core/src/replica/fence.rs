@@ -35,7 +35,7 @@ pub enum StepError {
     #[error("a later election, recovery or cancellation has reached the replica")]
     Outdated,
     /// Some of a backup's keys were dropped, or cannot be read.
-    #[error("the copy of the backup stalled, or is malformed")]
+    #[error("it dropped its copy of the backup, because its disk is too full, or the copy stalled or cannot be read")]
     Interrupted,
     /// The backup's keys were dropped, because they do not fit.
     #[error("the backup's keys do not fit in its memory; raise max_memory with `edkv config set`")]
