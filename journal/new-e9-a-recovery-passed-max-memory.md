@@ -20,5 +20,5 @@ The replica checks after each chunk, against the same limit. If the keys do not 
 
 ## The cost
 
-The refusal comes after the replica has set its old keys aside, so the recovery stays pending until `max_memory` is raised. A step has one
+The refusal comes during the copy. If the replica had old keys to set aside, the recovery stays pending until `max_memory` is raised. A step has one
 more kind of error. Nothing was measured.

@@ -29,7 +29,7 @@ fn elsewhere(node: &Node) -> PathBuf {
     node.data_dir().with_extension("unmounted")
 }
 
-fn delete_member_files(cluster: &Cluster) -> Result<()> {
+pub(crate) fn delete_member_files(cluster: &Cluster) -> Result<()> {
     for node in cluster.nodes() {
         for entry in fs::read_dir(node.runtime_dir())? {
             let path = entry?.path();

@@ -46,6 +46,7 @@ mod recovery;
 mod redis_tools;
 mod repair;
 mod restarts;
+mod returning;
 mod routing;
 mod settings;
 mod sick_leaders;

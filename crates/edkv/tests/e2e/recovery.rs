@@ -24,7 +24,7 @@ fn wait_for_advice(cluster: &Cluster, advice: &str) -> Result<()> {
     })
 }
 
-fn start_listening(nodes: &[&Node]) -> Result<()> {
+pub(crate) fn start_listening(nodes: &[&Node]) -> Result<()> {
     nodes.iter().try_for_each(|node| node.start())?;
     nodes.iter().try_for_each(|node| wait_for("the node to listen", || node.status().map(drop)))
 }
@@ -305,7 +305,7 @@ fn with_a_stalled_move() -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn confirms_a_put(node: &Node, shard: u32) -> bool {
+pub(crate) fn confirms_a_put(node: &Node, shard: u32) -> bool {
     let reply = node.connect().and_then(|mut it| it.call(&["ED.SET", &key_for_shard(shard, 6), "1", "DURABLE"]));
     reply.is_ok_and(|reply| receipt(&reply).is_ok())
 }
