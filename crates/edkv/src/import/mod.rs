@@ -5,6 +5,7 @@
 //! succeeded, because that pass has read a durable copy of every key. So copying, verifying, redoing what a failover
 //! lost and resuming after an interruption are all the same code, and the import keeps no state between runs.
 
+mod activity;
 mod pass;
 mod pipeline;
 mod source;
@@ -102,7 +103,7 @@ struct Summary {
     extra: u64,
     /// The reason for each database and key.
     skipped: BTreeMap<(u32, Vec<u8>), String>,
-    /// The masters that took writes during the import.
+    /// The masters that may have taken writes during the import.
     written_masters: Vec<String>,
 }
 
@@ -113,7 +114,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         let advice = "The import is incomplete. Remove the cause, and run the same command again.";
         let summary = import(&source, &Target::new(client), &args.policy).await;
         let summary = summary.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), advice))?;
-        Ok(summary.report(&args.policy, source.chosen_db.is_none() && args.policy.pattern() == b"*"))
+        Ok(summary.report(&args.policy))
     })
 }
 
@@ -169,7 +170,7 @@ async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Sum
         let why = "edkv has only one database; --db chooses the one to copy";
         summary.skipped.extend(other_databases(source, policy).await?.into_iter().map(|key| (key, why.to_owned())));
     }
-    summary.written_masters = source.check_masters().await?;
+    summary.written_masters = source.find_written_masters().await?;
     Ok(summary)
 }
 
@@ -209,8 +210,7 @@ fn describe(findings: &BTreeMap<u32, Findings>) -> String {
 }
 
 impl Summary {
-    /// `covers_source` says whether the import was of every key. If not, the source's writes may be to other keys.
-    fn report(self, policy: &Policy, covers_source: bool) -> Report {
+    fn report(self, policy: &Policy) -> Report {
         let Self { passes, written, verified, extra, skipped, written_masters } = self;
         let mut advice = format!("{verified} keys are verified and durable.");
         if policy.delete {
@@ -223,16 +223,15 @@ impl Summary {
         }
         if !written_masters.is_empty() {
             advice += &format!(
-                "\n{}: the source was written to during the import (at {}), and edkv may lack those writes. Stop the \
+                "\nerror: the source was written to during the import (at {}), and edkv may lack those writes. Stop the \
                  writers, and run the import again.",
-                if covers_source { "error" } else { "warning" },
                 written_masters.join(", ")
             );
         }
         let skipped = skipped.iter().map(|((db, key), why)| (db, quote(key), why));
         let text: String = skipped.clone().map(|(db, key, why)| format!("{db}\t{key}\t{why}\n")).collect();
         let skipped: Vec<_> = skipped.map(|(db, key, why)| json!({ "db": db, "key": key, "reason": why })).collect();
-        let is_whole = skipped.is_empty() && (written_masters.is_empty() || !covers_source);
+        let is_whole = skipped.is_empty() && written_masters.is_empty();
         let exit = if is_whole { Exit::Done } else { Exit::Failed };
         let (deleted, extra) = if policy.delete { (extra, 0) } else { (0, extra) };
         let json = json!({

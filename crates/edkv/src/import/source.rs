@@ -2,7 +2,8 @@
 //!
 //! A `SCAN` of each master finds every key only if no master restarts, fails over or is flushed, and no slot moves,
 //! meanwhile. So every new connection checks that its master is still as it was at the start, and a broken connection
-//! ends the import.
+//! ends the import. The seed's list of masters is only a lead: each master must be the node that the seed named, and
+//! must agree about the owner of every slot.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -14,6 +15,7 @@ use edkv_wire::{SLOTS, slot};
 use futures_util::future::try_join_all;
 use tokio::time::timeout;
 
+use super::activity::Activity;
 use super::pipeline::{Pipeline, RateLimit, SILENCE_LIMIT};
 use super::value::time_ms;
 use crate::remote::address;
@@ -60,10 +62,10 @@ pub(super) struct Source {
 
 pub(super) struct Master {
     pub(super) address: String,
-    /// The run id, the counts of [`FLUSHES`], and in a cluster the configuration epoch and the slots.
+    /// The run id, the replication id, the counts of [`FLUSHES`], and in a cluster the configuration epoch and the slots.
     state: String,
-    /// The master's count of writes since its last save. Expiries do not count.
-    unsaved_writes: u64,
+    /// The master's counters when the import began.
+    activity: Activity,
     /// The number of keys in each database that is not empty.
     pub(super) databases: BTreeMap<u32, u64>,
     /// How far the master's clock is ahead of this machine's.
@@ -80,6 +82,14 @@ pub(super) struct Features {
     pub(super) field_expiries: bool,
 }
 
+/// One server's view of which masters hold the keys.
+struct Layout {
+    /// Each master's [id](id_of) and address.
+    masters: Vec<(String, String)>,
+    /// For each slot, an index into `masters`.
+    owners: Vec<usize>,
+}
+
 struct Login {
     user: Option<String>,
     password: Option<Password>,
@@ -90,13 +100,18 @@ impl Source {
     /// Finds the masters.
     pub(super) async fn discover(flags: &SourceFlags, limit: RateLimit) -> Result<Self> {
         let login = Login::load(flags)?;
-        let (addresses, owners) =
-            login.visit(&flags.from, async |connection| find_masters(connection, &flags.from).await).await?.1;
+        let layout = login.visit(&flags.from, async |connection| find_masters(connection, &flags.from).await).await?.1;
         let mut masters = Vec::new();
-        for address in addresses {
-            masters.push(login.visit(&address, async |connection| describe(connection, &address).await).await?.1);
+        for (id, address) in &layout.masters {
+            let describe = async |connection: &mut Connection| {
+                // The state is read first, so that any change after the check shows as a change of state.
+                let master = describe(connection, address).await?;
+                layout.confirm(connection, id, address).await?;
+                Ok(master)
+            };
+            masters.push(login.visit(address, describe).await?.1);
         }
-        Ok(Self { login, masters, owners, chosen_db: flags.db, limit })
+        Ok(Self { login, masters, owners: layout.owners, chosen_db: flags.db, limit })
     }
 
     /// The database to copy.
@@ -132,27 +147,62 @@ impl Source {
         try_join_all(self.masters.iter().map(|master| self.open(master, self.db()))).await
     }
 
-    /// Fails if any master's state has changed. Otherwise returns the addresses of the masters that are known to have
-    /// taken writes since the import began. A save resets a master's count, and so hides the writes before the save.
-    pub(super) async fn check_masters(&self) -> Result<Vec<String>> {
+    /// Fails if any master's state has changed.
+    pub(super) async fn check_masters(&self) -> Result<()> {
+        let check =
+            async |master: &Master| self.login.visit(&master.address, async |it| master.check_state(it).await).await;
+        try_join_all(self.masters.iter().map(check)).await.map(drop)
+    }
+
+    /// Fails if any master's state has changed. Otherwise returns the addresses of the masters that may have taken
+    /// writes since the import began.
+    pub(super) async fn find_written_masters(&self) -> Result<Vec<String>> {
         let check = async |master: &Master| {
-            let (_, info) = self.login.visit(&master.address, async |it| master.check_state(it).await).await?;
-            let was_written = ![0, master.unsaved_writes].contains(&unsaved_writes(&info));
-            anyhow::Ok(was_written.then(|| master.address.clone()))
+            let was_written = async |connection: &mut Connection| {
+                master.check_state(connection).await?.has_writes_since(&master.activity, connection).await
+            };
+            anyhow::Ok(self.login.visit(&master.address, was_written).await?.1.then(|| master.address.clone()))
         };
         Ok(try_join_all(self.masters.iter().map(check)).await?.into_iter().flatten().collect())
     }
 }
 
 impl Master {
-    /// Fails unless the master's state is as it was at the start. Returns the master's `INFO`.
-    async fn check_state(&self, connection: &mut Connection) -> Result<String> {
+    /// Fails unless the master's state is as it was at the start. Returns the master's counters.
+    async fn check_state(&self, connection: &mut Connection) -> Result<Activity> {
         let info = ask_text(connection, &["INFO", "all"]).await?;
         ensure!(
             state_of(connection, &info).await? == self.state,
-            "it has restarted, failed over or been flushed, or its slots have moved, since the import began"
+            "it has restarted, failed over or been flushed, or its slots or its replication id have changed, since the \
+             import began"
         );
-        Ok(info)
+        let activity = Activity::of(&info);
+        ensure!(
+            activity.continues(&self.activity),
+            "its statistics have been reset since the import began, which could hide a flush or a write"
+        );
+        Ok(activity)
+    }
+}
+
+impl Layout {
+    /// Fails unless the server that was reached at `address` is the master `id`, and has the same view of every slot.
+    async fn confirm(&self, connection: &mut Connection, id: &str, address: &str) -> Result<()> {
+        let info = ask_text(connection, &["INFO"]).await?;
+        ensure!(
+            id_of(connection, &info).await? == id,
+            "it is not the master {id}, which the source gave that address for; from this machine, the address leads to \
+             another server"
+        );
+        ensure!(
+            find_masters(connection, address).await?.owner_ids().eq(self.owner_ids()),
+            "it and the node of --from disagree about which masters own the slots; wait until they agree"
+        );
+        Ok(())
+    }
+
+    fn owner_ids(&self) -> impl Iterator<Item = &String> {
+        self.owners.iter().map(|&owner| &self.masters[owner].0)
     }
 }
 
@@ -193,41 +243,46 @@ impl Login {
     }
 }
 
-/// Returns the masters' addresses, and the owner of each slot.
-async fn find_masters(connection: &mut Connection, seed: &str) -> Result<(Vec<String>, Vec<usize>)> {
+/// Asks the server that was reached at `seed` for its view.
+async fn find_masters(connection: &mut Connection, seed: &str) -> Result<Layout> {
     let info = ask_text(connection, &["INFO"]).await?;
     ensure!(
         field(&info, "edkv_version").is_none(),
         "it is edkv, and an import would drop its members' expiries; use `edkv backup` and `edkv init --from`"
     );
     if !is_cluster(&info) {
-        return Ok((vec![seed.to_owned()], vec![0; SLOTS.into()]));
+        let masters = vec![(id_of(connection, &info).await?, seed.to_owned())];
+        return Ok(Layout { masters, owners: vec![0; SLOTS.into()] });
     }
-    let (mut addresses, mut owners) = (Vec::new(), vec![None; SLOTS.into()]);
+    let (mut masters, mut owners) = (Vec::new(), vec![None; SLOTS.into()]);
     for row in ask(connection, &["CLUSTER", "SLOTS"]).await?.as_array().unwrap_or_default() {
-        let (slots, address) = slot_range(row, seed).context("CLUSTER SLOTS got a malformed reply")?;
-        if !addresses.contains(&address) {
-            addresses.push(address.clone());
+        let (slots, master) = slot_range(row, seed).context("CLUSTER SLOTS got a malformed reply")?;
+        if !masters.contains(&master) {
+            masters.push(master.clone());
         }
-        let owner = addresses.iter().position(|known| *known == address);
+        let owner = masters.iter().position(|known| *known == master);
         owners.get_mut(slots).context("CLUSTER SLOTS gave slots that do not exist")?.fill(owner);
     }
-    Ok((addresses, owners.into_iter().collect::<Option<_>>().context("some slots of its cluster have no master")?))
+    let owners = owners.into_iter().collect::<Option<_>>().context("some slots of its cluster have no master")?;
+    Ok(Layout { masters, owners })
 }
 
-fn slot_range(row: &Reply, seed: &str) -> Option<(std::ops::RangeInclusive<usize>, String)> {
+/// The slots of one row of `CLUSTER SLOTS`, and their master's id and address.
+fn slot_range(row: &Reply, seed: &str) -> Option<(std::ops::RangeInclusive<usize>, (String, String))> {
     let [first, last, master, ..] = row.as_array()? else { return None };
-    let [host, port, ..] = master.as_array()? else { return None };
+    let [host, port, id, ..] = master.as_array()? else { return None };
     let host = match host.as_str().unwrap_or_default() {
         // No host means the host that was asked.
         "" => seed.rsplit_once(':')?.0.to_owned(),
         ipv6 if ipv6.contains(':') => format!("[{ipv6}]"),
         host => host.to_owned(),
     };
-    Some((first.as_int()?..=last.as_int()?, format!("{host}:{}", port.as_int::<u16>()?)))
+    Some((first.as_int()?..=last.as_int()?, (id.as_str()?.to_owned(), format!("{host}:{}", port.as_int::<u16>()?))))
 }
 
 async fn describe(connection: &mut Connection, address: &str) -> Result<Master> {
+    // This comes first, so that the counters include a command that little else sends, and a reset of them shows.
+    let clock_offset_ms = time_ms(&ask(connection, &["TIME"]).await?)? - super::unix_ms();
     let info = ask_text(connection, &["INFO", "all"]).await?;
     let database = |line: &str| {
         let (db, rest) = line.strip_prefix("db")?.split_once(":keys=")?;
@@ -242,42 +297,54 @@ async fn describe(connection: &mut Connection, address: &str) -> Result<Master> 
         address: address.to_owned(),
         features: Features { expire_time: has("PEXPIRETIME").await?, field_expiries: has("HPTTL").await? },
         state: state_of(connection, &info).await?,
-        unsaved_writes: unsaved_writes(&info),
+        activity: Activity::of(&info),
         databases: info.lines().filter_map(database).collect(),
-        clock_offset_ms: time_ms(&ask(connection, &["TIME"]).await?)? - super::unix_ms(),
+        clock_offset_ms,
     })
 }
 
 async fn state_of(connection: &mut Connection, info: &str) -> Result<String> {
     ensure!(field(info, "role") != Some("slave"), "it is a replica, and may be behind; import from its master");
     let calls = |command| field(info, &format!("cmdstat_{command}")).and_then(|counts| counts.split(',').next());
-    let run = format!("{:?} {:?}", field(info, "run_id"), FLUSHES.map(calls));
+    // A master that was a replica for a while has another's keys, the same run id, and a new replication id.
+    let run = format!("{} {:?} {:?}", run_id(info)?, field(info, "master_replid"), FLUSHES.map(calls));
     if !is_cluster(info) {
         return Ok(run);
     }
-    let nodes = ask_text(connection, &["CLUSTER", "NODES"]).await?;
-    let rows = nodes.lines().map(|line| line.split(' ').collect::<Vec<_>>());
-    let own = rows.into_iter().find(|row| row.get(2).is_some_and(|flags| flags.contains("myself")));
-    let Some([_, _, _, _, _, _, epoch, _, slots @ ..]) = own.as_deref() else {
+    let own = own_row(connection).await?;
+    let [_, _, _, _, _, _, epoch, _, slots @ ..] = &own[..] else {
         return Err(anyhow!("CLUSTER NODES got a malformed reply"));
     };
     ensure!(!slots.iter().any(|slot| slot.starts_with('[')), "its slots are being moved; wait until that has ended");
     Ok(format!("{run} {epoch} {}", slots.join(" ")))
 }
 
+/// What tells a server from every other: its node id in a cluster, and otherwise its run id.
+async fn id_of(connection: &mut Connection, info: &str) -> Result<String> {
+    Ok(if is_cluster(info) { own_row(connection).await?.swap_remove(0) } else { run_id(info)?.to_owned() })
+}
+
+fn run_id(info: &str) -> Result<&str> {
+    field(info, "run_id").context("its INFO has no run_id, so it cannot be told from another server")
+}
+
+/// The columns of the server's own row of `CLUSTER NODES`.
+async fn own_row(connection: &mut Connection) -> Result<Vec<String>> {
+    let nodes = ask_text(connection, &["CLUSTER", "NODES"]).await?;
+    let mut rows = nodes.lines().map(|line| line.split(' ').map(str::to_owned).collect::<Vec<_>>());
+    let own = rows.find(|row| row.get(2).is_some_and(|flags| flags.contains("myself")));
+    own.context("CLUSTER NODES got a malformed reply")
+}
+
 fn is_cluster(info: &str) -> bool {
     field(info, "cluster_enabled") == Some("1")
 }
 
-fn unsaved_writes(info: &str) -> u64 {
-    field(info, "rdb_changes_since_last_save").and_then(|count| count.parse().ok()).unwrap_or(0)
-}
-
-fn field<'a>(info: &'a str, name: &str) -> Option<&'a str> {
+pub(super) fn field<'a>(info: &'a str, name: &str) -> Option<&'a str> {
     info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'))
 }
 
-async fn ask(connection: &mut Connection, command: &[&str]) -> Result<Reply> {
+pub(super) async fn ask(connection: &mut Connection, command: &[&str]) -> Result<Reply> {
     match connection.call(command).await.context("the connection failed (does it need --from-tls-ca?)")? {
         Reply::Error(error) if error.to_string().starts_with("NOAUTH") => {
             Err(anyhow!("it needs a password: give --from-password-file"))

@@ -208,11 +208,91 @@ fn a_writer_that_was_not_stopped_fails_the_import() -> Result<()> {
     redis.servers[0].call(&["SAVE"])?;
     import.expect(0)?;
 
-    for (flags, code) in [(&["--replace", "--delete"][..], 1), (&["--match", "*:*"], 0)] {
+    // The import cannot tell which keys were written, so it fails even if it copies only some.
+    for flags in [&["--replace", "--delete"][..], &["--match", "*:*"], &["--replace", "--db", "0"]] {
         let import = start_slowly(&cluster, &redis, flags, "exists")?;
         redis.call(&["INCR", "late"])?;
-        import.expect(code)?.says("was written to during the import");
+        import.expect(1)?.says("was written to during the import");
     }
+    Ok(())
+}
+
+/// The write comes after the last reading of every key, and leaves the count of unsaved writes as it was.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_write_is_noticed_though_a_save_or_a_reset_of_the_statistics_follows() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    let server = &redis.servers[0];
+    redis.populate(100)?;
+    for (resets, words) in [(false, "was written to during the import"), (true, "statistics have been reset")] {
+        server.call(&["SAVE"])?;
+        let import = start_slowly(&cluster, &redis, &["--replace"], "exists")?;
+        import.while_paused(|| {
+            server.call(&["EVAL", "redis.call('APPEND', 'string:1', 'x')", "0"])?;
+            server.call(&["SAVE"])?;
+            if resets { server.call(&["CONFIG", "RESETSTAT"]).map(drop) } else { Ok(()) }
+        })?;
+        import.expect(1)?.says(words);
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_source_that_was_a_replica_for_a_while_fails_the_import_and_deletes_nothing() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    let (source, empty) = (&redis.servers[0], Server::start(&cluster, REDIS, 1, &["--repl-diskless-sync-delay", "0"])?);
+    redis.populate(100)?;
+    Import::start(&cluster, &redis, &[])?.expect(0)?;
+    let import = start_slowly(&cluster, &redis, &["--delete"], "scan")?;
+    import.while_paused(|| {
+        source.call(&["REPLICAOF", &empty.address.ip().to_string(), &empty.address.port().to_string()])?;
+        wait_until("the source to resynchronise", || Ok(source.text(&["INFO"])?.contains("master_link_status:up")))?;
+        source.call(&["REPLICAOF", "NO", "ONE"]).map(drop)
+    })?;
+    // A command that was under way may have met the source while it loaded, which fails the import in other words.
+    import.expect(1)?;
+    assert_eq!(key_count(&cluster)?, 300);
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn an_address_that_leads_to_another_server_fails_the_import_and_deletes_nothing() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::cluster(&cluster, REDIS, &[])?;
+    redis.populate(100)?;
+    Import::start(&cluster, &redis, &[])?.expect(0)?;
+    let unrelated = Server::start(&cluster, REDIS, 9, &[])?;
+    for wrong in [unrelated.address, redis.servers[1].address] {
+        redis.servers[0].call(&["CONFIG", "SET", "cluster-announce-port", &wrong.port().to_string()])?;
+        Import::start(&cluster, &redis, &["--delete"])?.expect(1)?.says("leads to another server");
+        assert_eq!(key_count(&cluster)?, 300);
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_seed_that_has_not_heard_of_a_master_fails_the_import() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::cluster(&cluster, REDIS, &[])?;
+    let new = Server::start(&cluster, REDIS, 9, &["--cluster-enabled", "yes", "--cluster-node-timeout", "60000"])?;
+    let (seed, old, id) = (&redis.servers[0], redis.owner(b"a"), new.text(&["CLUSTER", "MYID"])?);
+    seed.call(&["CLUSTER", "MEET", &new.address.ip().to_string(), &new.address.port().to_string()])?;
+    wait_until("the new master to be known", || {
+        let knows = |server: &Server| server.text(&["CLUSTER", "NODES"]).is_ok_and(|nodes| nodes.contains(&id));
+        Ok(knows(seed) && knows(old) && new.text(&["CLUSTER", "INFO"])?.contains("cluster_state:ok"))
+    })?;
+    // For a minute, the seed hears nothing of that master.
+    seed.call(&["CLUSTER", "FORGET", &id])?;
+    let number = slot(b"a").to_string();
+    new.call(&["CLUSTER", "SETSLOT", &number, "IMPORTING", &old.text(&["CLUSTER", "MYID"])?])?;
+    [&new, old].iter().try_for_each(|server| server.call(&["CLUSTER", "SETSLOT", &number, "NODE", &id]).map(drop))?;
+    new.call(&["SET", "a", "x"])?;
+    Import::start(&cluster, &redis, &[])?.expect(1)?.says("slots");
     Ok(())
 }
 

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use edkv_lab::{Authority, Cluster, Options};
 use edkv_wire::resp::Reply;
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use rustix::process::{Pid, Signal, kill_process};
 
 use self::redis::{REDIS, Redis, VALKEY};
 use crate::support::{Process, Router, address, bulk, single, small, start};
@@ -46,6 +47,14 @@ impl Import {
 
     fn is_running(&mut self) -> Result<bool> {
         Ok(self.process.0.try_wait()?.is_none())
+    }
+
+    /// Stops the import's process, so that the import sees only the outcome of `change`.
+    fn while_paused(&self, change: impl FnOnce() -> Result<()>) -> Result<()> {
+        let pid = Pid::from_child(&self.process.0);
+        kill_process(pid, Signal::STOP)?;
+        change()?;
+        Ok(kill_process(pid, Signal::CONT)?)
     }
 
     #[track_caller]
