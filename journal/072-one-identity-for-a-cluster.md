@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Superseded in part:** a node no longer believes a caller that is not a member, however few members answer. See [the security page](../docs/operations/security.md#what-a-stolen-key-can-do).
+
 A node with an empty disk inferred whether it was founding a cluster or rejoining one, and a cluster's identity was a digest of its file. Ordinary
 slips, tried on real nodes at `0699a59`, showed the cost:
 

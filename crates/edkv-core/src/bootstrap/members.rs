@@ -1,6 +1,10 @@
 //! Which peers a node trusts: admitting callers, and deciding when an empty node may join a cluster.
+//!
+//! A placement names the members, so whoever can give a node a placement controls the cluster. A node therefore takes
+//! one only from a member, and never learns who is a member from the same word. A sealed node goes by the placement
+//! that it has. An empty node has none, and goes by what most of the nodes that answer say of each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use edkv_cluster::{ClusterId, Placement};
 use serde::{Deserialize, Serialize};
@@ -11,7 +15,7 @@ pub const ENOUGH_ANSWERS: usize = 9;
 /// A sealed node's reply to a query about its cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
-    /// The replying node's id.
+    /// The replying node's id. With TLS, the asker has checked it against the node's certificate.
     pub node: String,
     /// That node's latest placement.
     pub placement: Placement,
@@ -40,7 +44,7 @@ pub enum Admission {
     /// The caller was removed from the cluster, and should stop permanently.
     Removed,
     /// The caller may have been added in a later placement. The node should ask its known members for that placement,
-    /// and accept the caller's copy only if the node is not [in touch](is_in_touch) with them.
+    /// and never the caller.
     Unknown,
     /// The caller's name and number cannot match in this or any later placement.
     Impostor,
@@ -57,27 +61,54 @@ pub fn admit(placement: &Placement, id: ClusterId, node: &str, number: u32) -> A
     }
 }
 
+/// The latest placement that a node with the placement `known` may take from `answers`, if any is later.
+///
+/// The earliest come first, so that the news of a node's removal silences that node, however late its version.
+pub fn later_placement<'a>(known: &Placement, answers: &'a [Answer]) -> Option<&'a Placement> {
+    let mut ours: Vec<_> = answers.iter().filter(|answer| answer.placement.cluster_id == known.cluster_id).collect();
+    ours.sort_by_key(|answer| answer.placement.version);
+    ours.into_iter().fold(None, |taken, Answer { node, placement }| {
+        let current = taken.unwrap_or(known);
+        if placement.version > current.version && current.node_named(node).is_some() { Some(placement) } else { taken }
+    })
+}
+
 /// Whether node `me` and the members that replied are a majority, so that `me` cannot have missed a later placement.
 pub fn is_in_touch(placement: &Placement, me: &str, answers: &[Answer]) -> bool {
     let heard = count_members(placement, me, answers);
     heard >= ENOUGH_ANSWERS || 2 * (heard + 1) > count_other_established(placement, me) + 1
 }
 
+/// The answers of the nodes that over half of the answering nodes list as members. A stranger or a removed node can put
+/// itself in its own placement, but in no member's. A node with a `known` id hears only that cluster.
+pub(super) fn of_members(known: Option<ClusterId>, answers: &[Answer]) -> Vec<Answer> {
+    let heard = answers.iter().filter(|answer| known.is_none_or(|id| id == answer.placement.cluster_id));
+    // A node has one voice, at however many addresses it answers.
+    let voices: BTreeMap<&str, &Answer> = heard.map(|answer| (&*answer.node, answer)).collect();
+    let listings = |node: &str| voices.values().filter(|it| it.placement.node_named(node).is_some()).count();
+    voices.values().filter(|answer| 2 * listings(&answer.node) > voices.len()).map(|&answer| answer.clone()).collect()
+}
+
 /// The latest placement of the cluster that node `me` should join, if enough members have replied. Otherwise returns
-/// the count for the cluster that came closest. A node with a `known` id needs only one reply, and joins no other
-/// cluster.
+/// the count for the cluster that came closest. `answers` are those [of members](of_members).
+///
+/// A placement cannot lower the count that it is judged by below what a cluster with `copies` of each shard needs. A
+/// node that an init has claimed needs only one reply from a node of that init's `first` placement.
 pub(super) fn agree<'a>(
     me: &str,
-    known: Option<ClusterId>,
+    first: Option<&Placement>,
+    copies: usize,
     answers: &'a [Answer],
 ) -> Result<&'a Placement, Option<Shortfall>> {
     let ids: BTreeSet<_> = answers.iter().map(|answer| answer.placement.cluster_id).collect();
     let latest_of =
         |id| answers.iter().map(|it| &it.placement).filter(|it| it.cluster_id == id).max_by_key(|it| it.version);
-    let candidates = ids.into_iter().filter(|&id| known.is_none_or(|known| known == id)).filter_map(latest_of);
+    let candidates = ids.into_iter().filter_map(latest_of);
+    let is_vouched_for = first.is_some_and(|first| count_members(first, me, answers) > 0);
+    let copies = first.map_or(copies, Placement::copies);
     let judge = |placement: &'a Placement| {
-        let majority = count_other_established(placement, me) / 2 + 1;
-        let needed = if known.is_some() { 1 } else { majority.min(ENOUGH_ANSWERS) };
+        let majority = count_other_established(placement, me).max(copies - 1) / 2 + 1;
+        let needed = if is_vouched_for { 1 } else { majority.min(ENOUGH_ANSWERS) };
         let heard = count_members(placement, me, answers);
         (placement, Shortfall { id: placement.cluster_id, heard, needed, group: None })
     };

@@ -31,7 +31,7 @@ use serde_bytes::ByteBuf;
 
 pub use self::files::{load_placement, save_placement};
 pub use self::init::{Init, Outcome, Step};
-pub use self::members::{Admission, Answer, ENOUGH_ANSWERS, Shortfall, admit, is_in_touch};
+pub use self::members::{Admission, Answer, ENOUGH_ANSWERS, Shortfall, admit, is_in_touch, later_placement};
 pub use self::newcomer::Newcomer;
 pub use self::resharder::Resharder;
 

@@ -14,7 +14,7 @@ use edkv_wire::{Version, Versions};
 use serde_bytes::ByteBuf;
 
 use super::files::{Identity, load_placement};
-use super::members::{agree, find_group_without_quorum};
+use super::members::{agree, find_group_without_quorum, of_members};
 use super::{Answer, Error, Request, Shortfall, Stage, Volume, owner};
 use crate::rebalance::feed_setting;
 use crate::replica::{FirstReplica, create_replicas};
@@ -26,6 +26,8 @@ pub struct Newcomer {
     token: u64,
     loaded: Loaded,
     room_for_keys: fn(Option<u64>) -> u64,
+    /// The fewest replicas of each shard that the cluster can have, as far as the operator has said.
+    copies: usize,
 }
 
 /// The backup keys received for one claim.
@@ -47,12 +49,18 @@ impl Newcomer {
             token: entropy,
             loaded: Loaded::default(),
             room_for_keys: |_| u64::MAX,
+            copies: 1,
         }
     }
 
     /// Has it refuse a backup whose keys take more memory than `room_for_keys` allows under the cluster's `max_memory`.
     pub fn limited_by(self, room_for_keys: fn(Option<u64>) -> u64) -> Self {
         Self { room_for_keys, ..self }
+    }
+
+    /// Has it join only on as many replies as a cluster with `copies` of each shard needs, whatever the replies say.
+    pub fn expecting(self, copies: usize) -> Self {
+        Self { copies, ..self }
     }
 
     /// The node's current stage. A sealed node starts with the placement from [`load_placement`].
@@ -116,8 +124,9 @@ impl Newcomer {
 
     /// Seals the node if `answers` has enough members of one cluster. Otherwise returns how many replies are missing.
     pub fn hear(&mut self, volume: &impl Volume, answers: &[Answer]) -> Result<Option<Shortfall>, Error> {
-        let stage = self.stage(volume)?;
-        match agree(&self.node, stage.cluster_id(), answers) {
+        let (stage, first) = self.read(volume)?;
+        let answers = &of_members(stage.cluster_id(), answers);
+        match agree(&self.node, first.as_deref(), self.copies, answers) {
             _ if matches!(stage, Stage::Sealed(_)) => Ok(None),
             Ok(placement) => match find_group_without_quorum(placement, &self.node, answers) {
                 Some(shortfall) if stage.is_empty() => Ok(Some(shortfall)),

@@ -111,6 +111,9 @@ impl<E: Environment> Command<E> {
     }
 
     async fn try_recover(&mut self) -> Result<(), Problem> {
+        // A node that knows none of the running members refuses them all, and its replicas may complete a quorum.
+        self.poll_nodes().await?;
+        self.spread_placement().await;
         self.await_step_downs().await?;
         self.find_empty_nodes().await;
         let plan = self.options.plan(&self.view)?;
@@ -196,6 +199,13 @@ impl<E: Environment> Command<E> {
                 return if nodes.is_empty() { Err(Problem::NoAnswer) } else { Ok(()) };
             }
         }
+    }
+
+    /// Gives the latest placement to the nodes that have an earlier one.
+    async fn spread_placement(&mut self) {
+        let placement = &self.view.placement;
+        let behind = self.view.nodes.iter().filter(|(_, node)| node.version < placement.version);
+        self.call(behind.map(|(&node, _)| (node, Body::Learn(Box::new(placement.clone())))).collect()).await;
     }
 
     /// Polls the nodes until `obstacle` returns `None`, or `limit` has passed.
@@ -296,9 +306,7 @@ impl<E: Environment> Command<E> {
 
     async fn fence_and_begin(&mut self, attempts: &mut [Attempt<'_>]) -> Result<(), Problem> {
         // A node with an old placement would lack a replica, or count the wrong nodes.
-        let placement = &self.view.placement;
-        let behind = self.view.nodes.iter().filter(|(_, node)| node.version < placement.version);
-        self.call(behind.map(|(&node, _)| (node, Body::Learn(Box::new(placement.clone())))).collect()).await;
+        self.spread_placement().await;
 
         let outcomes =
             self.take_steps(attempts.iter().flat_map(|it| it.for_all(Step::Fence(it.history))).collect()).await;

@@ -1,7 +1,7 @@
 //! When an empty node joins a cluster, and which callers a sealed node admits.
 
 use edkv_cluster::{AdminOp, ClusterId, Placement};
-use edkv_core::bootstrap::{Admission, Answer, Error, Stage, admit, is_in_touch};
+use edkv_core::bootstrap::{Admission, Answer, Error, Newcomer, Stage, admit, is_in_touch, later_placement};
 
 use crate::fixture::{Run, file, machines};
 
@@ -101,11 +101,87 @@ fn a_node_that_was_claimed_but_not_created_joins_with_nothing() {
 }
 
 #[test]
-fn only_a_member_is_admitted_and_only_a_node_that_is_out_of_touch_believes_anyone_else() {
+fn only_a_member_is_admitted_and_only_members_keep_a_node_in_touch() {
     let placement = placement(1, &["a0", "a1", "b0", "b1", "c0"]);
     let judge = |node, number| admit(&placement, ClusterId(1), node, number);
     assert_eq!([judge("b0", 2), judge("b0", 3)], [Admission::Member, Admission::Impostor]);
     assert_eq!([judge("z9", 2), judge("z9", 5)], [Admission::Impostor, Admission::Unknown]);
     assert!(is_in_touch(&placement, "a0", &answers(&placement, &["b0", "c0"])));
     assert!(!is_in_touch(&placement, "a0", &answers(&placement, &["b0", "z9"])));
+}
+
+/// A cluster of a0, b0 and c0, before and after c1 has replaced c0.
+fn before_and_after_a_replacement() -> [Placement; 2] {
+    let before = placement(1, &["a0", "b0", "c0"]);
+    let new = file(1, 1, &["c1"]).nodes.remove(0);
+    let mut after = before.apply(&AdminOp::Replace { old: "c0".into(), new }).unwrap().unwrap();
+    while let Some(next) = after.advance(|_, _| true) {
+        after = next;
+    }
+    [before, after]
+}
+
+/// A placement that is later than any real one.
+fn forged(id: u64, replicas: usize, nodes: &[&str]) -> Placement {
+    Placement { cluster_id: ClusterId(id), version: 1000, ..Placement::initial(&file(4, replicas, nodes)) }
+}
+
+/// The placement that the empty node b0 takes on hearing `answers`, if it expects `copies` of each shard.
+fn taken(copies: usize, answers: &[Answer]) -> Option<Placement> {
+    let mut machine = machines(&file(1, 1, &["b0"])).remove("b0").unwrap();
+    machine.newcomer = Newcomer::new("b0", None, 0).expecting(copies);
+    machine.newcomer.hear(&machine.volume, answers).unwrap();
+    machine.stage().cluster_id().map(|_| machine.placement())
+}
+
+#[test]
+fn an_empty_node_takes_no_placement_from_a_node_that_the_members_do_not_list() {
+    let [_, real] = before_and_after_a_replacement();
+    // c0 has been removed, and c9 was never added.
+    for liar in ["c0", "c9"] {
+        for lie in [forged(1, 3, &["a0", "b0", liar]), forged(1, 1, &["b0", liar]), forged(2, 1, &["b0", liar])] {
+            let hear =
+                |copies, members| taken(copies, &[answers(&lie, &[liar, liar]), answers(&real, members)].concat());
+            for copies in [1, 3] {
+                assert_eq!(hear(copies, &["a0", "c1"]).as_ref(), Some(&real));
+                assert_eq!(hear(copies, &["a0"]), None);
+            }
+            assert_eq!(hear(3, &[]), None);
+        }
+    }
+}
+
+#[test]
+fn two_removed_nodes_do_not_outvote_two_members() {
+    let (real, lie) = (placement(1, &["a1", "b0", "c1"]), forged(1, 3, &["a0", "b0", "c0"]));
+    assert_eq!(taken(3, &[answers(&lie, &["a0", "c0"]), answers(&real, &["a1", "c1"])].concat()), None);
+}
+
+/// To an empty node, they look like the nodes that have replaced the ones in its cluster file.
+#[test]
+#[should_panic(expected = "known issue: an empty node that hears no member believes two strangers")]
+fn an_empty_node_that_hears_no_member_takes_no_placement_from_two_strangers() {
+    let placement = taken(3, &answers(&forged(1, 3, &["a9", "b0", "c9"]), &["a9", "c9"]));
+    assert!(placement.is_none(), "known issue: an empty node that hears no member believes two strangers");
+}
+
+#[test]
+fn a_node_that_an_init_has_claimed_takes_no_placement_from_a_stranger() {
+    let file = file(2, 3, &["a0", "b0", "c0"]);
+    let (mut machines, mut run) = (machines(&file), Run::new(&file, &[], 1));
+    while machines["c0"].stage().claim().is_none() {
+        run.advance(&mut machines);
+    }
+    let c0 = machines.get_mut("c0").unwrap();
+    let lie = forged(c0.stage().cluster_id().unwrap().0, 1, &["c0", "c9"]);
+    c0.newcomer.hear(&c0.volume, &answers(&lie, &["c9"])).unwrap();
+    assert!(c0.stage().claim().is_some());
+}
+
+#[test]
+fn a_sealed_node_takes_a_placement_only_from_a_node_that_is_still_a_member() {
+    let ([before, after], lie) = (before_and_after_a_replacement(), forged(1, 3, &["a0", "b0", "c0", "c9"]));
+    assert_eq!(later_placement(&after, &answers(&lie, &["c0", "c9"])), None);
+    let both = [answers(&lie, &["c0", "c9"]), answers(&after, &["b0"])].concat();
+    assert_eq!(later_placement(&before, &both), Some(&after));
 }

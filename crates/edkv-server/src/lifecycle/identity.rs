@@ -1,6 +1,7 @@
 //! Finds this node's entry in the placement at startup, and the addresses that it should have.
 
 use edkv_cluster::Placement;
+use edkv_core::bootstrap::later_placement;
 
 use super::error::Error;
 use super::options::Options;
@@ -25,8 +26,7 @@ pub(super) async fn identify(options: &Options, placement: &Placement) -> Result
     }
     // The addresses may have changed while the node was down. Gossip goes to the new ones, so the node has to ask.
     let answers = PlacementQuery::ask_members(placement, id, options.security.peer_tls.as_ref()).await;
-    let later = answers.iter().map(|answer| &answer.placement).filter(|later| later.version > placement.version);
-    if let Some(told) = later.max_by_key(|later| later.version).and_then(|latest| latest.node_named(id)) {
+    if let Some(told) = later_placement(placement, &answers).and_then(|latest| latest.node_named(id)) {
         me.take_addresses(&told.entry());
     }
     Ok(me)

@@ -63,7 +63,7 @@ impl StatusReporter {
                 .host
                 .cluster
                 .foreign_callers
-                .problems()
+                .problems(self.host.cluster.placement().version)
                 .into_iter()
                 .chain(self.certificate_problems())
                 .collect(),

@@ -8,20 +8,15 @@
 //! ```
 //!
 //! An unknown dialler may have been added while the listener was down, so the listener first
-//! [queries](super::placement_query) the members that it knows. Only if too few members answer does the listener take a
-//! placement from the dialler, and check again:
-//!
-//! ```text
-//! listener: since <version of its placement>
-//! dialler:  <what has changed since, or null>
-//! ```
+//! [queries](super::placement_query) the members that it knows. It never takes the dialler's own word, since anybody
+//! with a certificate could then write a placement. If none of those members is left, the listener needs an operator.
 
 use std::io;
 use std::io::ErrorKind::{ConnectionRefused, ConnectionReset, UnexpectedEof};
 use std::time::Duration;
 
 use ed_raft::NodeId;
-use edkv_cluster::{ClusterId, Update};
+use edkv_cluster::ClusterId;
 use edkv_core::bootstrap::{Admission, admit};
 use edkv_secure::Stream;
 use tokio::net::TcpStream;
@@ -29,8 +24,8 @@ use tokio::time::{sleep, timeout};
 
 use super::placement_query::{MemberQueries, answer_query, refuse_foreign};
 use super::preamble::{
-    HANDSHAKE_TIMEOUT, Preamble, accept, check_not_left_behind, check_versions, connect, read_line, read_long_line,
-    refusal, refuse, send, tls_error,
+    HANDSHAKE_TIMEOUT, Preamble, accept, check_not_left_behind, check_versions, connect, read_line, refusal, refuse,
+    send, tls_error,
 };
 use crate::state::Cluster;
 
@@ -98,13 +93,9 @@ async fn dial_once(cluster: &Cluster, to: NodeId, worker: usize) -> io::Result<(
 
 async fn dial_address(cluster: &Cluster, address: &str, to: &str, worker: usize) -> io::Result<(Stream, u64)> {
     let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, to]);
-    let mut stream = connect(address, tls, cluster.versions(), names, &details(cluster, worker)).await?;
+    let (mut stream, _) = connect(address, tls, cluster.versions(), names, &details(cluster, worker)).await?;
     // If the peer rejects this node's certificate, this read is where the error appears.
-    let mut answer = read_line(&mut stream).await.map_err(|error| tls_error("the call", error))?;
-    if let Some(Ok(version)) = answer.strip_prefix("since ").map(str::parse) {
-        send(&mut stream, serde_json::to_string(&cluster.placement().since(version))? + "\n").await?;
-        answer = read_line(&mut stream).await?;
-    }
+    let answer = read_line(&mut stream).await.map_err(|error| tls_error("the call", error))?;
     if let Err(why) = check_not_left_behind(&answer) {
         cluster.stop_for(format!("cannot follow the cluster, according to {to}: {why}"));
     }
@@ -139,8 +130,7 @@ pub(super) async fn answer(
     };
     let admission = || admit(&cluster.placement(), id, &from, number);
     if admission() == Admission::Unknown && !queries.ask_members(cluster).await && admission() == Admission::Unknown {
-        check_versions(cluster, &mut stream, versions).await?;
-        take_placement(cluster, &mut stream, &from).await?;
+        cluster.foreign_callers.note_unknown(&from, cluster.placement().version);
     }
     let why = match admission() {
         Admission::Member => {
@@ -160,18 +150,4 @@ pub(super) async fn answer(
 fn parse_details(details: &str) -> Option<(ClusterId, usize, u32)> {
     let [id, worker, number] = details.split(' ').collect::<Vec<_>>()[..] else { return None };
     Some((id.parse().ok()?, worker.parse().ok()?, number.parse().ok()?))
-}
-
-/// Asks an unknown dialler for its changes to the placement, and takes them if they are later.
-async fn take_placement(cluster: &Cluster, stream: &mut Stream, from: &str) -> io::Result<()> {
-    send(stream, format!("since {}\n", cluster.placement().version)).await?;
-    let update: Option<Update> = serde_json::from_str(&read_long_line(stream).await?)?;
-    if let Some(later) = update.and_then(|update| cluster.placement().updated(update)) {
-        let version = later.version;
-        tracing::warn!(
-            "too few of the members that this node knows answer, so it takes placement {version} from {from:?}"
-        );
-        cluster.learn(later);
-    }
-    Ok(())
 }

@@ -6,12 +6,15 @@
 //!           <cluster id>
 //! listener: welcome <its id and its placement>            or            refused: <why>
 //! ```
+//!
+//! Anybody with a certificate may answer at an address. So an answer counts under the id of that certificate, and
+//! [`edkv_core::bootstrap`] decides whose answers to believe.
 
 use std::io;
 use std::time::{Duration, Instant};
 
 use edkv_cluster::{ClusterId, Placement};
-use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch};
+use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch, later_placement};
 use edkv_secure::{PeerTls, Stream};
 use edkv_wire::{Unsupported, Versions};
 use tokio::task::JoinSet;
@@ -48,9 +51,7 @@ impl PlacementQuery<'_> {
     pub(crate) async fn ask_members(placement: &Placement, node: &str, tls: Option<&PeerTls>) -> Vec<Answer> {
         let query = PlacementQuery { node, cluster: Some(&placement.name), id: Some(placement.cluster_id), tls };
         let others: Vec<_> = placement.nodes.iter().filter(|other| other.id != node).map(|other| &other.peer).collect();
-        let Replies { mut answers, .. } = query.ask_some(others, 2 * ENOUGH_ANSWERS).await;
-        answers.retain(|answer| answer.placement.cluster_id == placement.cluster_id);
-        answers
+        query.ask_some(others, 2 * ENOUGH_ANSWERS).await.answers
     }
 
     /// Queries at most `most` of `addresses`, chosen at random, in parallel.
@@ -86,12 +87,16 @@ async fn query_one(
     names: [&str; 3],
     details: &str,
 ) -> io::Result<Result<Answer, Unsupported>> {
-    let line = read_long_line(&mut connect(address, tls, Versions::OF_BUILD, names, details).await?).await?;
+    let (mut stream, certified) = connect(address, tls, Versions::OF_BUILD, names, details).await?;
+    let line = read_long_line(&mut stream).await?;
     if let Err(why) = check_not_left_behind(&line) {
         return Ok(Err(why));
     }
     let json = line.strip_prefix("welcome ").ok_or_else(|| refusal(format!("it answered {line:?}")))?;
     let answer: Answer = serde_json::from_str(json)?;
+    if let Some(certified) = certified.filter(|certified| *certified != answer.node) {
+        return Err(refusal(format!("it has the certificate of {certified:?}, and answered for another node")));
+    }
     if answer.placement.is_valid() { Ok(Ok(answer)) } else { Err(refusal("its placement is malformed".to_owned())) }
 }
 
@@ -137,7 +142,7 @@ impl MemberQueries {
         let placement = cluster.placement();
         let answers = PlacementQuery::ask_members(&placement, &cluster.me.id, cluster.peer_tls.as_ref()).await;
         let is_enough = is_in_touch(&placement, &cluster.me.id, &answers);
-        answers.into_iter().for_each(|answer| cluster.learn(answer.placement));
+        later_placement(&cluster.placement(), &answers).into_iter().for_each(|later| cluster.learn(later.clone()));
         asked.insert((Instant::now(), is_enough)).1
     }
 }

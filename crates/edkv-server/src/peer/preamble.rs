@@ -52,20 +52,21 @@ pub(super) struct Preamble {
     pub(super) details: String,
 }
 
-/// The dialler's side: connects to `address`, and sends the preamble up to `details`.
+/// The dialler's side: connects to `address`, and sends the preamble up to `details`. With TLS, also returns the id that
+/// the listener has proved.
 pub(super) async fn connect(
     address: &str,
     tls: Option<&PeerTls>,
     versions: Versions,
     [cluster, from, to]: [&str; 3],
     details: &str,
-) -> io::Result<Stream> {
+) -> io::Result<(Stream, Option<String>)> {
     let mut tcp = TcpStream::connect(address).await?;
     tune(&tcp)?;
     let greeting = format!("edkv-peer {versions} {cluster} {from} {to}");
     let Some(tls) = tls else {
         send(&mut tcp, format!("{greeting}\n{details}\n")).await?;
-        return Ok(tcp.into());
+        return Ok((tcp.into(), None));
     };
     send(&mut tcp, format!("{greeting}\n{START_TLS}\n")).await?;
     let answer = read_line(&mut tcp).await?;
@@ -74,7 +75,7 @@ pub(super) async fn connect(
     };
     let mut stream = tls.connect(listener, tcp).await.map_err(|error| tls_error("it", error))?;
     send(&mut stream, format!("{details}\n")).await?;
-    Ok(stream)
+    Ok((stream, Some(listener.to_owned())))
 }
 
 /// The listener's side: reads the preamble up to the details, or sends a refusal.

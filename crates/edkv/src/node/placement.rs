@@ -9,6 +9,7 @@ use edkv_client::{Client, Connection, Error, ShardInfo};
 use edkv_cluster::{AdminOp, NodeEntry, Placement};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::remote::{Exit, Failure};
@@ -20,11 +21,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// whole time limit.
 const LEAST_ASKED: usize = 5;
 
-/// The latest placement that the running nodes know, or `None` if no node answers.
-pub(crate) async fn latest(client: &Client, time_limit: Duration) -> Option<Placement> {
+/// The latest placement that the running nodes know, or `None` if no node answers. Each of `seeds` is asked too, because
+/// a node that was long away may know none of the others.
+pub(crate) async fn latest(client: &Client, seeds: &[String], time_limit: Duration) -> Option<Placement> {
     let mut cluster = PlacementClient::new(client.clone(), time_limit);
     cluster.catch_up().await.ok()?;
-    Some(cluster.fetch().await.ok()?.0)
+    let found = cluster.fetch().await.ok()?.0;
+    let told = join_all(seeds.iter().map(|seed| cluster.ask_at(seed, read_placement))).await;
+    Some(told.into_iter().flatten().fold(found, |latest, told| latest.replaced_by(told).unwrap_or(latest)))
 }
 
 pub(crate) struct PlacementClient {

@@ -92,7 +92,8 @@ struct Shell<'a> {
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let (files, needed) = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
     args.remote.run(async |client| {
-        let placement = placement::latest(&client, args.remote.timeout).await.context("no node answers")?;
+        let placement =
+            placement::latest(&client, &args.remote.addr, args.remote.timeout).await.context("no node answers")?;
         let meta_group = placement.meta_group_number();
         if let Some((_, label)) = files.values().find(|(_, label)| label.shards != meta_group) {
             let why = format!("the backup is of {} shards, and this cluster has {meta_group}", label.shards);

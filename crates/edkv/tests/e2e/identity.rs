@@ -278,7 +278,7 @@ fn a_lone_node_starts_though_either_file_that_names_its_cluster_is_damaged() -> 
 }
 
 #[test]
-fn a_node_whose_every_peer_was_replaced_while_it_was_away_learns_of_the_new_ones() -> Result<()> {
+fn a_node_whose_every_peer_was_replaced_while_it_was_away_says_so_and_recover_tells_it_of_the_new_ones() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     let (mut router, records, absent) = (Router::new(&cluster), Records::small(0..100), cluster.node("c0"));
     router.save(&records)?;
@@ -291,7 +291,10 @@ fn a_node_whose_every_peer_was_replaced_while_it_was_away_learns_of_the_new_ones
     absent.stop()?;
     absent.restore_disk()?;
     absent.start()?;
+    wait_until("it to ask for an operator", || Ok(absent.status()?.problems.concat().contains("run `edkv recover`")))?;
+    ensure!(absent.placement()?.node_named("a0").is_some(), "it believed a node that it did not know");
+    let printed = edkv(&cluster, &["recover", "--addr", &cluster.node("a1").entry().client], 1)?;
+    assert!(printed.contains("no shard has lost its quorum"), "{printed}");
     cluster.wait_ready()?;
-    ensure!(absent.log().contains("so it takes placement"), "it learnt of them some other way");
     router.check(&records)
 }

@@ -1,13 +1,17 @@
 //! Mutual TLS between nodes.
 
+use std::cell::Cell;
 use std::process::Command;
 
-use anyhow::{Context, Result};
-use edkv_cluster::{AdminOp, NodeEntry};
-use edkv_lab::{Authority, Cluster, Issued, Options};
+use anyhow::{Context, Result, ensure};
+use edkv_cluster::{AdminOp, NodeEntry, Placement};
+use edkv_core::bootstrap::Answer;
+use edkv_lab::{Authority, Cluster, Issued, Options, PATIENCE};
 use edkv_secure::{Acceptor, Authorities, Connector, Identity};
+use edkv_wire::Versions;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 use crate::support::{Records, Router, complaint, serve, single, small, start, wait_until};
 
@@ -135,6 +139,80 @@ async fn a_good_certificate_for_a_node_that_was_never_added_gets_nothing() -> Re
     }
     assert!(!is_welcome(&cluster, &from("z9", "*"), Some(&outsider), &format!("{id}\n")).await?);
     assert!(a0.placement()?.node_named("z9").is_none());
+    Ok(())
+}
+
+/// The placement of `a0`, with the stranger `z9` added as node 3.
+fn with_stranger(cluster: &Cluster) -> Result<Placement> {
+    let (client, peer) = ("z9:1".into(), "z9:2".into());
+    let stranger = NodeEntry { id: "z9".into(), client, peer, http: None, ..cluster.node("b0").entry() };
+    cluster.node("a0").placement()?.apply(&AdminOp::Add(stranger))?.context("it is a change")
+}
+
+/// Dials `a0` as `z9`, offers `forged` if `a0` asks for a placement, and returns the last answer.
+async fn call_as_stranger(cluster: &Cluster, forged: &Placement) -> Result<String> {
+    let authority = &cluster.secrets().context("it is secure")?.authority;
+    let own = identity(&authority.issue("z9.lab.edkv")?)?;
+    let connector = Connector::new(&Authorities::load(&authority.certificate())?, Some(&own));
+    let mut tcp = TcpStream::connect(cluster.node("a0").addresses().listen_peer).await?;
+    tcp.write_all(format!("edkv-peer {} lab z9 a0\nstarttls\n", Versions::OF_BUILD).as_bytes()).await?;
+    assert_eq!(line(&mut tcp).await?, "proceed a0\n");
+    let mut stream = connector.connect("a0.lab.edkv", tcp).await?;
+    stream.write_all(format!("{} 0 3\n", forged.cluster_id).as_bytes()).await?;
+    let answer = line(&mut stream).await?;
+    if !answer.starts_with("since") {
+        return Ok(answer);
+    }
+    stream.write_all((serde_json::to_string(&forged.since(0))? + "\n").as_bytes()).await?;
+    line(&mut stream).await
+}
+
+#[tokio::test]
+async fn a_node_that_reaches_no_member_takes_no_placement_from_a_caller() -> Result<()> {
+    let cluster = start(Options { secure: true, ..small() })?;
+    ["b0", "c0"].iter().for_each(|node| cluster.node(node).kill());
+    assert!(call_as_stranger(&cluster, &with_stranger(&cluster)?).await?.starts_with("refused"));
+    assert!(cluster.node("a0").placement()?.node_named("z9").is_none());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_takes_no_placement_from_a_stranger_at_a_members_address() -> Result<()> {
+    let cluster = start(Options { secure: true, ..small() })?;
+    cluster.node("b0").stop()?;
+    let (listener, placement) =
+        (TcpListener::bind(cluster.node("b0").addresses().listen_peer).await?, with_stranger(&cluster)?);
+    let own = identity(&cluster.secrets().context("it is secure")?.authority.issue("z9.lab.edkv")?)?;
+    for claimed in ["b0", "z9"] {
+        let answer = serde_json::to_string(&Answer { node: claimed.into(), placement: placement.clone() })?;
+        let answers = Cell::new(0);
+        let answer_one = async |mut call: TcpStream| {
+            ensure!(line(&mut call).await?.ends_with(" a0 *\n") && line(&mut call).await? == "starttls\n");
+            call.write_all(b"proceed z9\n").await?;
+            let mut stream = Acceptor::new(&own, None).accept(call).await?;
+            line(&mut stream).await?;
+            stream.write_all(format!("welcome {answer}\n").as_bytes()).await?;
+            Ok(stream.flush().await?)
+        };
+        let answering = async {
+            loop {
+                let is_answered = answer_one(listener.accept().await?.0).await.is_ok();
+                answers.set(answers.get() + u32::from(is_answered));
+            }
+        };
+        // A call makes a0 ask the members, unless it has just done so.
+        let calling = async {
+            while answers.get() == 0 {
+                assert!(call_as_stranger(&cluster, &placement).await?.starts_with("refused"));
+            }
+            anyhow::Ok(())
+        };
+        timeout(PATIENCE, async {
+            tokio::select! { failed = answering => failed, done = calling => done }
+        })
+        .await??;
+        assert!(cluster.node("a0").placement()?.node_named("z9").is_none());
+    }
     Ok(())
 }
 

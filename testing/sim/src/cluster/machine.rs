@@ -113,7 +113,8 @@ impl Cluster {
     pub(super) fn start(&mut self, id: MachineId) {
         let machine = &mut self.machines[id];
         let Some(placement) = machine.disks.placement() else {
-            machine.state = State::Waiting(Newcomer::new(&machine.name, Some(&self.file.name), self.rng.u64(..)));
+            let newcomer = Newcomer::new(&machine.name, Some(&self.file.name), self.rng.u64(..));
+            machine.state = State::Waiting(newcomer.expecting(self.file.replicas));
             return;
         };
         let Some(number) = placement.node_named(&machine.name).map(|node| node.number) else {

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use ed_raft::{NodeId, Time};
 use edkv_cluster::Placement;
 use edkv_core::Frame;
-use edkv_core::bootstrap::{Admission, admit, is_in_touch};
+use edkv_core::bootstrap::{Admission, admit, later_placement};
 use edkv_core::rebalance::{GossipCursor, Host, neighbours};
 
 use super::process::Node;
@@ -55,11 +55,8 @@ impl Cluster {
         if judge() == Admission::Unknown {
             let mut answers = self.query_placements(to);
             let known = listener.placement();
-            answers.retain(|it| it.placement.cluster_id == known.cluster_id && known.node_named(&it.node).is_some());
-            let is_in_touch = is_in_touch(&known, &self.machines[to].name, &answers);
-            answers.into_iter().for_each(|answer| listener.learn(answer.placement));
-            let update = caller.placement().since(listener.placement().version).filter(|_| !is_in_touch);
-            update.and_then(|it| listener.placement().updated(it)).into_iter().for_each(|it| listener.learn(it));
+            answers.retain(|it| known.node_named(&it.node).is_some());
+            later_placement(&known, &answers).into_iter().for_each(|later| listener.learn(later.clone()));
         }
         match judge() {
             Admission::Member => {

@@ -85,7 +85,8 @@ impl Volume for Directories {
 /// Waits until the node is sealed, and returns its placement. Listeners that are bound meanwhile stay bound.
 pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -> Result<Placement, Error> {
     let newcomer = Newcomer::new(&options.node, cluster_name(options), clock::entropy())
-        .limited_by(crate::memory::room_for_restore);
+        .limited_by(crate::memory::room_for_restore)
+        .expecting(expected_copies(options));
     let (directories, unusable) = (Directories::of(options), |error: io::Error| options.data_error(error.into()));
     let is_sealed =
         matches!(newcomer.stage(&directories).map_err(|error| options.data_error(error))?, Stage::Sealed(_));
@@ -105,6 +106,13 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
 /// The cluster's name, if the cluster file or the peer certificate gives one.
 fn cluster_name(options: &Options) -> Option<&str> {
     options.origin.file().map(|file| file.name.as_str()).or(options.security.peer_tls.as_ref().map(PeerTls::cluster))
+}
+
+/// The replicas of each shard, by the cluster file. Without one, a node that has a certificate assumes three, or one
+/// stranger at a `--join` address could pose as a whole cluster.
+fn expected_copies(options: &Options) -> usize {
+    let assumed = if options.security.peer_tls.is_some() { 3 } else { 1 };
+    options.origin.file().map_or(assumed, |file| file.replicas)
 }
 
 /// Fails at startup, and not later at `edkv init`, if the data directory cannot be created or written.
@@ -175,9 +183,14 @@ impl Unsealed {
         loop {
             let Replies { answers, refusals, unsupported } =
                 self.query_round(self.step(|it, volume| it.stage(volume)).await?).await;
-            unsupported.map_or(Ok(()), Err)?;
+            // This refusal does not show who is a member, so it ends the node only if nobody says otherwise.
+            unsupported.filter(|_| answers.is_empty()).map_or(Ok(()), Err)?;
             let latest = answers.iter().map(|answer| &answer.placement).max_by_key(|placement| placement.version);
             let entry = latest.and_then(|placement| Some(placement.node_named(&self.options.node)?.entry()));
+            let disputed =
+                answers.iter().find(|it| answers.iter().any(|other| other.placement.node_named(&it.node).is_none()));
+            let disputed =
+                disputed.map(|it| format!("the nodes that answer disagree about whether {:?} is a member", it.node));
             let (shortfall, stage) =
                 self.step(move |it, volume| Ok((it.hear(volume, &answers)?, it.stage(volume)?))).await?;
             if let Stage::Sealed(_) = stage {
@@ -186,7 +199,7 @@ impl Unsealed {
             if self.options.listed_nodes().iter().all(|listed| listed.id != self.options.node) {
                 self.addresses.send_replace(entry);
             }
-            *self.heard.lock() = (shortfall, refusals.into_iter().min());
+            *self.heard.lock() = (shortfall, disputed.or(refusals.into_iter().min()));
             let reason = self.explain(stage);
             if reason != logged {
                 tracing::warn!("{reason}");

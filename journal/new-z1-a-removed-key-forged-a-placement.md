@@ -1,0 +1,34 @@
+# A removed node's key gave an empty node a placement
+
+2027-01-05
+
+## How it showed
+
+A removed node's key answered at its old address, which the cluster file still listed, with a forged placement of a high version. A member that got an empty disk took
+that placement, and its gossip gave it to the others.
+
+## The cause
+
+The empty node took the latest placement among all the answers, and counted every answering node that this placement listed as support for it. So the liar chose who the
+members were, and the honest answers counted for the lie.
+
+## The fix
+
+An answer counts only if over half of the answering nodes list its author as a member. The number of answers that is needed came from the answer too, so the cluster file's
+`replicas` now sets a floor. With `--join` and certificates, the floor is two answers. A node that an init has claimed still needs only one answer, but from a node of that init.
+
+Requiring equal placements from a majority was considered. It adds nothing while a member's key is trusted, and a node could wait for as long as shards were moving.
+
+## The tests
+
+`an_empty_node_takes_no_placement_from_a_node_that_the_members_do_not_list`, `two_removed_nodes_do_not_outvote_two_members` and
+`a_node_that_an_init_has_claimed_takes_no_placement_from_a_stranger`.
+
+## What it costs, and what is left
+
+If as many removed nodes answer as members, an empty node waits, and says why. A second node cannot `--join` a lone node that has a certificate, and needs a
+cluster file or `edkv recover`. No format changed, and nothing was measured.
+
+An empty node that hears only strangers, and enough of them, cannot tell them from the nodes that have replaced those in its file. Going by the file's names would not help,
+since a removed node's name is there too. Closing this needs an operator's word at every join, or revocation.
+`an_empty_node_that_hears_no_member_takes_no_placement_from_two_strangers` shows it, and is expected to fail.
