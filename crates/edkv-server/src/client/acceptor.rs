@@ -1,6 +1,6 @@
 //! Accepts connections on the client port.
 //!
-//! The TLS handshake and the password check run on the main thread, within a [`HandshakeLimiter`]. Only an
+//! The TLS handshake and the password check run on the main thread, within a limited [`Place`]. Only an
 //! authenticated connection reaches a client thread, so unauthenticated callers never delay a put.
 
 use std::io;
@@ -20,17 +20,17 @@ use crate::commands::Context;
 use crate::memory::Account;
 use crate::net::accept::{accept_each, max_clients};
 use crate::net::buffer::ReadBuffer;
-use crate::net::limiter::HandshakeLimiter;
+use crate::net::limiter::Place;
 
 /// Redis's own error for too many connections, which its clients recognise.
 const NO_ROOM: &[u8] = b"-ERR max number of clients reached\r\n";
 
 /// Authenticates each new connection, and gives it to `pool` together with the input that has already been read.
 pub(crate) async fn accept_clients(context: &'static Context, listener: Arc<TcpListener>, pool: Arc<ClientPool>) {
-    let (limiter, permits) = (Arc::new(HandshakeLimiter::default()), Arc::new(Semaphore::new(max_clients())));
+    let permits = Arc::new(Semaphore::new(max_clients()));
     let pacer = Arc::new(Pacer::new(context.host.cluster.shards));
-    let handle = |tcp: TcpStream| {
-        let (pacer, limiter, permits, pool) = (pacer.clone(), limiter.clone(), permits.clone(), pool.clone());
+    let handle = |tcp: TcpStream, place: Place| {
+        let (pacer, permits, pool) = (pacer.clone(), permits.clone(), pool.clone());
         async move {
             let mut input = ReadBuffer::new(connection::READ_BYTES);
             let admitted = async {
@@ -44,7 +44,7 @@ pub(crate) async fn accept_clients(context: &'static Context, listener: Arc<TcpL
                 };
                 Ok((stream, permit, account))
             };
-            match limiter.run(admitted).await {
+            match place.run(admitted).await {
                 Ok((stream, permit, account)) => {
                     let task = async move {
                         let _permit = permit;

@@ -6,17 +6,23 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
+use super::limiter::{HandshakeLimiter, Place};
+
 /// The pause after `accept` fails, usually for lack of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Spawns a task for each connection to `listener`. The tasks must bound their own number, with a `HandshakeLimiter`.
-pub(crate) async fn accept_each<Task>(listener: Arc<TcpListener>, mut handle: impl FnMut(TcpStream) -> Task)
+/// Spawns a task for each connection to `listener`. The task must authenticate its caller within [`Place::run`].
+///
+/// The next connection is accepted only when this one has a place, so a crowd waits in the kernel's backlog, where it
+/// takes no descriptors.
+pub(crate) async fn accept_each<Task>(listener: Arc<TcpListener>, mut handle: impl FnMut(TcpStream, Place) -> Task)
 where
     Task: Future<Output: Send> + Send + 'static,
 {
+    let mut limiter = HandshakeLimiter::default();
     loop {
         match listener.accept().await {
-            Ok((tcp, _)) => drop(tokio::spawn(handle(tcp))),
+            Ok((tcp, _)) => drop(tokio::spawn(handle(tcp, limiter.enter().await))),
             Err(error) => {
                 tracing::warn!("cannot accept a connection: {error}");
                 tokio::time::sleep(ACCEPT_PAUSE).await;

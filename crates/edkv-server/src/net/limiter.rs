@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// The most unauthenticated connections on one port.
 const MAX_PENDING: usize = 1024;
@@ -17,39 +17,58 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// At the limit, the oldest connection is closed. Refusing the newest would let idle connections lock everybody out.
 /// This way a real client only has to authenticate before a thousand more connections arrive.
-pub(crate) struct HandshakeLimiter {
-    limit: usize,
-    /// In order of arrival. Dropping a sender closes its connection.
-    pending: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
-    next_id: AtomicU64,
+pub(super) struct HandshakeLimiter {
+    /// One permit for each connection, which it holds until it has authenticated or its descriptor is closed.
+    room: Arc<Semaphore>,
+    pending: Arc<Pending>,
+    next_id: u64,
+}
+
+/// In order of arrival. Dropping a sender tells its connection to close.
+type Pending = Mutex<BTreeMap<u64, oneshot::Sender<()>>>;
+
+/// One connection's place among the unauthenticated ones.
+pub(crate) struct Place {
+    id: u64,
+    pending: Arc<Pending>,
+    evicted: oneshot::Receiver<()>,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl Default for HandshakeLimiter {
     fn default() -> Self {
-        let limit = MAX_PENDING.min(super::accept::max_descriptors() / DESCRIPTOR_DIVISOR);
-        Self { limit, pending: Mutex::default(), next_id: AtomicU64::new(0) }
+        let limit = (super::accept::max_descriptors() / DESCRIPTOR_DIVISOR).clamp(1, MAX_PENDING);
+        Self { room: Arc::new(Semaphore::new(limit)), pending: Arc::default(), next_id: 0 }
     }
 }
 
 impl HandshakeLimiter {
-    /// Runs `visit`, which owns an unauthenticated connection, until it finishes, times out or is evicted.
-    pub(crate) async fn run<T>(&self, handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let (id, evicted) = self.enter();
-        let outcome = tokio::select! {
-            outcome = handshake => outcome,
-            _ = tokio::time::timeout(TIMEOUT, evicted) => Err(io::ErrorKind::TimedOut.into()),
-        };
-        self.pending.lock().remove(&id);
-        outcome
-    }
-
-    fn enter(&self) -> (u64, oneshot::Receiver<()>) {
-        let (id, (sender, receiver)) = (self.next_id.fetch_add(1, Ordering::Relaxed), oneshot::channel());
-        let mut pending = self.pending.lock();
-        pending.insert(id, sender);
-        if pending.len() > self.limit {
-            pending.pop_first();
+    /// Finds a place for a new connection. If there is none, evicts the oldest, and waits until it has closed.
+    pub(super) async fn enter(&mut self) -> Place {
+        if self.room.available_permits() == 0 {
+            self.pending.lock().pop_first();
         }
-        (id, receiver)
+        let permit = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (sender, evicted) = oneshot::channel();
+        self.next_id += 1;
+        self.pending.lock().insert(self.next_id, sender);
+        Place { id: self.next_id, pending: self.pending.clone(), evicted, _permit: permit }
+    }
+}
+
+impl Place {
+    /// Runs `handshake`, which owns the connection, until it finishes, times out or is evicted.
+    pub(crate) async fn run<T>(mut self, handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        tokio::select! {
+            biased;
+            outcome = handshake => outcome,
+            _ = tokio::time::timeout(TIMEOUT, &mut self.evicted) => Err(io::ErrorKind::TimedOut.into()),
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.pending.lock().remove(&self.id);
     }
 }

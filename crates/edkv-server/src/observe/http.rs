@@ -1,4 +1,4 @@
-//! `/health`, `/ready` and `/metrics`. They need no password, so each connection stays within a [`HandshakeLimiter`]
+//! `/health`, `/ready` and `/metrics`. They need no password, so each connection stays within a limited [`Place`]
 //! and gets one request.
 
 use std::io;
@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 
 use super::status::StatusReporter;
 use crate::net::accept::accept_each;
-use crate::net::limiter::HandshakeLimiter;
+use crate::net::limiter::Place;
 
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const METRICS_FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -64,12 +64,12 @@ pub(crate) fn routes_of(reporter: &'static StatusReporter) -> Router {
 }
 
 pub(crate) async fn serve(routes: Router, listener: Arc<TcpListener>) {
-    let (service, limiter) = (TowerToHyperService::new(routes), Arc::new(HandshakeLimiter::default()));
-    let handle = |tcp| {
+    let service = TowerToHyperService::new(routes);
+    let handle = |tcp, place: Place| {
         let mut server = hyper::server::conn::http1::Builder::new();
         server.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
-        let (exchange, limiter) = (server.serve_connection(TokioIo::new(tcp), service.clone()), limiter.clone());
-        async move { limiter.run(async { exchange.await.map_err(io::Error::other) }).await }
+        let exchange = server.serve_connection(TokioIo::new(tcp), service.clone());
+        async move { place.run(async { exchange.await.map_err(io::Error::other) }).await }
     };
     accept_each(listener, handle).await;
 }

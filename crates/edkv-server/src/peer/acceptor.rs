@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use super::handshake::{self, CONTROL_THREAD, Caller};
 use super::placement_query::MemberQueries;
 use crate::net::accept::accept_each;
-use crate::net::limiter::HandshakeLimiter;
+use crate::net::limiter::Place;
 use crate::observe::audit::{self, Topic, Who};
 use crate::state::Cluster;
 
@@ -34,13 +34,13 @@ impl PeerThreads {
 
 /// Runs the handshake of each new connection, and passes the connection on if the caller is a member.
 pub(crate) async fn accept_peers(cluster: &'static Cluster, listener: Arc<TcpListener>, peer_threads: PeerThreads) {
-    let shared = Arc::new((MemberQueries::default(), peer_threads, HandshakeLimiter::default()));
-    let handle = |tcp: TcpStream| {
+    let shared = Arc::new((MemberQueries::default(), peer_threads));
+    let handle = |tcp: TcpStream, place: Place| {
         let shared = shared.clone();
         async move {
-            let (queries, peer_threads, limiter) = &*shared;
+            let (queries, peer_threads) = &*shared;
             let Ok(who) = tcp.peer_addr().map(Who::at) else { return };
-            match limiter.run(handshake::answer(cluster, queries, tcp)).await {
+            match place.run(handshake::answer(cluster, queries, tcp)).await {
                 // The receiving threads never exit, so the send cannot fail.
                 Ok(Some((stream, caller))) => drop(peer_threads.for_caller(caller).send((stream, caller.node)).await),
                 Err(why) if why.kind() == io::ErrorKind::PermissionDenied => {

@@ -100,6 +100,23 @@ fn unauthenticated_connections_leave_the_node_descriptors_for_its_disk() -> Resu
     router.check(&records)
 }
 
+/// The crowd gathers while the node is paused, so the node finds all of it at once.
+#[test]
+fn a_crowd_of_unauthenticated_connections_never_takes_the_last_descriptor() -> Result<()> {
+    let cluster = with_few_descriptors()?;
+    let (node, addresses) = (cluster.node("a0"), cluster.node("a0").addresses());
+    let mut clients: Vec<_> = (0..DESCRIPTORS / 3).map(|_| node.connect()).collect::<Result<_>>()?;
+    clients.iter_mut().try_for_each(|client| client.call(&["PING"]).map(drop))?;
+    node.pause();
+    let open = |number: usize| TcpStream::connect([addresses.http, addresses.listen_peer][number % 2]);
+    let _crowd: Vec<_> = (0..DESCRIPTORS).map(open).collect::<Result<_, _>>()?;
+    node.resume();
+    // Connections are accepted in order, so this one follows the crowd.
+    wait_until("an answer", || Ok(node.http_get("/health")?.0 == 200))?;
+    assert!(!node.log().contains("Too many open files"), "{}", node.log());
+    Ok(())
+}
+
 #[test]
 fn clients_that_leak_connections_leave_the_node_descriptors_for_its_disk() -> Result<()> {
     let cluster = with_few_descriptors()?;

@@ -16,24 +16,23 @@ use crate::client::authenticate;
 use crate::commands::{Login, init_reply, init_request};
 use crate::net::accept::{accept_each, max_clients};
 use crate::net::buffer::ReadBuffer;
-use crate::net::limiter::HandshakeLimiter;
+use crate::net::limiter::Place;
 use crate::observe::audit::{self, Topic, Who};
 
 const READ_BYTES: usize = 16 << 10;
 
 /// Dropping this future closes every connection, so that clients reconnect to the running node.
 pub(super) async fn serve(unsealed: Arc<Unsealed>, listener: Arc<TcpListener>) {
-    let (limiter, permits) = (Arc::new(HandshakeLimiter::default()), Arc::new(Semaphore::new(max_clients())));
+    let permits = Arc::new(Semaphore::new(max_clients()));
     let serving = watch::Sender::new(());
-    let handle = |tcp: TcpStream| {
-        let (unsealed, limiter, permits, mut serving) =
-            (unsealed.clone(), limiter.clone(), permits.clone(), serving.subscribe());
+    let handle = |tcp: TcpStream, place: Place| {
+        let (unsealed, permits, mut serving) = (unsealed.clone(), permits.clone(), serving.subscribe());
         async move {
             let task = async {
                 let mut input = ReadBuffer::new(READ_BYTES);
                 tcp.set_nodelay(true)?;
                 let login = Login::new(&unsealed.options.security, Who::at(tcp.peer_addr()?));
-                let stream = limiter.run(authenticate(&unsealed.options.security, tcp, &mut input)).await?;
+                let stream = place.run(authenticate(&unsealed.options.security, tcp, &mut input)).await?;
                 let _permit = permits.try_acquire().map_err(io::Error::other)?;
                 serve_connection(&unsealed, login, stream, input).await
             };

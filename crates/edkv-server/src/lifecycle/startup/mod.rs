@@ -29,7 +29,7 @@ use super::listeners::Listeners;
 use super::options::{Options, Origin};
 use crate::clock;
 use crate::net::accept::accept_each;
-use crate::net::limiter::HandshakeLimiter;
+use crate::net::limiter::Place;
 use crate::observe::http;
 use crate::peer::{self, PlacementQuery, Replies};
 
@@ -165,11 +165,10 @@ impl Unsealed {
 
     /// Closes every peer connection. A connection addressed to this node starts the next round of queries early.
     async fn note_dials(self: Arc<Self>, listener: Arc<TcpListener>) {
-        let limiter = Arc::new(HandshakeLimiter::default());
-        let handle = |tcp| {
-            let (unsealed, limiter) = (self.clone(), limiter.clone());
+        let handle = |tcp, place: Place| {
+            let unsealed = self.clone();
             async move {
-                if limiter.run(peer::is_addressed_to(&unsealed.options.node, tcp)).await.unwrap_or(false) {
+                if place.run(peer::is_addressed_to(&unsealed.options.node, tcp)).await.unwrap_or(false) {
                     unsealed.dialled.notify_one();
                 }
             }
