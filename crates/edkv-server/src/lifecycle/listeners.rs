@@ -7,6 +7,7 @@ use tokio::net::TcpListener;
 
 use super::error::Error;
 use super::options::Options;
+use crate::net::names::resolve;
 use crate::net::security::Port;
 
 /// How many connections may wait to be accepted.
@@ -40,7 +41,7 @@ impl Listeners {
 
 async fn bind(options: &Options, port: Port, address: &str) -> Result<TcpListener, Error> {
     let failed = |error| Error::Listen(port.name(), address.into(), error);
-    let resolved: Vec<_> = tokio::net::lookup_host(address).await.map_err(failed)?.collect();
+    let resolved = resolve(address).await.map_err(failed)?;
     if let Some(flags) = resolved.iter().find_map(|&resolved| options.security.missing_for(port, resolved)) {
         return Err(Error::Exposed(port.name(), address.into(), flags));
     }

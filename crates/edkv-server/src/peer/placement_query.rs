@@ -24,6 +24,7 @@ use super::preamble::{
     ANY, HANDSHAKE_TIMEOUT, check_not_left_behind, check_versions, connect, read_long_line, refusal, refuse, send,
 };
 use crate::clock;
+use crate::net::names::resolve;
 use crate::state::Cluster;
 
 /// How long the members' answers are cached, so that refused callers cannot cause a stream of queries.
@@ -62,6 +63,8 @@ impl PlacementQuery<'_> {
             let (cluster, node) = (self.cluster.unwrap_or(ANY).to_owned(), self.node.to_owned());
             let details = self.id.map_or(ANY.to_owned(), |id| id.to_string());
             asking.spawn(async move {
+                // Some queries are made only once, so the first lookup of the name must not count against their time.
+                drop(resolve(&address).await);
                 let request = query_one(&address, tls.as_ref(), [&cluster, &node, ANY], &details);
                 (timeout(HANDSHAKE_TIMEOUT, request).await, address.clone())
             });

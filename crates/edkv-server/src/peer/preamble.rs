@@ -24,6 +24,7 @@ use rustix::net::sockopt;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+use crate::net::names::{connect_to_any, resolve};
 use crate::state::Cluster;
 
 /// Stands for a cluster or a node that the dialler does not know.
@@ -61,7 +62,7 @@ pub(super) async fn connect(
     [cluster, from, to]: [&str; 3],
     details: &str,
 ) -> io::Result<(Stream, Option<String>)> {
-    let mut tcp = TcpStream::connect(address).await?;
+    let mut tcp = connect_to_any(resolve(address).await?).await?;
     tune(&tcp)?;
     let greeting = format!("edkv-peer {versions} {cluster} {from} {to}");
     let Some(tls) = tls else {

@@ -32,7 +32,7 @@ const PARENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub fn run_watchdog(tls: Option<PeerTls>) -> io::Result<()> {
     let node = parent_id();
     let runtime = threads::runtime()?;
-    let outcome = runtime.block_on(async {
+    runtime.block_on(async {
         // Ignore SIGTERM. A service manager sends it to a dead service's remaining processes, just when the notice is
         // due.
         let _ignored = signal(SignalKind::terminate())?;
@@ -51,10 +51,7 @@ pub fn run_watchdog(tls: Option<PeerTls>) -> io::Result<()> {
             deliver_all(notice, tls).await;
         };
         Ok(timeout(lease, execute).await?)
-    });
-    // Do not wait for a DNS lookup that is still running.
-    runtime.shutdown_background();
-    outcome
+    })
 }
 
 async fn deliver_all(mut notice: DeathNotice, tls: Option<PeerTls>) {
