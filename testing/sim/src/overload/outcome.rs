@@ -155,7 +155,7 @@ impl fmt::Display for Outcome {
         )?;
         writeln!(
             f,
-            "shards     longest outage {:.1?}, {long} over 1 s, least share {}%, {} at home",
+            "shards     longest outage {:.2?}, {long} over 1 s, least share {}%, {} at home",
             self.longest_outage(),
             self.least_share(),
             self.at_home
