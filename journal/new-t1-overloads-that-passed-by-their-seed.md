@@ -3,7 +3,7 @@
 2027-01-05
 
 The overload tests ran only seed 0. Of seeds 0 to 15, seven missed a bound in at least one of four scenarios, so any change that shifted the draws could fail CI.
-We printed every link's queue and every leader's limits through the failing runs. There were five causes, all in the system. No scenario and no bound has changed.
+We printed every link's queue and every leader's limits through the failing runs. There were six causes, all in the system. No scenario and no bound has changed.
 
 | Scenario, seeds | How it showed | The cause | The fix |
 |---|---|---|---|
@@ -12,8 +12,9 @@ We printed every link's queue and every leader's limits through the failing runs
 | `catch-up-overloaded` 9, 12 | One shard took no put for over 500 ms | Light writers had left a debt of 50 KB with the follower that writers were paced to, and it is repaid at one byte for three. | A shard that has taken no write for 100 ms takes a small one. |
 | `briefly-busy-cores` 8 | All replicas were ready for 18% of the time | The follower had taken one shard home, and that shard's flood crowded out the others' backlogs: 700 KB in flight against 13 KB. Shares converged by 256 bytes in a round trip. | The limit of a follower that writers wait for grows by 2 KiB. |
 | The same, with other draws | The same | The follower was sent at most one and a half times the *quorum's* limit, which can only fall while writers wait for that follower. | Its own limit decides. |
+| `narrow-links`, none yet | Outages of 1.33 to 1.50 s, against a bound of 1.5 | Shards asked for health probes at different moments, so each probe needed a padding of its own. Those took a fifth of the drain. | Stalled leaders first ask at a multiple of half a lease. Twelve seeds give 1.22 to 1.38 s. |
 
-Over seeds 0 to 23 of `briefly-busy-cores`, the time ready was 0 to 72% without the last two fixes, 14 to 73% with the last, and 38 to 78% with both.
+Over seeds 0 to 23 of `briefly-busy-cores`, the time ready was 0 to 72% without its two fixes, 14 to 73% with the second, and 38 to 78% with both.
 
 ## Tried, and not kept
 
@@ -27,7 +28,9 @@ Three scripts in `elections/` hold the first two fixes. CI now runs three or fou
 ## What it costs
 
 - If the replica with the better claim reaches no quorum, and its rival needs its pre-vote, the election takes one lease longer.
-- In `catch-up-overloaded` the follower catches up in about 3 s, where it took 1.2 to 2.2 s.
+- A stalled leader may resign up to half a lease later.
+- In `zone-loss` the machine that is short of packets happened to have the higher ids. It now gets its share of the lost zone's shards, and cannot also catch up
+  that zone: up to 4% of the puts are not carried, and the catching up, which took 5 s, does not finish in 15. The scenario's bounds hold.
 - No format or message has changed. Nothing was measured on real processes.
 
 ## What is left

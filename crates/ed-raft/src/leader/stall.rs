@@ -46,6 +46,9 @@ pub(super) struct Stall {
     flush: Wait,
     /// Since when the leader has had no lease, or `NEVER`. Responses that take just over a lease prevent a step-down.
     lapsed_at: Time,
+    /// When the inquiry begins, once something has waited too long. Groups on one clock ask together, so that their
+    /// followers' probes share a padding, and take less of links that are already full.
+    asks_at: Option<Time>,
     /// Set while the leader is asking for stall reports.
     inquiry: Option<Inquiry>,
     /// Whether the leader refuses writes, so that it can resign without losing any.
@@ -141,7 +144,9 @@ impl Leader {
         let flush_wait = self.stall.flush.update(now, lease, core.disk.flushed(), last).max(core.disk_wait);
         self.stall.lapsed_at = if now < self.lease_end { Time::NEVER } else { self.stall.lapsed_at.min(now) };
         let lease_wait = now - self.stall.lapsed_at.max(self.elected_at);
-        if commit_wait.max(flush_wait).max(lease_wait) < lease * LEASES_BEFORE_ASKING {
+        let is_late = commit_wait.max(flush_wait).max(lease_wait) >= lease * LEASES_BEFORE_ASKING;
+        self.stall.asks_at = is_late.then(|| self.stall.asks_at.unwrap_or(now.next_multiple_of(lease / 2)));
+        if self.stall.asks_at.is_none_or(|at| now < at) {
             if self.stall.inquiry.take().is_some() {
                 self.followers.values_mut().for_each(|progress| progress.reported = None);
             }
