@@ -9,6 +9,9 @@
 //! leader loses its term with uncommitted entries. No leader hands over to a replica on probation. A replica that
 //! resigned must pass stricter probes, or it could regain the lead with the same fault and lose another tail.
 //!
+//! A link that has been idle may pass a burst far above its lasting rate, and a stalled leader's link has not been
+//! idle. So a follower that is compared with its leader *repeats* its probe for a lease, and reports the latest.
+//!
 //! Probes affect only the choice of leader, never safety.
 
 use std::collections::BTreeMap;
@@ -31,11 +34,21 @@ pub(crate) struct Prober {
     passed: Option<(Time, Duration)>,
     failures: u32,
     next_at: Time,
+    repeats: Option<Repeats>,
     pub(crate) probation: Option<Probation>,
     /// Set if the probation began with a resignation.
     recovery: Option<Recovery>,
     /// The replica starts no campaign before this time, because its leader stalled and its own probe has not passed.
     yields_until: Time,
+}
+
+/// The probes that follow one that a stalled leader asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Repeats {
+    until: Time,
+    /// When to begin the next, or `NEVER` while one is under way.
+    due: Time,
+    has_begun: bool,
 }
 
 /// The probes that a replica has passed since it resigned.
@@ -86,7 +99,11 @@ impl RaftCore {
     /// The duration of the last probe that passed, if that was recent and this replica could lead.
     pub(crate) fn passed_probe(&self, now: Time) -> Option<Duration> {
         let (passed_at, took) = self.prober.passed.filter(|_| self.phase(now) == Phase::Running)?;
-        (now - passed_at < self.config.probe_limit() * 3).then_some(took)
+        // A repeat that is still under way may already have taken longer.
+        let is_repeating = self.prober.repeats.is_some_and(|it| it.has_begun && it.due == Time::NEVER);
+        let (took, limit) =
+            (if is_repeating { took.max(now - self.prober.began) } else { took }, self.config.probe_limit());
+        (took <= limit && now - passed_at < limit * 3).then_some(took)
     }
 
     /// Begins a probe, unless the last one was too recent.
@@ -102,7 +119,38 @@ impl RaftCore {
         let pause = self.config.probe_limit() * (1 << failures.min(MAX_BACKOFF));
         // Rounding makes groups on one clock probe together, so that they share the padding.
         self.prober.next_at = (now + pause).next_multiple_of(pause * 2);
-        (self.prober.began, self.prober.failures) = (now, failures + 1);
+        self.prober.failures = failures + 1;
+        // A repeat that failed has disproved the pass before it.
+        if self.prober.repeats.take().is_some_and(|it| it.has_begun && it.due == Time::NEVER) {
+            self.prober.passed = None;
+        }
+        self.send_probe(now);
+    }
+
+    /// Like [`Self::probe`], for a leader that will compare the result with its own rate.
+    pub(crate) fn probe_repeatedly(&mut self, now: Time) {
+        let earlier = self.prober.next_at;
+        self.probe(now);
+        // Probation counts separate probes.
+        if self.prober.next_at != earlier && self.prober.probation.is_none() {
+            self.prober.repeats = Some(Repeats { until: now + self.config.lease, due: Time::NEVER, has_begun: false });
+        }
+    }
+
+    pub(crate) fn repeat_probe_at(&self) -> Time {
+        self.prober.repeats.map_or(Time::NEVER, |it| it.due)
+    }
+
+    /// Begins the next repeat, if it is due.
+    pub(crate) fn repeat_probe(&mut self, now: Time) {
+        if let Some(repeats) = self.prober.repeats.as_mut().filter(|it| now >= it.due) {
+            (repeats.due, repeats.has_begun) = (Time::NEVER, true);
+            self.send_probe(now);
+        }
+    }
+
+    fn send_probe(&mut self, now: Time) {
+        self.prober.began = now;
         self.prober.acknowledged.clear();
         let peers: Vec<NodeId> = self.log.membership().voters().map(|it| it.id).filter(|&id| id != self.id).collect();
         peers.into_iter().for_each(|id| self.send_after_a_flush(id, Body::HealthProbe(now)));
@@ -116,12 +164,17 @@ impl RaftCore {
         self.prober.acknowledged.extend([(self.id, self.disk_state()), (sender.from, sender.disk_state)]);
         let reported = |id| self.prober.acknowledged.get(&id).map(|&disk_state| (disk_state, ()));
         if self.log.membership().quorum_value(reported).is_some() {
-            let next_at = began + self.config.probe_limit() * 2;
+            let is_repeat = self.prober.repeats.is_some_and(|it| it.has_begun);
+            let next_at = if is_repeat { self.prober.next_at } else { began + self.config.probe_limit() * 2 };
+            // Each repeat needs a padding of its own. Rounding lets other groups share that.
+            let span = self.config.padding_span();
+            let due = now.max(began + span).next_multiple_of(span * 2);
+            let repeats = self.prober.repeats.filter(|it| due < it.until).map(|it| Repeats { due, ..it });
             let recovery = self.prober.recovery.map(|it| Recovery { passes: it.passes + 1, ..it });
             let recovery = recovery.filter(|it| it.passes < PASSES_AFTER_RESIGNING);
             let probation = recovery.map(|_| Probation::MayCampaign);
             self.prober =
-                Prober { passed: Some((now, now - began)), next_at, probation, recovery, ..Prober::default() };
+                Prober { passed: Some((now, now - began)), next_at, repeats, probation, recovery, ..Prober::default() };
         }
     }
 }

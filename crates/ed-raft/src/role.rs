@@ -117,7 +117,7 @@ impl Role {
             }
             (Body::Stalled, Self::Follower(follower)) => {
                 follower.on_stalled(core, now);
-                core.probe(now);
+                core.probe_repeatedly(now);
                 core.yield_if_unfit(now);
                 let report = StallReport { received: core.received, probe_took: core.passed_probe(now) };
                 core.send(header.from, Body::StallReport(report));
@@ -157,6 +157,9 @@ impl Role {
 
     pub(crate) fn tick(&mut self, core: &mut RaftCore, now: Time) {
         core.take_deferred().for_each(|message| self.step(core, now, message));
+        if let Self::Follower(_) = self {
+            core.repeat_probe(now);
+        }
         match self {
             Self::Leader(leader) if now >= leader.step_down_at(core) => {
                 // A follower would redirect clients back here until its follower lease ends and it campaigns.
@@ -208,7 +211,7 @@ impl Role {
 
     pub(crate) fn deadline(&self, core: &RaftCore) -> Time {
         core.deferred_until().min(match self {
-            Self::Follower(_) => core.campaign_at,
+            Self::Follower(_) => core.campaign_at.min(core.repeat_probe_at()),
             Self::Candidate(candidate) => core.campaign_at.min(candidate.resend_at),
             Self::Leader(leader) => leader.heartbeat_at().min(leader.step_down_at(core)),
         })
