@@ -282,7 +282,7 @@ impl Shell<'_> {
         let may_be_stale =
             plan.iter().any(|it| it.group == placement.meta_group_number()) || placement.generation() > 0;
         let nodes: Vec<&str> = placement.nodes.iter().map(|node| node.id.as_str()).collect();
-        let unlisted = may_be_stale.then(|| format!("\n{UNLISTED_NODES} {}.", nodes.join(", "))).unwrap_or_default();
+        let unlisted = if may_be_stale { format!("\n{UNLISTED_NODES} {}.", nodes.join(", ")) } else { String::new() };
         format!(
             "These have lost their quorum. If any of the disks in the last column can be brought back, do that instead.\n\n\
              {}\n\n{WHAT_MAY_BE_LOST}{unlisted}",
