@@ -18,6 +18,8 @@ pub struct Network {
     congested: HashMap<String, Congestion>,
     /// Each limit, with its source place and its destination place.
     limits: Vec<(String, String, LinkLimit)>,
+    /// How often the open connections have been [stalled](Self::stall_open_connections).
+    pub(crate) stalls: u64,
 }
 
 /// The limits on one direction of a degraded link.
@@ -86,6 +88,11 @@ impl Network {
     /// Partitions these places from the rest. The places still reach each other.
     pub fn isolate(&mut self, places: &[impl AsRef<str>]) {
         self.partitions.push(Partition::Around(places.iter().map(|place| place.as_ref().to_owned()).collect()));
+    }
+
+    /// Blocks every open connection for good, as in a proxy whose onward connections have died. New connections work.
+    pub fn stall_open_connections(&mut self) {
+        self.stalls += 1;
     }
 
     /// Limits the traffic from `from` to `to`. The other direction is unaffected.

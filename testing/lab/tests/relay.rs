@@ -82,6 +82,20 @@ fn a_one_way_cut_holds_one_direction_until_it_heals() {
 }
 
 #[test]
+fn a_stall_holds_the_open_connections_and_no_later_one() {
+    let (relay, mut caller, mut target) = fixed(0);
+    caller.write_all(b"before").unwrap();
+    expect(&mut target, b"before");
+    relay.change(Network::stall_open_connections);
+    caller.write_all(b"after").unwrap();
+    expect_silence(&mut target);
+
+    let (mut caller, mut target) = connect_by(|target| relay.front(target));
+    caller.write_all(b"again").unwrap();
+    expect(&mut target, b"again");
+}
+
+#[test]
 fn a_death_behind_a_cut_is_silent_and_takes_the_held_bytes_with_it() {
     let (relay, mut caller, mut target) = fixed(2);
     relay.change(|network| network.isolate(&[Relay::CALLER]));

@@ -28,6 +28,8 @@ pub(super) struct Connection {
     pipes: [Pipe; 2],
     from: Option<String>,
     to: String,
+    /// [`Network::stalls`] when the connection was opened.
+    stalls_before: Option<u64>,
     /// When the worker will next service this connection.
     pub(super) alarm: Option<Instant>,
 }
@@ -35,7 +37,7 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(caller: TcpStream, target: TcpStream, route: &Route) -> Self {
         let (from, to) = (route.from.clone(), route.to.clone());
-        Self { ends: [caller, target], pipes: [Pipe::new(), Pipe::new()], from, to, alarm: None }
+        Self { ends: [caller, target], pipes: [Pipe::new(), Pipe::new()], from, to, stalls_before: None, alarm: None }
     }
 
     pub(super) fn register(&mut self, registry: &Registry, token: impl Fn(usize) -> Token) -> io::Result<()> {
@@ -60,6 +62,8 @@ impl Connection {
             self.pipes[CALLER].conditions = network.conditions(from, &self.to);
             self.pipes[TARGET].conditions = network.conditions(&self.to, from);
         }
+        let is_stalled = *self.stalls_before.get_or_insert(network.stalls) < network.stalls;
+        self.pipes.iter_mut().for_each(|pipe| pipe.conditions.is_partitioned |= is_stalled);
     }
 
     /// Reads what has arrived, and writes what is due. Returns when to call again, unless an event comes first.
