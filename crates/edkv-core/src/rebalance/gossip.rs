@@ -73,3 +73,42 @@ impl GossipUpdate {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use edkv_cluster::ClusterFile;
+
+    use super::*;
+    use crate::rebalance::Availability;
+
+    /// Zone a is down. Every other node leads a shard, and gossips as seldom as it may.
+    #[test]
+    #[should_panic(expected = "known issue: gossip is too slow without a zone")]
+    fn a_large_cluster_that_has_lost_a_zone_calls_no_serving_shard_failed() {
+        const NODES: u32 = 240;
+        let node = |n: u32| {
+            let zone = ["a", "b", "c"][(3 * n / NODES) as usize];
+            format!("[[node]]\nid='n{n}'\nzone='{zone}'\nclient='n{n}:1'\npeer='n{n}:2'\n")
+        };
+        let file = format!("name='t'\nshards={NODES}\nreplicas=3\n{}", (0..NODES).map(node).collect::<String>());
+        let placement = Placement::initial(&file.parse::<ClusterFile>().unwrap());
+        let live: Vec<u32> = placement.nodes.iter().filter(|it| it.zone != "a").map(|it| it.number).collect();
+        let (views, mut now) = (Vec::from_iter((0..NODES).map(|_| Availability::new(NODES))), Time::ZERO);
+        for _ in 0..60 {
+            now = now + Availability::GOSSIP_EVERY;
+            let mut sent = Vec::new();
+            for (&from, &substitute) in live.iter().zip(live.iter().cycle().skip(1)) {
+                views[from as usize].note(from, now, Duration::ZERO);
+                let targets = neighbours(&placement, NodeId(from)).into_iter().chain([NodeId(substitute)]);
+                sent.extend(targets.filter(|to| live.contains(&to.0)).map(|to| (to, views[from as usize].ages(now))));
+            }
+            sent.into_iter().for_each(|(to, ages)| views[to.0 as usize].merge(now, ages));
+        }
+        let is_wrong = |&&node: &&u32| {
+            live.iter().any(|&shard| views[node as usize].has_failed(shard, now, NODES as usize, Duration::ZERO))
+        };
+        assert_eq!(live.iter().filter(is_wrong).count(), 0, "known issue: gossip is too slow without a zone");
+    }
+}

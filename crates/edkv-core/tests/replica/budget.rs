@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ed_raft::Refusal;
 use edkv_core::replica::{Budget, Shortage};
+use edkv_wire::resp::Writer;
 
 use crate::group::Group;
 
@@ -21,6 +22,35 @@ fn a_full_follower_stops_growth_for_as_long_as_it_is_heard_from() {
     group.wait();
     group.set(0, b"k", b"v").unwrap();
     assert_eq!(group.shards[0].store().len(), 1);
+}
+
+/// The copies are pipelined, so all of them run before the followers can report again.
+#[test]
+#[should_panic(expected = "known issue: copies pass the followers' limit")]
+fn many_copies_together_take_no_more_than_the_followers_have_free() {
+    const LIMIT: u64 = 500_000;
+    let mut group = Group::new();
+    let run = |group: &mut Group, args: &[&[u8]]| {
+        let spec = edkv_store::lookup(args[0]).unwrap();
+        group.shards[0].execute(group.now, &mut Writer::default(), |keys, out| keys.run(spec, args, out))
+    };
+    let wait_within_limit = |group: &mut Group| {
+        for _ in 0..2_000 {
+            for follower in &mut group.shards[1..3] {
+                let free_for_keys = LIMIT.saturating_sub(follower.usage().keys);
+                follower.set_budget(Budget { free_for_keys, ..Budget::default() });
+                follower.set_shortage(Shortage { free_for_keys: Some(free_for_keys), ..Shortage::default() });
+            }
+            group.tick();
+        }
+    };
+    run(&mut group, &[b"hset", b"hash", b"field", &LARGE]).unwrap();
+    wait_within_limit(&mut group);
+    (0..20).for_each(|copy| _ = run(&mut group, &[b"copy", b"hash", &[copy]]));
+    wait_within_limit(&mut group);
+    let bytes = group.shards[1].usage().keys;
+    assert!(group.shards[1].store().len() > 1, "no copy was made");
+    assert!(bytes <= LIMIT, "known issue: copies pass the followers' limit, to {bytes} bytes");
 }
 
 #[test]

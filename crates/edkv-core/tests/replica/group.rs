@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
+use ed_raft::{Body, Boot, Config, Entry, HistoryId, Message, NodeId, Refusal, Time};
 use edkv_core::flow::Limits;
 use edkv_core::replica::{
     FirstReplica, FlushToken, Now, Output, PeerMessage, Shard, Start, Target, Zones, create_replicas,
@@ -19,6 +19,8 @@ pub(crate) struct Group {
     pub(crate) limits: Vec<Limits>,
     pub(crate) now: Now,
     pub(crate) cut_off: BTreeSet<u32>,
+    /// The largest entry that a node's links deliver, on the nodes where that is limited.
+    pub(crate) largest_entries: BTreeMap<u32, u64>,
     /// If set, `GcAck` messages are kept here instead of being delivered.
     pub(crate) held: Option<Vec<PeerMessage>>,
     /// How many milliseconds ahead a wall clock is, on the nodes where it is wrong.
@@ -64,6 +66,7 @@ impl Group {
             limits: (0..4).map(|_| Limits::default()).collect(),
             now,
             cut_off: BTreeSet::new(),
+            largest_entries: BTreeMap::new(),
             held: None,
             skews: BTreeMap::new(),
             rate: None,
@@ -153,6 +156,7 @@ impl Group {
             let now = self.clocks_of(to.0);
             match &mut self.held {
                 _ if self.cut_off.contains(&node) || self.cut_off.contains(&to.0) => {}
+                _ if self.largest_entries.get(&node).is_some_and(|&most| largest_entry(&peer_message) > most) => {}
                 Some(held) if matches!(peer_message, PeerMessage::GcAck(_)) => held.push(peer_message),
                 _ => self.shards[to.0 as usize].receive(now, NodeId(node), peer_message),
             }
@@ -183,6 +187,11 @@ impl Group {
     pub(crate) fn voters(&self) -> Vec<u32> {
         self.shards[0].replica().committed_meta().membership().voters().map(|member| member.id.0).collect()
     }
+}
+
+fn largest_entry(peer_message: &PeerMessage) -> u64 {
+    let PeerMessage::Raft(Message { body: Body::AppendEntries(append), .. }, _) = peer_message else { return 0 };
+    append.entries.iter().map(Entry::size).max().unwrap_or(0)
 }
 
 pub(crate) fn ids(numbers: &[u32]) -> Vec<NodeId> {

@@ -48,6 +48,24 @@ fn a_home_that_could_not_flush_its_vote_in_time_is_left_until_it_can() {
     assert!(is_home(&group));
 }
 
+/// A health probe is 256 KiB, and so passes.
+#[test]
+#[should_panic(expected = "known issue: the lead goes home and is lost again")]
+fn a_home_whose_links_lose_only_the_largest_entries_is_left() {
+    let (mut group, value) = (Group::new(), vec![0; 1 << 20]);
+    group.largest_entries.insert(0, 512 << 10);
+    let mut term_after_a_minute = || {
+        for _ in 0..30 {
+            _ = (0..3).any(|node| group.set(node, b"map", &value).is_ok());
+            group.wait();
+        }
+        group.shards[1].replica().term().0
+    };
+    let (first, second) = (term_after_a_minute(), term_after_a_minute());
+    // A retry now and then is fine, since the links may have been mended.
+    assert!(second - first <= 2, "known issue: the lead goes home and is lost again, from term {first} to {second}");
+}
+
 #[test]
 fn a_home_that_is_catching_up_on_other_shards_is_left_until_it_has() {
     let mut group = Group::new();

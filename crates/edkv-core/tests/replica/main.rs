@@ -3,6 +3,7 @@
 mod applying;
 mod budget;
 mod clocks;
+mod disk_space;
 mod flow;
 mod group;
 mod impossible;

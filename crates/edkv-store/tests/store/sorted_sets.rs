@@ -288,6 +288,17 @@ fn commands_of_the_documented_sizes_run() {
     }
 }
 
+/// The road crosses the city from corner to corner, and holds about one driver in 200.
+#[test]
+#[should_panic(expected = "known issue: the search is refused")]
+fn a_search_of_a_narrow_polygon_across_a_large_set_runs() {
+    let mut leader = Leader::new();
+    leader.add_drivers("", 0..200_000);
+    let reply = leader.run("GEOSEARCH city BYPOLYGON 4 4 52 4.005 52 5 52.5 4.995 52.5");
+    assert!(!reply.contains("too much work"), "known issue: the search is refused");
+    assert!((500..2000).contains(&reply.split(' ').count()), "{reply:.100}");
+}
+
 #[test]
 fn a_mass_expiry_is_logged_in_small_steps_and_delays_only_counts_and_ranks() {
     let mut leader = Leader::new();
