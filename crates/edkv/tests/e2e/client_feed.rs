@@ -5,7 +5,10 @@
 mod dispatch;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{Read, Write, copy};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -13,10 +16,10 @@ use anyhow::{Context, Result, bail};
 use edkv_client::{
     Change, Client, Edit, Error, Event, FeedId, FeedPosition, Put, ReadCommands, Reply, ShardCopy, Value, WriteCommands,
 };
-use edkv_lab::{Cluster, Options};
+use edkv_lab::{Cluster, Connection, Options};
 
 use crate::client::connect;
-use crate::support::{address, losing, small, start, wait_until};
+use crate::support::{Router, address, losing, ok, single, small, start, wait_until};
 
 /// Keys with one tag may be renamed and copied to each other.
 const TAGS: u32 = 4;
@@ -187,7 +190,7 @@ async fn assert_equals_shard(client: &Client, shard: u32, copy: &ShardCopy) -> R
 #[tokio::test]
 async fn through_a_crash_and_a_pause_every_snapshot_is_exact_and_every_change_comes_once() -> Result<()> {
     let cluster = start(with_feed(losing()))?;
-    let (client, is_over) = (connect(&cluster).await?, std::sync::Arc::new(AtomicBool::new(false)));
+    let (client, is_over) = (connect(&cluster).await?, Arc::new(AtomicBool::new(false)));
     let (beginning, losses, done) = (client.feed_end().await?, client.scope(), is_over.clone());
     losses.mark_all().await?;
     let faults = thread::spawn(move || {
@@ -257,4 +260,46 @@ async fn a_reader_that_has_fallen_behind_begins_again_with_every_key_of_any_size
     client.del("set").await?;
     assert!(matches!(feed.next().await?, Event::Changes { changes, .. } if changes[0].edit == Edit::Del));
     Ok(())
+}
+
+/// Returns an address that leads to `node`. Before it passes on any request, it has `renamer` give the key `{k}0` its
+/// next name.
+fn renaming_in_each_round_trip(node: SocketAddr, renamer: Connection) -> Result<String> {
+    let (listener, renamer) = (TcpListener::bind("127.0.0.1:0")?, Arc::new(Mutex::new((renamer, 0))));
+    let address = listener.local_addr()?.to_string();
+    let pass_on = move |mut caller: TcpStream| -> Result<()> {
+        let (mut node, mut requests) = (TcpStream::connect(node)?, [0; 4096]);
+        let mut replies = (node.try_clone()?, caller.try_clone()?);
+        thread::spawn(move || copy(&mut replies.0, &mut replies.1));
+        while let length @ 1.. = caller.read(&mut requests)? {
+            let (renamer, number) = &mut *renamer.lock().unwrap();
+            *number += 1;
+            renamer.call(&["RENAME", &format!("{{k}}{}", *number - 1), &format!("{{k}}{number}")])?;
+            node.write_all(&requests[..length])?;
+        }
+        Ok(())
+    };
+    thread::spawn(move || {
+        for (caller, pass_on) in listener.incoming().flatten().zip(std::iter::repeat(pass_on)) {
+            thread::spawn(move || pass_on(caller));
+        }
+    });
+    Ok(address)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the snapshot never ends")]
+async fn a_snapshot_ends_although_one_key_is_renamed_in_every_round_trip() {
+    let cluster = start(Options { shards: 1, ..with_feed(single()) }).unwrap();
+    let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
+    wait_until("the feed to be on", || Ok(!matches!(router.call(&["ED.FEED", "k"])?, Reply::Error(_)))).unwrap();
+    assert_eq!(router.call(&["SET", "{k}0", "restless"]).unwrap(), ok());
+    let way = renaming_in_each_round_trip(node.addresses().client, node.connect().unwrap()).unwrap();
+    let (dial, patience) = (Arc::new(move |_: &str| way.clone()), edkv_lab::PATIENCE);
+    let options = edkv_client::Options { dial, timeout: patience, reply_timeout: patience, ..Default::default() };
+    let client = Client::connect_with([address(&cluster, "a0")], options).await.unwrap();
+
+    let snapshot = tokio::time::timeout(Duration::from_secs(5), client.feed(FeedPosition::default()).next()).await;
+    let event = snapshot.expect("known issue: the snapshot never ends").unwrap();
+    assert!(matches!(event, Event::Snapshot { keys, .. } if keys.records.len() == 1));
 }

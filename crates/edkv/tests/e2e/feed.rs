@@ -4,9 +4,9 @@ use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::{AdminOp, Feed};
 use edkv_lab::{Cluster, Connection, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
-use edkv_wire::{ErrorReply, FeedId};
+use edkv_wire::{ErrorReply, FeedId, key_for_shard};
 
-use crate::support::{Records, Router, bulk, is_refusal, losing, ok, single, small, start, wait_until};
+use crate::support::{Records, Router, bulk, holds_within, is_refusal, losing, ok, single, small, start, wait_until};
 
 /// One shard with the feed on.
 fn with_feed(keep: u64, options: Options) -> Options {
@@ -291,4 +291,45 @@ fn a_feed_that_is_set_far_too_large_leaves_memory_for_keys() -> Result<()> {
     router.save(&Records::small(1000..2000))?;
     assert_eq!(consumer.catch_up(&cluster)?.len(), 1000);
     Ok(())
+}
+
+/// Puts `value` in `shard`, and deletes it again, so that only the feed holds it. Returns whether the put was taken.
+fn put_and_delete(cluster: &Cluster, shard: u32, value: &str) -> Result<bool> {
+    let (mut router, key) = (Router::new(cluster), key_for_shard(shard, cluster.file().shards));
+    wait_until("the feed to be on", || Ok(!matches!(router.call(&["ED.FEED", &key])?, Reply::Error(_))))?;
+    let is_taken = router.call(&["SET", &key, value])? == ok();
+    router.call(&["DEL", &key])?;
+    router.call(&["ED.SYNC", &key]).map(|_| is_taken)
+}
+
+/// The feeds do shrink once no byte is free, so the test stops short of that. Under a much smaller `max_memory`,
+/// fragmentation could take the last bytes.
+#[test]
+#[should_panic(expected = "known issue: feeds keep a node with no keys at OOM")]
+fn a_node_with_no_keys_takes_a_large_put_whatever_its_feeds_hold() {
+    let cluster = start(Options { max_memory: Some(384 << 20), shards: 80, ..with_feed(64 << 10, single()) }).unwrap();
+    let (large, small) = ("x".repeat(4_000_000), "x".repeat(1_000_000));
+    for shard in 1..80 {
+        let status = wait_for("a status", || cluster.node("a0").status()).unwrap();
+        let value = match status.memory.max_key_bytes.saturating_sub(status.memory_bytes) {
+            ..3_500_000 => break,
+            3_500_000..10_000_000 => &small,
+            _ => &large,
+        };
+        assert!(put_and_delete(&cluster, shard, value).unwrap());
+    }
+    let is_taken = holds_within(3, || put_and_delete(&cluster, 0, &large));
+    assert!(is_taken, "known issue: feeds keep a node with no keys at OOM");
+}
+
+#[test]
+#[should_panic(expected = "known issue: feeds keep a node with no keys at DISKFULL")]
+fn a_node_with_no_keys_takes_puts_although_its_feeds_are_set_larger_than_its_disk() {
+    let cluster = start(Options { shards: 4, ..with_feed(32 << 20, single()) }).unwrap();
+    cluster.node("a0").set_disk_size(64 << 20, 0).unwrap();
+    let value = "x".repeat(256 << 10);
+    for shard in (0..4).cycle().take(512) {
+        let is_taken = holds_within(10, || put_and_delete(&cluster, shard, &value));
+        assert!(is_taken, "known issue: feeds keep a node with no keys at DISKFULL");
+    }
 }

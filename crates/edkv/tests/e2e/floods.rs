@@ -1,15 +1,16 @@
 //! While clients write as fast as the cluster takes their writes, followers catch up and leaders can be transferred.
 
+use std::process::Output;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use edkv_lab::{Cluster, Flushes, LinkLimit, Options};
+use edkv_lab::{Cluster, Flushes, LinkLimit, Options, Threads};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard};
 
-use crate::support::{EDKV, Process, Records, Router, ok, start, wait_until};
+use crate::support::{EDKV, Process, Records, Router, losing, ok, start, wait_until};
 
 const CONNECTIONS_FOR_EACH_SHARD: u32 = 2;
 /// The size of the requests that a connection sends before it reads the replies.
@@ -184,4 +185,28 @@ fn shards_go_to_a_new_home_while_a_flood_fills_every_link() -> Result<()> {
         })
     })?;
     Router::new(&cluster).sync_from(&marks)
+}
+
+/// Runs `edkv home` while a put that takes 16 s to cross a link is on its way. With one thread, the meta group's entries
+/// share each connection with the shard's.
+fn change_home_behind_a_put() -> Result<Output> {
+    let cluster = start(Options { shards: 1, threads: Threads::Each(1), ..losing() })?;
+    let limit = LinkLimit { bytes_per_second: Some(256 << 10), ..LinkLimit::default() };
+    for (from, to) in [("a", "b"), ("b", "a"), ("a", "c"), ("c", "a"), ("b", "c"), ("c", "b")] {
+        cluster.change_network(|network| network.limit(from, to, limit));
+    }
+    assert_eq!(Router::new(&cluster).call(&["SET", "map", &"x".repeat(4 << 20)])?, ok());
+    // The round that logs an entry also sends it.
+    wait_until("the put to be on its way", || Ok(cluster.node("a0").status()?.log_bytes > 4 << 20))?;
+    Ok(cluster.tool(&["home", "b", "--shards", "0", "--no-wait"])?.output()?)
+}
+
+/// On a busy machine a connection may time out, which empties its queue. So the test tries several times.
+#[test]
+#[should_panic(expected = "known issue: the operation waits behind the puts")]
+fn an_admin_operation_is_confirmed_while_puts_are_queued_on_every_link() {
+    for _ in 0..5 {
+        let output = change_home_behind_a_put().unwrap();
+        assert!(output.status.success(), "known issue: the operation waits behind the puts: {output:?}");
+    }
 }

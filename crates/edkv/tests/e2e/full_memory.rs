@@ -14,7 +14,7 @@ use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{ErrorReply, MAX_VALUE_BYTES, key_for_shard};
 
-use crate::support::{EDKV, Router, address, bulk, led_by_a0, ok, single, start, wait_until};
+use crate::support::{EDKV, Router, address, bulk, holds_within, led_by_a0, ok, single, start, wait_until};
 
 const MIB: usize = 1 << 20;
 const MAX_MEMORY: u64 = 256 << 20;
@@ -277,6 +277,33 @@ fn scattered_deletes_and_then_larger_values() -> Result<()> {
     }
     fill(&cluster, MIB)?;
     assert_bounded(&cluster)
+}
+
+/// Fills the node with small keys, and deletes seven of every eight.
+fn leave_scattered_keys(router: &mut Router) -> Result<()> {
+    let (value, keys) = ("x".repeat(300), |batch: usize| (0..1000).map(move |key| format!("{{{batch}}}{key}")));
+    let mut call = |name: &str, words: Vec<String>| {
+        is_taken(router.call(&[name].into_iter().chain(words.iter().map(String::as_str)).collect::<Vec<_>>())?)
+    };
+    let mut batches = 0;
+    while call("MSET", keys(batches).flat_map(|key| [key, value.clone()]).collect())? {
+        batches += 1;
+    }
+    let doomed = |batch| keys(batch).enumerate().filter(|(number, _)| number % 8 > 0).map(|(_, key)| key).collect();
+    (0..batches).try_for_each(|batch| call("DEL", doomed(batch)).map(drop))
+}
+
+#[test]
+#[should_panic(expected = "known issue: fragmentation takes the keys' share")]
+fn what_scattered_deletes_have_freed_can_hold_larger_values() {
+    let cluster = start(limited(6, single())).unwrap();
+    let (mut router, value) = (Router::new(&cluster), "x".repeat(MIB));
+    leave_scattered_keys(&mut router).unwrap();
+    // The keys' share is 144 MiB, and the deletes have freed 126 of those.
+    for number in 0..110 {
+        let fits = holds_within(5, || is_taken(router.call(&["SET", &number.to_string(), &value])?));
+        assert!(fits, "known issue: fragmentation takes the keys' share, after {number} MiB");
+    }
 }
 
 #[test]

@@ -34,6 +34,7 @@ mod init;
 mod keyspace;
 mod libraries;
 mod library_defaults;
+mod links;
 mod marker;
 mod memory;
 mod monitoring;

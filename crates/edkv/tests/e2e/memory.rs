@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_lab::{Cluster, Connection, Flushes, Options, PATIENCE};
+use edkv_cluster::AdminOp;
+use edkv_lab::{Cluster, Connection, Flushes, Options, PATIENCE, wait_for};
 use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::{ErrorReply, MAX_VALUE_BYTES, key_for_shard};
 
-use crate::support::{EDKV, Records, Router, address, bulk, led_by_a0, ok, single, start, wait_until};
+use crate::support::{EDKV, Records, Router, address, bulk, holds_within, led_by_a0, ok, single, start, wait_until};
 
 const MIB: usize = 1 << 20;
 /// With this `max_memory`, the keys may take 36 MiB and the process 104.
@@ -225,6 +226,64 @@ fn the_waits_of_a_connection_end_with_it() -> Result<()> {
     let grown = memory()?.heap_bytes.saturating_sub(before);
     assert!(grown < 8 << 20, "{grown} bytes are left of connections that have ended");
     node.set_flushes(Flushes::Normal)
+}
+
+/// The part of the heap that is charged to no connection.
+fn uncharged_bytes(cluster: &Cluster) -> Result<u64> {
+    let memory = wait_for("a status", || cluster.node("a0").status())?.memory;
+    Ok(memory.heap_bytes.saturating_sub(memory.client_bytes))
+}
+
+/// Makes 16,000 syncs of `key` wait together, reads their replies, and hangs up.
+fn sync_in_a_crowd(cluster: &Cluster, key: &str) -> Result<()> {
+    let (node, crowd) = (cluster.node("a0"), 16_000);
+    let is_waiting = || node.status().is_ok_and(|status| status.memory.client_bytes > 6 << 20);
+    wait_until("the last crowd to go", || Ok(node.status()?.memory.client_bytes < 1 << 20))?;
+    let mut client = node.connect()?;
+    node.set_flushes(Flushes::Hung)?;
+    ensure!(client.call(&["SET", key, "v"])? == ok(), "the put was refused");
+    client.send_raw(&requests(crowd, &["ED.SYNC", key, "TIMEOUT", "3600000"]))?;
+    wait_until("the syncs to wait", || Ok(is_waiting()))?;
+    node.set_flushes(Flushes::Normal)?;
+    (0..crowd).try_for_each(|_| client.receive().map(drop))
+}
+
+#[test]
+#[should_panic(expected = "known issue: finished syncs keep memory")]
+fn syncs_that_have_been_answered_keep_no_memory() {
+    let cluster = start(Options { max_memory: LIMIT, shards: 16, ..single() }).unwrap();
+    let before = uncharged_bytes(&cluster).unwrap();
+    (0..16).for_each(|shard| sync_in_a_crowd(&cluster, &key_for_shard(shard, 16)).unwrap());
+    let grown = || Ok(uncharged_bytes(&cluster)?.saturating_sub(before));
+    let is_freed = holds_within(5, || grown().map(|bytes| bytes < 8 << 20));
+    assert!(is_freed, "known issue: finished syncs keep memory: {:?} bytes", grown());
+}
+
+/// Thousands of such clients take a node past `max_memory`.
+#[test]
+#[should_panic(expected = "known issue: unread TLS replies are not charged")]
+fn a_tls_client_that_does_not_read_is_charged_for_all_that_it_holds() {
+    const CLIENTS: u64 = 200;
+    let cluster = start(Options { max_memory: Some(1 << 30), secure: true, ..single() }).unwrap();
+    assert_eq!(Router::new(&cluster).call(&["SET", "k", &"x".repeat(8000)]).unwrap(), ok());
+    let before = uncharged_bytes(&cluster).unwrap();
+    let mut clients: Vec<_> = (0..CLIENTS).map(|_| cluster.node("a0").connect().unwrap()).collect();
+    clients.iter_mut().for_each(|client| client.send_raw(&requests(125, &["GET", "k"])).unwrap());
+    let each = || Ok(uncharged_bytes(&cluster)?.saturating_sub(before) / CLIENTS);
+    let is_uncharged = holds_within(60, || each().map(|bytes| bytes > 64 << 10));
+    assert!(!is_uncharged, "known issue: unread TLS replies are not charged: {:?} bytes each", each());
+}
+
+#[test]
+#[should_panic(expected = "known issue: the status says nothing of a full node")]
+fn the_status_names_a_node_whose_keys_are_far_beyond_max_memory() {
+    let cluster = start(single()).unwrap();
+    let mut router = Router::new(&cluster);
+    router.save(&Records { numbers: 0..1024, ..Records::large(0) }).unwrap();
+    cluster.admin(&AdminOp::Set { name: "max_memory".into(), value: "32MiB".into() }).unwrap();
+    wait_until("the node to be full", || Ok(is_oom(&router.call(&["APPEND", "more", "x"])?))).unwrap();
+    let is_named = || Ok(String::from_utf8(cluster.tool(&["status"])?.output()?.stdout)?.contains("max_memory"));
+    assert!(holds_within(5, is_named), "known issue: the status says nothing of a full node");
 }
 
 #[test]

@@ -4,13 +4,14 @@ use std::fs::File;
 use std::thread;
 
 use anyhow::Result;
-use edkv_lab::{Congestion, Node, Options, Slowness};
+use edkv_lab::{Congestion, Node, Options, Slowness, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{
-    Process, Records, Router, bulk, is_lost, is_refusal, led_by_a0, ok, receipt, serve, single, small, start,
+    Process, Records, Router, bulk, holds_within, is_lost, is_refusal, led_by_a0, ok, receipt, serve, single, small,
+    start,
 };
 
 #[test]
@@ -28,6 +29,22 @@ fn synced_data_survives_the_death_and_then_the_reboot_of_every_node() -> Result<
         router.check(&Records::small(0..count))?;
     }
     Ok(())
+}
+
+/// The two cannot tell that neither has an old copy of its disk, so they wait for the third.
+#[test]
+#[should_panic(expected = "known issue: a rebooted majority waits for every replica")]
+fn a_majority_serves_after_a_power_cut_from_which_one_node_does_not_return() {
+    let cluster = start(Options { shards: 1, ..small() }).unwrap();
+    Router::new(&cluster).save(&Records::small(0..10)).unwrap();
+    cluster.kill_all();
+    for node in &cluster.nodes()[..2] {
+        node.delete_marker().and_then(|()| node.start()).unwrap();
+        wait_for("the node to answer", || node.status()).unwrap();
+    }
+    let is_served = holds_within(10, || Ok(cluster.leader(0).is_some()));
+    assert!(is_served, "known issue: a rebooted majority waits for every replica");
+    Router::new(&cluster).check(&Records::small(0..10)).unwrap();
 }
 
 #[test]

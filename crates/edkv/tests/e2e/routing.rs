@@ -1,13 +1,15 @@
 //! A client can start at any node, and find any shard's leader.
 
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_lab::{Cluster, Node, Options, State, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, SLOTS, key_for_shard, slot};
 
-use crate::support::{is_refusal, led_by_a0, small, start, wait_until};
+use crate::support::{Router, holds_within, is_refusal, led_by_a0, small, start, wait_until};
 
 /// Fails unless every running node names the true leader of every shard, in `ED.SHARDS` and in `MOVED`.
 fn check_all_name_the_leaders(cluster: &Cluster) -> Result<()> {
@@ -148,6 +150,29 @@ fn cluster_info_counts_the_slots_that_serve_even_on_a_node_that_holds_none_of_th
     cluster.replicas(0).for_each(Node::resume);
     cluster.replicas(1).filter(|node| node.zone() != "a").try_for_each(Node::start)?;
     all_say("ok", 0)
+}
+
+/// Of these nine nodes, `c2` gossips only to `a0` and `c1`, which share no shard. A pause closes no connection.
+#[test]
+#[should_panic(expected = "known issue: two paused nodes mute a third")]
+fn cluster_info_is_ok_while_both_neighbours_of_a_leader_are_paused() {
+    let leader_zones = vec!["c".to_owned()];
+    let options = Options { shards: 9, nodes_per_zone: 3, leader_zones, threads: Threads::Each(1), ..small() };
+    let cluster = start(options).unwrap();
+    let is_ok = || {
+        let info = cluster.node("b1").connect()?.call(&["CLUSTER", "INFO"])?;
+        Ok(info.as_str().context("it is no text")?.contains("cluster_state:ok"))
+    };
+    let pause = |node| {
+        cluster.node(node).pause();
+        Router::new(&cluster).mark_all().unwrap();
+        // A shard counts as failed after 3.5 s without news of it.
+        thread::sleep(Duration::from_secs(5));
+    };
+    pause("c1");
+    wait_until("one pause to do no harm", is_ok).unwrap();
+    pause("a0");
+    assert!(!holds_within(30, || Ok(!is_ok()?)), "known issue: two paused nodes mute a third");
 }
 
 #[test]

@@ -11,7 +11,9 @@ use edkv_cluster::{ClusterFile, NodeEntry, Timing};
 use edkv_lab::{Cluster, Flushes, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
-use crate::support::{EDKV, Records, Router, address, complaint, is_refusal, receipt, small, start, wait_until};
+use crate::support::{
+    EDKV, Records, Router, address, complaint, holds_within, is_refusal, receipt, small, start, wait_until,
+};
 
 /// Runs `edkv LINE` through the node at `address`.
 fn edkv(address: &str, line: &str) -> Result<Output> {
@@ -222,6 +224,27 @@ fn a_copy_of_a_running_node_does_not_start_at_other_addresses() -> Result<()> {
     }
     assert_eq!(cluster.current_placement()?.version, 0);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: two machines take one node's address in turn")]
+fn the_placement_comes_to_rest_when_a_node_returns_beside_its_copy() {
+    let cluster = start(Options { spares_per_zone: 1, ..small() }).unwrap();
+    let (original, spare, file) = (cluster.node("c0"), cluster.node("c1"), cluster.dir().join("staging.toml"));
+    let there = at_addresses_of(spare, original);
+    let nodes = vec![cluster.node("a0").entry(), cluster.node("b0").entry(), there.clone()];
+    fs::write(&file, ClusterFile { nodes, ..cluster.file().clone() }.to_toml()).unwrap();
+    let mut copy = Command::new(EDKV);
+    copy.args(["serve", "--threads", "1", "--node", "c0", "--cluster"]).arg(file);
+    copy.arg("--data").arg(spare.data_dir()).arg("--runtime-dir").arg(spare.runtime_dir());
+    original.pause();
+    spare.start_stand_in(&mut copy).unwrap();
+    let placement = || cluster.node("a0").placement();
+    wait_until("the copy to take the address", || Ok(placement()?.nodes.iter().any(|it| it.entry() == there))).unwrap();
+
+    original.resume();
+    let is_restless = holds_within(60, || Ok(placement()?.version > 8));
+    assert!(!is_restless, "known issue: two machines take one node's address in turn");
 }
 
 #[test]

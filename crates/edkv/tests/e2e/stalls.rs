@@ -19,6 +19,8 @@ use nix::unistd::Pid;
 use crate::support::{Router, bulk, is_lost, led_by_a0, receipt, small, start, wait_until};
 
 const KEY: &str = "trip";
+/// What the kernel reports as the system call of a thread that is in none.
+const NO_CALL: i64 = -1;
 
 /// A thread that is stopped until this value is dropped.
 struct Held(Pid);
@@ -144,6 +146,36 @@ fn a_leader_whose_workers_stay_stalled_is_replaced_after_ten_leases() -> Result<
     assert!(is_lost(&router.call(&["ED.SYNC", KEY, &put])?));
     assert_eq!(router.call(&["GET", KEY])?, bulk("old"));
     Ok(())
+}
+
+/// Stops a client thread of `a0` for three leases, while that thread runs heavy reads. Returns whether the shard kept
+/// its epoch.
+fn keeps_its_epoch_through_a_starved_read(cluster: &Cluster) -> Result<bool> {
+    let (leader, mut router) = (cluster.node("a0"), Router::new(cluster));
+    router.call(&["HSET", "hash", &"a".repeat(60_000), "1"])?;
+    let mut epoch = || anyhow::Ok(receipt(&router.call(&["ED.MARK", "hash"])?)?.parse::<Receipt>()?.epoch);
+    let (before, scan) = (epoch()?, format!("HSCAN hash 0 MATCH *{}b\r\n", "a".repeat(50)));
+    let mut reader = leader.connect()?;
+    let held = wait_for("a client thread to be at work", || {
+        reader.send_raw(scan.as_bytes())?;
+        thread::sleep(Duration::from_millis(1));
+        let mut stopped = threads_named("client-", leader)?.into_iter().flat_map(Held::anywhere);
+        stopped.find(|held| held.is_in(NO_CALL).unwrap_or(false)).context("each is in a system call")
+    })?;
+    thread::sleep(leases(3));
+    drop((held, reader));
+    Ok(epoch()? == before)
+}
+
+/// A thread is not always stopped with the shard's lock in its hands, so the test tries many times.
+#[test]
+#[should_panic(expected = "known issue: a starved read causes an election")]
+fn a_leader_keeps_the_lead_while_a_heavy_read_waits_for_a_core() {
+    let cluster = with_two_workers().unwrap();
+    for _ in 0..20 {
+        let is_kept = keeps_its_epoch_through_a_starved_read(&cluster).unwrap();
+        assert!(is_kept, "known issue: a starved read causes an election");
+    }
 }
 
 /// The follower holds every entry in memory, but the shard would stop if another node were restarted.

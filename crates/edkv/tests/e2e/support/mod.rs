@@ -4,7 +4,8 @@ mod process;
 mod replies;
 mod router;
 
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use edkv_cluster::{Timing, Window};
@@ -55,6 +56,19 @@ pub(crate) fn losing() -> Options {
     let timing = Timing { lease: Duration::from_secs(4), ..small().timing };
     let window = Window { age: Duration::from_secs(600), ..Window::default() };
     Options { timing, window, ..led_by_a0() }
+}
+
+/// Whether `condition` comes to hold within so many seconds. An error counts as false. This is for the tests of known
+/// issues, where [`wait_until`] would always use up its patience.
+pub(crate) fn holds_within(seconds: u64, mut condition: impl FnMut() -> Result<bool>) -> bool {
+    let deadline = Instant::now() + Duration::from_secs(seconds);
+    while !condition().unwrap_or(false) {
+        if Instant::now() > deadline {
+            return false;
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+    true
 }
 
 /// The client address of a node.
