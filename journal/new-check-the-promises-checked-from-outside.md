@@ -1,0 +1,54 @@
+# The promises, checked from outside
+
+2027-01-05
+
+The project's own tests were written with the code, and share its blind spots. This check was written from the documents alone, without reading
+the source or `edkv torture`. It is not in this repository. Its list of promises was fixed at `89a44e3`: a later document may promise more, and never less.
+
+## How it works
+
+Each scenario starts three or five real nodes, 4 to 8 ms apart, and breaks them while clients send tens of thousands of commands a second. The clients record every
+command and reply, with its times. The load then stops, and the lead is moved to each zone in turn, so that everything is read back from every replica.
+
+A judge reads only that record. It works out each loss from the reads, and then holds the receipts, fates, syncs and the feed against what it found. It has 34 rules:
+
+| About | The rules |
+|---|---|
+| The five promises | What was synced survives. Losses form a suffix, within one window, and are settled at once. A lost put never returns, and fails a sync. Gets reflect one history. Nothing is confirmed without a majority. A bad disk catches up before it answers. |
+| Other answers | `DURABLE`, fates, refusals, `MULTI`, `IFEQ` and `WATCH`, expiry, scans, `MOVED`, errors, other histories' receipts, writes that take effect once, and equal replicas. Planned work and a slow disk lose nothing. |
+| The feed | Only durable changes, each once and in order, which keep an exact copy. |
+| Service | Durable writes resume within 5 s while a minority is down, and within 10 s while it is sick. The cluster heals within 30 s. No node exits by itself. Every request is answered. |
+| Operations | SIGTERM ends a node with 0, admin operations finish, and a backup is of one durable moment. |
+
+A run has 30 scenarios. A seed fixes their faults and requests, but not their timing, so one good run clears nothing.
+
+| Faults | Scenarios |
+|---|---|
+| Processes | Kills, with and without the watchdog. Pauses. Rolling restarts. Every node killed at once. A leader that returns with a divergent tail. |
+| Disks | Empty, old and damaged disks, also beside a stale majority. One wipe after another. A power cut. Slow and hung flushes. |
+| Links | Whole, one-way and partial partitions. A full window without a majority. Narrow links, and links that drop large packets. |
+| Planned work | Handovers on slow disks, moves and backups. |
+| Load and time | Floods, values of a megabyte, and wall clocks that jump. |
+| Mixtures | A minority that is down or sick in different ways. Random faults on any number of nodes, also during moves and changes of the lease. |
+| Aimed at known bugs | A leader dies during slow snapshots. A lease is shortened, and its granters are wiped. The home changes on slow disks. An old disk meets former members. 1,200 connections write to a stuttering leader. |
+
+**It does not check** speed, the clients in this repository, passwords and TLS, memory limits, upgrades, imports, `edkv recover`, searches, `ED.RESUME`,
+a cluster without its meta group, or clocks that drift or stop. Of fifteen [seeded bugs](../testing/mutants) it caught ten, and missed five narrow races in handovers, syncs, snapshots
+and death notices. Those are the simulator's to find.
+
+## `89a44e3`, with seed 7105
+
+A release build ran on four cores of a busy machine, for 15 minutes. No client stalled for over 0.04 s. The clients made 12,782,792 calls, and 113,868 writes were lost.
+**Five scenarios of the 30 broke a promise.** Between them they broke 11 rules. The other 23 were kept, and each of those was put to the test.
+
+| Scenario | What the clients saw |
+|---|---|
+| An old disk meets former members | **Synced and `DURABLE` writes were lost:** 66,889 writes, from a span of 15.7 s. One receipt was first durable and then `LOST`. The cluster did not heal in 30 s. |
+| A lease is shortened, and its granters are wiped | **Two leaders served.** The old one showed a put that the new one lacked, and 71 calls contradicted one history. |
+| A leader dies during slow snapshots | With three sound replicas of five, a shard confirmed no durable write for as long as it was watched, 13 s. |
+| 1,200 connections write to a stuttering leader | Connections stayed open, and were never answered again. |
+| Random faults during moves | Two nodes started while their disks refused writes, and exited with "No space left on device". One stayed down, and 34 of 64 shards with it. |
+
+All five causes were known. The last scenario fails only with seeds that start a node on a full disk.
+
+The change of home on slow disks had failed with every earlier seed. It passed here, with an outage of 6 s against the bound of 10 s, although the build has the same bug.
