@@ -109,6 +109,18 @@ impl Cluster {
         {
             self.established.prefer.insert(0, node.clone());
         }
+        // Once the faults are over, only voters that a recovered placement lacks can stay silent.
+        if let Problem::MayHaveMoved(_, nodes) = problem
+            && let Some(placement) = self.placement().filter(|_| self.is_healed)
+        {
+            let unlisted: Vec<_> = nodes.iter().filter(|node| placement.node_named(node).is_none()).cloned().collect();
+            for id in 0..self.machines.len() {
+                if !unlisted.is_empty() && placement.node_named(&self.machines[id].name).is_none() {
+                    self.kill(id).has_left = true;
+                }
+            }
+            self.established.ruled_out.extend(unlisted);
+        }
     }
 
     /// The status of each running replica of `group`, with its node's id.
