@@ -125,6 +125,7 @@ fn simulate(from: u64) -> Result<()> {
         ("sorted-sets", 10_000),
         ("feed", 10_000),
         ("cluster", 5_000),
+        ("rewind", 5_000),
     ]
     .iter()
     .try_for_each(|(target, seeds)| {

@@ -56,6 +56,8 @@ pub enum Target {
     Feed,
     /// A cluster of nodes, with the meta group, the planner, gossip, and an operator who changes the cluster.
     Cluster,
+    /// Like `cluster`, with moves back and forth, and power cuts after which an old disk and its voters start first.
+    Rewind,
 }
 
 /// The result of one seed.
@@ -86,6 +88,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         }
         Target::Feed => World::<Node>::new(seed, trace, |it| it.with_feed(seed)).run(),
         Target::Cluster => cluster::run(seed, trace),
+        Target::Rewind => cluster::run_rewinds(seed, trace),
     };
     Report { target, seed, violations, stats }
 }

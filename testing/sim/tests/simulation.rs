@@ -8,13 +8,14 @@ use std::process::Command;
 
 use edkv_sim::{Count, Stats, Target, Until, run, sweep};
 
-const TARGETS: [(Target, u64); 6] = [
+const TARGETS: [(Target, u64); 7] = [
     (Target::Raft, 5_000),
     (Target::Node, 1_000),
     (Target::Recovery, 1_000),
     (Target::SortedSets, 1_000),
     (Target::Feed, 1_000),
     (Target::Cluster, 200),
+    (Target::Rewind, 100),
 ];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -56,6 +57,7 @@ fn must_reach(target: Target, count: Count) -> bool {
         Target::Node => !is_of_cluster && !is_of_recovery,
         Target::Recovery => is_of_recovery || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
         Target::SortedSets => matches!(count, LateExpiries | Moves) || must_reach(Target::Recovery, count),
+        Target::Rewind => matches!(count, Moves | Syncs | OldDisks | Recoveries),
         Target::Cluster => {
             is_of_cluster
                 || is_of_recovery

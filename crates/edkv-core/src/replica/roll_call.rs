@@ -8,6 +8,9 @@
 //! nobody to refuse it, or only a voter that missed the rest. So an unverified replica with such a membership is in the
 //! same position, unless its own process began the history.
 //!
+//! So is an unverified replica that its target does not list. An old disk may have brought it back, and its node is
+//! ready without it, so another disk may be lost next.
+//!
 //! Such a replica asks every other node in its target how far that node has committed. Until all have answered, the
 //! replica counts in no quorum. Afterwards it refuses any log that ends before the furthest answer. Nothing is stored,
 //! so the rule also holds on a node whose disk was replaced after the deletion. Being filled and verified by a leader
@@ -55,6 +58,7 @@ impl Shard {
     fn needs_roll_call(&self) -> bool {
         match self.replica.disk_state().status {
             Status::Verified(_) => false,
+            _ if self.is_unwanted() => true,
             status if status.has_lost_data() && self.is_coming_or_going() => true,
             _ => {
                 self.lacks_zones(self.replica.membership())

@@ -92,7 +92,7 @@ fn a_disk_from_the_start_of_a_recovery_does_not_elect_itself() {
 
     group.cut_off.insert(0);
     group.start(0, Some(&log_with(HistoryId(0), &[0, 1, 2], &copy)));
-    group.wait();
+    (0..5).for_each(|_| group.wait());
     assert_eq!(group.shards[0].replica().leading(), None);
     group.cut_off.clear();
     (0..5).for_each(|_| group.wait());
@@ -126,4 +126,17 @@ fn a_recovery_goes_on_after_its_source_has_rebooted() {
     group.wait();
     group.reconnect(&[]);
     assert_eq!(group.serving(), [0]);
+}
+
+/// Node 1's old disk brings back a replica that had been deleted. Its node has the latest placement, and so is ready.
+#[test]
+fn a_replica_that_an_old_disk_brought_back_elects_nobody_with_the_next_old_disk() {
+    let mut group = Group::new();
+    group.move_away_from_two_nodes();
+    group.cut_off = [3, 4].into();
+    for node in [1, 0] {
+        group.start(node, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    }
+    (0..5).for_each(|_| group.wait());
+    assert!(group.shards[..3].iter().all(|shard| shard.replica().term() <= Term(1)));
 }

@@ -37,7 +37,8 @@ pub enum Rule {
     Deletion,
     /// All nodes agree on each version of the placement, and a group's replicas are in different zones.
     Placement,
-    /// A group of three or five replicas never serves with voters in fewer zones, or with a quorum in one zone.
+    /// A group of three or five replicas never serves with voters in fewer zones, with two extra voters, or with a
+    /// quorum in one zone.
     Zones,
     /// Once a recovered or restored history has served, no other history serves, and no receipt of another history is
     /// confirmed.

@@ -311,7 +311,9 @@ impl Cluster {
                 let zone_of = |id: NodeId| placement.node(id.0).map(|node| &node.zone).ok_or(id);
                 let zones: Vec<_> = shard.replica().membership().voters().map(|voter| zone_of(voter.id)).collect();
                 let has_quorum = |zone| 2 * zones.iter().filter(|&other| other == zone).count() > zones.len();
-                if zones.iter().any(has_quorum) || BTreeSet::from_iter(&zones).len() < self.file.replicas {
+                let is_spread =
+                    BTreeSet::from_iter(&zones).len() >= self.file.replicas && zones.len() <= self.file.replicas + 1;
+                if zones.iter().any(has_quorum) || !is_spread {
                     crowded = Some(format!("group {group} serves with voters in {zones:?}"));
                 }
             }

@@ -215,7 +215,7 @@ impl Cluster {
         self.swap_disk(id, MemDisk::new(), Loss::Evident);
     }
 
-    fn swap_disk(&mut self, id: MachineId, data: MemDisk, loss: Loss) {
+    pub(super) fn swap_disk(&mut self, id: MachineId, data: MemDisk, loss: Loss) {
         let machine = self.kill(id);
         (machine.disks.data, machine.unmounted, machine.has_left) = (data, None, false);
         // A freshness marker of the previous disk would report a loss again, however much later the marker was found.
@@ -281,7 +281,7 @@ impl Cluster {
         }
     }
 
-    fn is_any_disk_missing(&self) -> bool {
+    pub(super) fn is_any_disk_missing(&self) -> bool {
         self.machines.iter().any(|machine| machine.loss.is_some() || machine.unmounted.is_some())
     }
 
@@ -293,7 +293,7 @@ impl Cluster {
         self.machines[id].loss = self.machines[id].loss.max(Some(loss));
     }
 
-    fn note_whole_machines(&mut self) {
+    pub(super) fn note_whole_machines(&mut self) {
         let Some(latest) = self.placement().filter(|_| self.runs.iter().all(|run| !run.is_changing_things())) else {
             return;
         };

@@ -7,7 +7,7 @@
 //!
 //! `operator` submits admin operations and starts the `commands`, and `faults` injects faults. `clients` write and
 //! read, `audit` knows what the clients must find, and `healing` waits for the cluster to converge. In half of the
-//! seeds automatic repair is on, and `repair` then runs a trial of it.
+//! seeds automatic repair is on, and `repair` then runs a trial of it. `rewind` is another way to play the same cluster.
 
 mod audit;
 mod clients;
@@ -19,6 +19,7 @@ mod network;
 mod operator;
 mod process;
 mod repair;
+mod rewind;
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -84,8 +85,16 @@ pub(crate) fn run(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
     if seed % 2 == 1 {
         cluster.enable_repair();
     }
+    judge(cluster, Cluster::play)
+}
+
+pub(crate) fn run_rewinds(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_rewinds)
+}
+
+fn judge(mut cluster: Cluster, play: fn(&mut Cluster)) -> (Vec<Violation>, Stats) {
     cluster.stats.count(Count::Seeds);
-    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| cluster.play())) {
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| play(&mut cluster))) {
         cluster.violations.report_panic(&*panic);
     }
     (cluster.violations.0, cluster.stats)
