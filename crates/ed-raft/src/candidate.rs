@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::raft_core::RaftCore;
-use crate::{Body, DiskState, Header, NodeId, Release, RequestVote, Time, WriteId};
+use crate::{Body, DiskState, Header, Member, NodeId, Release, RequestVote, Time, WriteId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
@@ -63,8 +63,13 @@ impl Candidate {
 
         // A unanimous vote is safe because any holder of a durable entry could have refused. If half of the disks have
         // lost data, no holder may be left.
-        let statuses = membership.voters().filter_map(|member| vote_of(member.id)).map(|disk_state| disk_state.status);
-        core.election.data_lost = 2 * statuses.filter(|it| it.has_lost_data()).count() >= membership.voters().count();
+        // A replacement whose admission never committed has taken nothing with it.
+        let committed = core.log.committed_meta().membership();
+        let is_replaced = |id, disk_state| committed.member(id).is_some_and(|member| member.has_replaced(disk_state));
+        let is_loss = |voter: &&Member| {
+            vote_of(voter.id).is_some_and(|it| it.status.has_lost_data() || is_replaced(voter.id, it))
+        };
+        core.election.data_lost = 2 * membership.voters().filter(is_loss).count() >= membership.voters().count();
         !core.election.data_lost
     }
 }

@@ -75,6 +75,12 @@ impl Member {
         })
     }
 
+    /// Whether `disk_state` is of a machine that was replaced and has returned. It lacks what its replacement stored.
+    pub(crate) fn has_replaced(&self, disk_state: DiskState) -> bool {
+        let Status::Verified(verified_at) = disk_state.status else { return false };
+        self.admission.is_some_and(|it| it.incarnation != disk_state.incarnation && it.index > verified_at)
+    }
+
     /// The index of the admission of `incarnation`, if that is this member's latest admission.
     pub(crate) fn admitted_at(&self, incarnation: Incarnation) -> Option<Index> {
         self.admission.filter(|admission| admission.incarnation == incarnation).map(|admission| admission.index)

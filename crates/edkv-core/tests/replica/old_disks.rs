@@ -140,3 +140,31 @@ fn a_replica_that_an_old_disk_brought_back_elects_nobody_with_the_next_old_disk(
     (0..5).for_each(|_| group.wait());
     assert!(group.shards[..3].iter().all(|shard| shard.replica().term() <= Term(1)));
 }
+
+/// Nodes 1 and 2 get new machines in turn. Node 0 stores the second admission, and hears no more.
+#[test]
+#[should_panic(expected = "known issue: the synced put is gone")]
+fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit() {
+    let (mut group, mut old) = (Group::new(), Group::new());
+    let mut swap = |group: &mut Group, node: usize| std::mem::swap(&mut group.shards[node], &mut old.shards[node]);
+    swap(&mut group, 1);
+    group.start(1, None);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    (0..2).for_each(|_| group.wait());
+    swap(&mut group, 2);
+    group.start(2, None);
+    while group.shards[0].replica().is_all_committed() {
+        group.tick();
+    }
+    (0..2).for_each(|_| group.turn(0));
+    group.cut_off.insert(0);
+    group.wait();
+    group.set(1, b"trip", b"paid").unwrap();
+    group.wait();
+    assert!(group.shards[1].replica().is_all_committed());
+
+    (1..3).for_each(|node| swap(&mut group, node));
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    assert!(group.shards.iter_mut().all(|it| it.count(group.now) != Ok(0)), "known issue: the synced put is gone");
+}

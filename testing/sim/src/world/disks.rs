@@ -100,8 +100,7 @@ impl<H: Host> World<H> {
     }
 
     /// Replaces a machine, or brings the replaced machine back. Only one replaced machine is kept, and only while the
-    /// membership is unchanged. Two returning machines, or one and a removed member, could form a majority with a
-    /// lagging replica, and no member of that majority could detect that the majority is stale.
+    /// membership is unchanged. Two returning machines may rightly stop the group.
     pub(super) fn replace(&mut self, victim: NodeId) {
         let id = self.replaced.as_ref().map_or(victim, |&(id, _)| id);
         if !self.may_lose_data(id) || self.has_returned_machine() {

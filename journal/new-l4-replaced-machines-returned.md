@@ -1,0 +1,34 @@
+# Two replaced machines returned, and elected a lagging replica
+
+2027-01-05
+
+## How it showed
+
+By reading, and then in a script. Two machines of three are replaced in turn, and a put is synced on the two new ones. Both old machines return with their freshness markers.
+Neither counts as verified, but with the third replica they are every voter, and elect it without the put. The documents said that no protocol could detect this.
+
+## The cause
+
+A unanimous election counted only empty and damaged disks as losses. Yet the candidate could tell: each old machine claims an admission that its membership has replaced.
+
+## The fix
+
+Such a vote counts as a loss, if the candidate knows that the later admission has committed. A returned machine that meets a replica which a move has deleted is stopped by
+[the roll call](../docs/internals/protocol.md#the-roll-call).
+
+## What remains
+
+A candidate that holds the last admission, but never heard that it committed, misses that loss. We first counted uncommitted admissions too. The simulator then stopped
+shards that had only one lost disk (`raft` 4157 and `node` 739, at that commit), where a replacement had come and gone before it was verified. The candidate cannot tell the two apart.
+`two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit` is expected to fail.
+
+An old machine that has rebooted is an old disk, and a majority of those looks like a power cut. A deposed leader that has not yet stepped down admits returning machines
+at once, and so does not count them as losses. We did not try that case. The simulator still returns only one machine at a time, and none after a move.
+
+## The test
+
+The script `data_loss/replaced_machines_that_return_count_as_lost`, which fails without the fix.
+
+## The cost
+
+The shard stops until the new machines are back, or an operator recovers it. No format changed. Nothing was measured.
