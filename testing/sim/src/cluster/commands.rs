@@ -60,6 +60,8 @@ pub(super) struct RunState {
     /// Indexed by the request's position in the round. `Some(None)` if the node is known to be down.
     replies: Vec<Option<Option<Reply>>>,
     is_init: bool,
+    /// Whether the operator refuses whatever the command proposes.
+    declines: bool,
     pub(super) backup: Backup,
     /// The real log ends of the nodes that answered in this round.
     pub(super) seen: Vec<LogEnd>,
@@ -182,6 +184,9 @@ impl Environment for Simulated {
 
     /// The operator always approves, after a delay.
     async fn confirm(&mut self, placement: &Placement, plan: &[Planned]) -> bool {
+        if self.record.borrow().declines {
+            return false;
+        }
         {
             let record = &mut *self.record.borrow_mut();
             (record.plan, record.is_plan_new) = (Some((placement.clone(), plan.to_vec())), true);
@@ -223,6 +228,12 @@ impl Cluster {
                 None => Ending::Cancel(command(Options::default()).cancel().await),
             }
         });
+    }
+
+    /// Starts `edkv recover` only for its first step, which gives every node the latest placement.
+    pub(super) fn start_recover_and_decline(&mut self, placement: Placement) {
+        self.start_recover(placement, Some(Options::default()));
+        self.runs.last().into_iter().for_each(|run| run.record.borrow_mut().declines = true);
     }
 
     fn spawn<F>(&mut self, record: RunState, command: impl FnOnce(Simulated) -> F)

@@ -3,6 +3,7 @@
 
 use ed_raft::NodeId;
 use edkv_cluster::{AdminOp, NodeState, Placement};
+use edkv_core::bootstrap::{is_in_touch, later_placement};
 use edkv_core::rebalance::Host;
 use std::collections::BTreeSet;
 
@@ -68,7 +69,20 @@ impl Cluster {
         if placement.pace == 0 {
             self.op = Some(AdminOp::Pace(2));
         }
+        if self.members().any(|(id, node)| self.knows_no_current_member(id, node, &placement)) {
+            return self.start_recover_and_decline(Placement::clone(&placement));
+        }
         self.follow_advice(&placement);
+    }
+
+    /// Whether this node lacks the `latest` placement, no member that it knows has a later one than its own, and it
+    /// says so, because too few of them answer.
+    fn knows_no_current_member(&self, id: MachineId, node: &Node, latest: &Placement) -> bool {
+        let (name, known, answers) = (&self.machines[id].name, node.placement(), self.query_placements(id));
+        latest.node_named(name).is_some()
+            && known.version < latest.version
+            && later_placement(&known, &answers).is_none()
+            && !is_in_touch(&known, name, &answers)
     }
 
     fn cluster_of(&self, id: MachineId) -> Option<edkv_cluster::ClusterId> {
