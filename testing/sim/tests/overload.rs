@@ -194,3 +194,12 @@ fn the_bounds_hold_with_sixteen_seeds() {
         scope.spawn(|| a_slower_follower_catches_up(Scenario::BrieflyBusyCores, 0..16));
     });
 }
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: a home whose link is full pauses its shards")]
+fn a_home_whose_link_is_full_pauses_no_shard_for_long() {
+    // Writes resume within 15 leases of a leader's fault.
+    let outcome = run(Scenario::NarrowerHome);
+    assert!(outcome.longest_outage() < ms(3000), "known issue: a home whose link is full pauses its shards");
+}

@@ -47,6 +47,11 @@ impl Load {
         Self { is_shared, ..self }
     }
 
+    /// About how long a new write waits for the disk, if flushes are slow.
+    pub(crate) fn slow_flushes(self) -> Duration {
+        self.slow_flushes
+    }
+
     fn target_queue(self) -> Duration {
         if self.is_shared { SHARED_TARGET_QUEUE } else { TARGET_QUEUE }
     }

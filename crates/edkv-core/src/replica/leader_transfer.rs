@@ -1,16 +1,20 @@
 //! When to transfer leadership, and to whom. Leadership returns to the home node when that is safe. It also leaves a
 //! node that is stopping, or that the shard is [moving](super::moving) from.
 
-use ed_raft::{Config, Fate, Index, NodeId, Phase, Receipt, Refusal, Release, Term, Time};
+use ed_raft::{Config, Fate, Index, Message, NodeId, Phase, Receipt, Refusal, Release, Term, Time};
 
+use super::homecoming::Homecoming;
 use super::{Now, Shard, Urgency};
+use crate::flow::Load;
 
-/// The leases between attempts to hand over to the home node. A failed handover pauses the shard for no gain.
+/// The fewest leases between one leader's attempts to hand over. [`Homecoming`] adds to that after a failure.
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
 /// A leader that must leave for a move waits this many leases for the home node, and then accepts any successor.
 const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
 /// Heavy writers wait at most this many leases for one change of home, since the new home may never be fit.
 const LEASES_TO_DRAIN_FOR_HOME: u32 = 150;
+/// A home node whose last flush was too slow for a handover flushes again after this many leases.
+const LEASES_BETWEEN_TRIAL_FLUSHES: u32 = 10;
 /// A retiring leader waits this many leases for a successor. A replica that has just started cannot vote for one lease,
 /// and may need to catch up.
 const LEASES_TO_FIND_A_SUCCESSOR: u32 = 8;
@@ -33,8 +37,12 @@ pub(super) struct LeaderTransfer {
     /// Until when heavy writers may wait for a new home: `NEVER` from the change of home until they begin to wait.
     drain_until: Time,
     next_handover: Time,
+    homecoming: Homecoming,
+    /// The successor in this replica's latest handover.
+    successor: Option<NodeId>,
     /// An index that the home node has not flushed, and a time by which that index had committed.
     home_flush_check: Option<(Index, Time)>,
+    next_trial_flush: Time,
     /// Since when a move has been waiting only for this leader to hand over.
     blocks_move_since: Option<Time>,
     stage: Stage,
@@ -45,6 +53,14 @@ pub(super) struct LeaderTransfer {
     handed_over: Option<Term>,
     /// The last write that this replica acknowledged.
     pub(super) last_write: Option<Receipt>,
+}
+
+impl LeaderTransfer {
+    pub(super) fn on_message(&mut self, now: Now, message: &Message) {
+        if self.home == Some(message.header.from) {
+            self.homecoming.on_message(now.time, message);
+        }
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +87,7 @@ impl Shard {
     pub fn set_home(&mut self, home: NodeId) {
         if self.leader_transfer.home.is_some_and(|old| old != home) {
             self.leader_transfer.drain_until = Time::NEVER;
+            self.leader_transfer.homecoming = Homecoming::default();
         }
         // Before a restart, this replica may have lost the lead to a bad disk or link. The fault survives the restart.
         if self.leader_transfer.home.replace(home).is_none()
@@ -84,13 +101,15 @@ impl Shard {
 
     /// The new home, if heavy writers must now wait for it to take over. In an overload that follower would otherwise
     /// always have a backlog, and so never be fit. Writers wait only while waiting helps: not for a home that is
-    /// silent, is on probation, or needs a snapshot that has not begun.
+    /// silent, is on probation, needs a snapshot that has not begun, or would not be handed the lead anyway.
     pub(super) fn drain_for_home(&mut self, now: Now, is_overloaded: bool) -> Option<NodeId> {
         let (home, lease) = (self.leader_transfer.home?, self.replica.config().lease);
         if self.replica.leader() == Some(home) {
             self.leader_transfer.drain_until = Time::ZERO;
         }
-        if !is_overloaded || now.time >= self.leader_transfer.drain_until {
+        let is_due =
+            self.leader_transfer.homecoming.is_due(now.time) && !self.would_be_outrun(self.reports.loads(home)[1]);
+        if !is_overloaded || !is_due || now.time >= self.leader_transfer.drain_until {
             return None;
         }
         let follower = self.replica.followers().find(|it| it.id == home)?;
@@ -179,6 +198,7 @@ impl Shard {
         if self.replica.leading().is_some() && !is_released(self) && self.should_give_up_the_lead(now) {
             if let Some(successor) = self.successor(now) {
                 if self.replica.hand_over(now.time, successor).is_ok() {
+                    self.leader_transfer.successor = Some(successor);
                     self.leader_transfer.next_handover =
                         now.time + self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
                 }
@@ -188,10 +208,26 @@ impl Shard {
         }
         if is_released(self) {
             self.leader_transfer.handed_over = Some(self.replica.term());
+            if self.leader_transfer.successor == self.leader_transfer.home {
+                self.leader_transfer.homecoming.begin(now.time, self.replica.term());
+            }
         }
     }
 
     fn update_leader_transfer(&mut self, now: Now) {
+        // An idle node would otherwise report one slow flush for ever.
+        let (id, lease) = (self.replica.id(), self.replica.config().lease);
+        if self.leader_transfer.home == Some(id)
+            && self.replica.leading().is_none()
+            && self.would_be_outrun(self.reports.loads(id)[0])
+            && now.time >= self.leader_transfer.next_trial_flush
+        {
+            self.leader_transfer.next_trial_flush = now.time + lease * LEASES_BETWEEN_TRIAL_FLUSHES;
+            self.replica.store_commit_index();
+        }
+        if let Some(home) = self.leader_transfer.home {
+            self.leader_transfer.homecoming.review(now.time, &self.replica, home);
+        }
         let timeout = self.replica.config().lease * LEASES_TO_FIND_A_SUCCESSOR;
         if self.leader_transfer.stage == Stage::Retiring
             && now.time - *self.leader_transfer.retiring_since.get_or_insert(now.time) >= timeout
@@ -212,8 +248,17 @@ impl Shard {
         }
         let elsewhere = home.filter(|&home| home != self.replica.id() && now.time >= next_handover);
         elsewhere.is_some_and(|home| {
-            blocks_move_since.is_some() || (!self.is_catching_up(now, home) && self.flushes_promptly(now, home))
+            blocks_move_since.is_some()
+                || (!self.is_catching_up(now, home)
+                    && !self.would_be_outrun(self.reports.loads(home)[1])
+                    && self.flushes_promptly(now, home))
         })
+    }
+
+    /// Whether the other voters could elect one of themselves while a successor with this `load` stores its own vote.
+    /// With three voters they cannot.
+    fn would_be_outrun(&self, load: Load) -> bool {
+        self.replica.membership().voters().count() > 3 && load.slow_flushes() > self.replica.config().lease
     }
 
     /// Whether `home` is still catching up other shards. Every step of a handover would queue behind that backlog.
@@ -221,8 +266,8 @@ impl Shard {
         self.shortages(now).any(|(node, shortage, _)| node == home && shortage.is_catching_up)
     }
 
-    /// The home node, if it is fit. Otherwise any fit voter: at once during a shutdown, and after a delay during a
-    /// move.
+    /// The home node, if it is fit and has not just failed to take over. Otherwise any fit voter: at once during a
+    /// shutdown, and after a delay during a move.
     fn successor(&self, now: Now) -> Option<NodeId> {
         let LeaderTransfer { home, stage, blocks_move_since, .. } = self.leader_transfer;
         let fit = self.replica.successors(now.time);
@@ -231,7 +276,7 @@ impl Shard {
         let is_home_voter = home.is_some_and(|home| self.replica.membership().is_voter(home));
         let has_waited = blocks_move_since.is_some_and(|since| !is_home_voter || now.time - since >= timeout);
         let anyone = fit.first().copied().filter(|_| stage != Stage::Running || has_waited);
-        home.filter(|home| fit.contains(home)).or(anyone)
+        home.filter(|home| fit.contains(home) && self.leader_transfer.homecoming.is_due(now.time)).or(anyone)
     }
 
     /// Whether `home` has just flushed an entry within half a lease of its commit. A successor must flush its own vote

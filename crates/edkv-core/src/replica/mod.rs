@@ -12,6 +12,7 @@ mod checkpoint;
 mod disk_space;
 mod feed;
 mod fence;
+mod homecoming;
 mod leader_transfer;
 mod moving;
 mod new_history;
@@ -293,6 +294,7 @@ impl Shard {
         {
             self.drop_excess_entries(&mut message);
             self.limit_backlog(&mut message);
+            self.leader_transfer.on_message(now, &message);
             let term = message.header.term;
             self.replica.step(now.time, message);
             report.into_iter().for_each(|report| self.on_report(now, from, term, report));

@@ -119,6 +119,19 @@ fn large_puts_do_not_starve_a_steady_client_even_if_each_has_a_new_connection() 
 }
 
 #[test]
+fn writers_do_not_wait_for_a_new_home_whose_disk_is_too_slow_for_a_handover() {
+    let (mut group, mut client, flush) = (Group::new(), Client::default(), Duration::from_millis(250));
+    group.set_target(&[0, 1, 2, 3], &[]);
+    group.slow_disks = (0..4).map(|node| (node, flush)).collect();
+    group.shards.iter_mut().for_each(|shard| shard.set_load(Load::new(Duration::ZERO, flush, 0)));
+    run(&mut group, 3000, &mut [(&mut client, 1)]);
+    let before = std::mem::take(&mut client.taken);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(1)));
+    run(&mut group, 3000, &mut [(&mut client, 1)]);
+    assert!(client.taken > before / 2, "{before} puts before the change of home, and {} after", client.taken);
+}
+
+#[test]
 fn slow_flushes_hold_no_put_on_nodes_that_never_rest() {
     let (mut group, mut client, flush) = (Group::new(), Client::default(), Duration::from_millis(80));
     for node in 0..3 {

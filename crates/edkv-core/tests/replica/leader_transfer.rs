@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ed_raft::NodeId;
+use edkv_core::flow::Load;
 use edkv_core::replica::Shortage;
 
 use crate::group::Group;
@@ -50,7 +51,6 @@ fn a_home_that_could_not_flush_its_vote_in_time_is_left_until_it_can() {
 
 /// A health probe is 256 KiB, and so passes.
 #[test]
-#[should_panic(expected = "known issue: the lead goes home and is lost again")]
 fn a_home_whose_links_lose_only_the_largest_entries_is_left() {
     let (mut group, value) = (Group::new(), vec![0; 1 << 20]);
     group.largest_entries.insert(0, 512 << 10);
@@ -63,7 +63,7 @@ fn a_home_whose_links_lose_only_the_largest_entries_is_left() {
     };
     let (first, second) = (term_after_a_minute(), term_after_a_minute());
     // A retry now and then is fine, since the links may have been mended.
-    assert!(second - first <= 2, "known issue: the lead goes home and is lost again, from term {first} to {second}");
+    assert!(second - first <= 2, "the lead goes home and is lost again, from term {first} to {second}");
 }
 
 #[test]
@@ -75,6 +75,51 @@ fn a_home_that_is_catching_up_on_other_shards_is_left_until_it_has() {
     assert_eq!((write_for(&mut group, 5_000), is_home(&group)), (0, false));
 
     group.shards[1].set_shortage(Shortage::default());
+    write_for(&mut group, 500);
+    assert!(is_home(&group));
+}
+
+/// Node 1 becomes the home, and is cut off for three leases whenever it begins to take over.
+#[test]
+fn a_handover_that_fails_is_tried_later_and_later_by_whichever_replica_leads() {
+    let mut group = with_a_new_home(Duration::ZERO);
+    let mut attempts = Vec::new();
+    for _ in 0..60_000 {
+        write_for(&mut group, 1);
+        if group.shards[1].replica().leading().is_some() {
+            attempts.push(group.now.time);
+            group.cut_off.insert(1);
+            write_for(&mut group, 600);
+            group.cut_off.clear();
+        }
+    }
+    let pauses: Vec<Duration> = attempts.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    assert!((4..10).contains(&attempts.len()), "{pauses:?}");
+    assert!(pauses.last() > Some(&Duration::from_secs(15)), "{pauses:?}");
+
+    assert!((0..100).any(|_| write_for(&mut group, 1000) < 1000 && is_home(&group)));
+}
+
+#[test]
+fn with_over_three_voters_a_shard_stays_away_while_every_disk_is_slow() {
+    let (mut group, flush) = (Group::new(), Duration::from_millis(250));
+    group.set_target(&[0, 1, 2, 3], &[]);
+    group.slow_disks = (0..4).map(|node| (node, flush)).collect();
+    group.shards.iter_mut().for_each(|shard| shard.set_load(Load::new(Duration::ZERO, flush, 0)));
+    write_for(&mut group, 1000);
+    let term = group.shards[0].replica().term();
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    write_for(&mut group, 5_000);
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.shards[0].replica().leading(), Some(term));
+    let mut has_flushed = |_| {
+        group.tick();
+        group.flushes.iter().any(|flush| flush.0 == 1)
+    };
+    assert!((0..3_000).any(&mut has_flushed), "an idle home would never learn that its disk is well again");
+
+    group.slow_disks.clear();
+    group.shards.iter_mut().for_each(|shard| shard.set_load(Load::default()));
     write_for(&mut group, 500);
     assert!(is_home(&group));
 }

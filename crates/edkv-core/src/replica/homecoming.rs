@@ -1,0 +1,86 @@
+//! Handovers to the home node that fail are tried again later and later.
+//!
+//! A failed handover pauses the shard, and may leave any replica leading. So every replica counts the failures that it
+//! sees, and the next leader does not simply try again. An attempt has failed if another replica leads a later epoch,
+//! unless the home node has first kept the lead for a while.
+
+use std::time::Duration;
+
+use ed_raft::{Body, Message, NodeId, Phase, Release, Replica, RequestVote, Term, Time};
+
+/// The leases to wait after the first failure. Each further failure doubles the wait, at most (below) so many times.
+const LEASES_AFTER_A_FAILURE: u32 = 5;
+const MAX_DOUBLINGS: u32 = 10;
+/// The wait is also at least this many times the pause that the failure caused, up to (below) so many leases.
+const WAIT_PER_PAUSE: u32 = 4;
+const MOST_LEASES_FOR_A_PAUSE: u32 = 64;
+/// An attempt has succeeded once the home node has led for this many leases.
+const LEASES_TO_SUCCEED: u32 = 25;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Homecoming {
+    /// The term that was released in the latest attempt.
+    released: Term,
+    /// That attempt, until it has succeeded or failed.
+    attempt: Option<Attempt>,
+    failures: u32,
+    retry_at: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    reviewed_at: Time,
+    /// How long the shard has had no settled leader, and (below) how long the home node has led.
+    pause: Duration,
+    at_home: Duration,
+}
+
+impl Homecoming {
+    /// Whether the lead may be handed to the home node.
+    pub(super) fn is_due(&self, now: Time) -> bool {
+        now >= self.retry_at
+    }
+
+    /// Notes that a leader has released `term` to the home node.
+    pub(super) fn begin(&mut self, now: Time, term: Term) {
+        if term > self.released {
+            self.released = term;
+            self.attempt = Some(Attempt { reviewed_at: now, pause: Duration::ZERO, at_home: Duration::ZERO });
+        }
+    }
+
+    /// Notes a message from the home node. The other voters learn of a handover from the successor's campaign.
+    pub(super) fn on_message(&mut self, now: Time, message: &Message) {
+        if let Body::RequestVote(RequestVote { pre: false, last, release }) = message.body
+            && release == Some(Release(last))
+        {
+            self.begin(now, last.term);
+        }
+    }
+
+    pub(super) fn review(&mut self, now: Time, replica: &Replica, home: NodeId) {
+        let lease = replica.config().lease;
+        if let Some(attempt) = &mut self.attempt {
+            let elapsed = now - attempt.reviewed_at;
+            attempt.reviewed_at = attempt.reviewed_at.max(now);
+            let epoch = replica.committed_meta().epoch();
+            match replica.leader().filter(|_| epoch == replica.term() && epoch > self.released) {
+                None => attempt.pause += elapsed,
+                Some(leader) if leader == home => attempt.at_home += elapsed,
+                Some(_) => {
+                    let backoff = lease * (LEASES_AFTER_A_FAILURE << self.failures.min(MAX_DOUBLINGS));
+                    let for_pause = (attempt.pause * WAIT_PER_PAUSE).min(lease * MOST_LEASES_FOR_A_PAUSE);
+                    (self.attempt, self.retry_at) = (None, now + backoff.max(for_pause));
+                    self.failures += 1;
+                }
+            }
+        }
+        let has_succeeded = self.attempt.is_some_and(|it| it.at_home >= lease * LEASES_TO_SUCCEED);
+        // A restart may have cured the fault, and the home node must pass a health probe after one.
+        let has_restarted = self.failures > 0
+            && replica.followers().any(|it| it.id == home && it.answered > Time::ZERO && it.phase == Phase::Starting);
+        if has_succeeded || has_restarted {
+            *self = Self { released: self.released, ..Self::default() };
+        }
+    }
+}
