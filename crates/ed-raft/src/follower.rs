@@ -51,7 +51,7 @@ impl Follower {
         // The caller has checked the entries that are committed here, which may no longer be in memory.
         if append.previous.index > core.log.commit() && !core.log.holds(append.previous) {
             let outcome = Outcome::Missing(core.log.last_possible_match(append.previous));
-            let response = AppendResponse { round_id, phase: core.phase(now), outcome, may_overtake: false };
+            let response = AppendResponse { round_id, phase: core.reported_phase(now), outcome, may_overtake: false };
             return core.send(leader, Body::AppendResponse(response));
         }
 
@@ -107,7 +107,7 @@ impl Follower {
 
     fn response(&self, core: &RaftCore, now: Time) -> AppendResponse {
         let outcome = Outcome::Matched { held: self.held, flushed: self.flushed(core) };
-        AppendResponse { round_id: self.round_id, phase: core.phase(now), outcome, may_overtake: false }
+        AppendResponse { round_id: self.round_id, phase: core.reported_phase(now), outcome, may_overtake: false }
     }
 
     fn flushed(&self, core: &RaftCore) -> Index {

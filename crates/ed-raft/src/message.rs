@@ -201,7 +201,8 @@ pub enum Phase {
     Starting,
     /// The replica can vote, and could take over.
     Running,
-    /// The replica can vote, but must pass a [health probe](Body::HealthProbe) before it is chosen for a handover.
+    /// The replica can vote, but is not chosen for a handover until it has passed a [health probe](Body::HealthProbe), or
+    /// has applied a backlog of committed entries.
     Probation,
     /// The host is about to stop the replica.
     Retiring,

@@ -37,6 +37,8 @@ pub(crate) struct RaftCore {
     pub(crate) election: ElectionState,
     /// Whether the host is about to stop this replica.
     pub(crate) retiring: bool,
+    /// Whether the host left committed entries unapplied at its last turn. As a leader it could serve no client yet.
+    pub(crate) has_backlog: bool,
     pub(crate) prober: Prober,
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub(crate) received: u64,
@@ -110,6 +112,7 @@ impl RaftCore {
             campaign_at: Time::NEVER,
             election: ElectionState::default(),
             retiring: false,
+            has_backlog: false,
             prober: Prober::default(),
             received: 0,
             disk_wait: Duration::ZERO,
@@ -260,6 +263,14 @@ impl RaftCore {
         }
     }
 
+    /// The phase to tell the leader, which hands over only to a replica that could serve at once.
+    pub(crate) fn reported_phase(&self, now: Time) -> Phase {
+        match self.phase(now) {
+            Phase::Running if self.has_backlog => Phase::Probation,
+            phase => phase,
+        }
+    }
+
     /// Whether a follower lease, or the wait after a start, forbids voting and campaigning.
     pub(crate) fn is_vote_blocked(&self, now: Time) -> bool {
         now < self.free_at(false)
@@ -317,11 +328,11 @@ impl RaftCore {
         self.hard.releases.contains(Release(self.log.last()))
     }
 
-    /// Schedules the next campaign a random time after `free`, to avoid split votes.
+    /// Schedules the next campaign a random time after `free`, to avoid split votes. A replica with a backlog goes last.
     pub(crate) fn campaign_after(&mut self, free: Time) {
         let quarter = self.config.stagger / 4;
         let delay = if self.config.preferred { self.up_to(quarter / 4) } else { quarter + self.up_to(quarter) };
-        self.campaign_at = free + delay;
+        self.campaign_at = free + if self.has_backlog { delay + quarter * 2 } else { delay };
     }
 
     /// Schedules the next campaign one election timeout from now, so that the current campaign can finish.

@@ -159,6 +159,7 @@ impl Replica {
             Role::Leader(leader) => leader.floor(&self.core),
         };
         self.core.log.note_applied(index, floor.min(self.core.disk.flushed()));
+        self.core.has_backlog = !self.is_applied();
     }
 
     /// Frees [retained](Self::retained_bytes) entries beyond `bytes`, for a host that is short of memory. A follower
@@ -519,7 +520,9 @@ impl Replica {
     /// Whether this replica is verified, caught up and able to vote, so that another member can be restarted.
     pub fn is_ready(&self, now: Time) -> bool {
         let is_current = match &self.role {
-            Role::Follower(follower) => follower.is_caught_up() && !self.core.is_starting(now),
+            Role::Follower(follower) => {
+                follower.is_caught_up() && !self.core.has_backlog && !self.core.is_starting(now)
+            }
             Role::Candidate(_) => false,
             Role::Leader(_) => self.serving(now).is_ok(),
         };

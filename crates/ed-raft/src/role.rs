@@ -98,8 +98,12 @@ impl Role {
                 }
                 self.follow(core, now, header);
                 let round_id = RoundId { lease: core.grant_lease(now, round_id.lease), ..round_id };
-                let response =
-                    AppendResponse { round_id, phase: core.phase(now), outcome: Outcome::Present, may_overtake: false };
+                let response = AppendResponse {
+                    round_id,
+                    phase: core.reported_phase(now),
+                    outcome: Outcome::Present,
+                    may_overtake: false,
+                };
                 core.send(header.from, Body::AppendResponse(response));
             }
             (Body::AppendResponse(response), Self::Leader(leader)) => {

@@ -65,14 +65,16 @@ impl Leader {
             handover.waiting_since = now;
         }
         let Some(draining) = self.draining else { return };
-        let running = self.followers.get(&draining.successor).filter(|it| it.phase == Phase::Running);
-        let disk_state = running.and_then(|it| it.disk_state);
+        let successor = self.followers.get(&draining.successor);
+        // A successor may still be applying the tail that has just drained.
+        let is_up = successor.is_some_and(|it| matches!(it.phase, Phase::Running | Phase::Probation));
+        let disk_state = successor.filter(|it| it.phase == Phase::Running).and_then(|it| it.disk_state);
         if let Some(disk_state) = disk_state.filter(|_| self.may_release(core, draining.successor)) {
             self.handover = self.draining.take();
             self.round_wanted = true;
             core.learn(Some(Release(core.log.last())));
             core.vote_early(draining.successor, disk_state.incarnation);
-        } else if disk_state.is_none() || now >= draining.waiting_since + core.config.step_down_timeout() {
+        } else if !is_up || now >= draining.waiting_since + core.config.step_down_timeout() {
             self.draining = None;
         }
     }

@@ -49,3 +49,29 @@ fn a_leader_that_steps_down_undoes_a_long_tail_in_slices() {
     group.put_keys();
     assert!(group.changes_by_steps(0, 0));
 }
+
+#[test]
+fn a_home_that_has_yet_to_apply_its_log_is_not_handed_the_lead() {
+    let mut group = Group::new();
+    let (expire, args) = (edkv_store::lookup(b"expire").unwrap(), [&b"expire"[..], b"blob", b"3600"]);
+    group.set(0, b"blob", &vec![0; 4 << 20]).unwrap();
+    group.wait();
+    group.cut_off.insert(1);
+    // Each of these small entries copies the value.
+    for _ in 0..1000 {
+        group.shards[0].execute(group.now, &mut Writer::default(), |keys, out| keys.run(expire, &args, out)).unwrap();
+        group.tick();
+    }
+    group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(1)));
+    group.cut_off.clear();
+
+    let (mut applying, mut pause) = (0, 0);
+    for _ in 0..2000 {
+        group.tick();
+        let home = &group.shards[1];
+        applying += u32::from(!home.replica().is_applied());
+        pause += u32::from(!group.shards.iter().any(|shard| shard.is_serving(group.now)));
+    }
+    assert!(applying > 20 && pause < 10, "{applying} ms of applying, and a pause of {pause} ms");
+    assert!(group.shards[1].is_serving(group.now));
+}
