@@ -557,6 +557,11 @@ impl Replica {
         self.as_leader().ok()?.lag(&self.core, id)
     }
 
+    /// On a leader, when follower `id` last flushed more of the log, or had nothing committed left to flush.
+    pub fn advanced_at(&self, id: NodeId) -> Option<Time> {
+        self.as_leader().ok()?.advanced_at(id)
+    }
+
     /// On a leader, whether member `id` is verified, responsive and nearly caught up, as a learner must be for
     /// promotion.
     pub fn is_fit(&self, now: Time, id: NodeId) -> bool {

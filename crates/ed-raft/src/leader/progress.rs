@@ -69,6 +69,8 @@ pub(super) struct Progress {
     pub(super) is_left_behind: bool,
     /// When the follower was last not [only flushing](Self::is_only_flushing).
     pub(super) disk_kept_up_at: Time,
+    /// When the follower last reported a flush, or had every committed entry on its disk.
+    pub(super) advanced_at: Time,
     /// The bytes that the follower reported receiving while entries or a snapshot were in flight to it.
     pub(super) bytes_received: u64,
 }
@@ -102,6 +104,7 @@ impl Progress {
             reported: None,
             is_left_behind: false,
             disk_kept_up_at: Time::ZERO,
+            advanced_at: Time::ZERO,
             bytes_received: 0,
         }
     }

@@ -126,10 +126,14 @@ impl Leader {
             progress.answered_append = progress.answered_append.max(response.round_id);
             progress.append_answered_at = Some(now);
         }
+        let flushed_before = progress.flushed;
         match response.outcome {
             Outcome::Matched { held, flushed } => progress.on_matched(&core.log, held, flushed),
             Outcome::Missing(theirs) => progress.on_missing(&core.log, theirs, response.round_id.round, self.round),
             Outcome::Present => {}
+        }
+        if progress.flushed > flushed_before || progress.flushed >= core.log.commit() {
+            progress.advanced_at = now;
         }
         self.admit(core, sender.from, incarnation);
         self.advance_commit(core);
@@ -184,6 +188,10 @@ impl Leader {
     /// The number of committed entries that a follower has not flushed.
     pub(crate) fn lag(&self, core: &RaftCore, id: NodeId) -> Option<u64> {
         self.followers.get(&id).map(|progress| core.log.commit().since(progress.flushed))
+    }
+
+    pub(crate) fn advanced_at(&self, id: NodeId) -> Option<Time> {
+        self.followers.get(&id).map(|progress| progress.advanced_at.max(self.elected_at))
     }
 
     pub(crate) fn snapshots_wanted(&self, core: &RaftCore, now: Time) -> Vec<NodeId> {

@@ -106,13 +106,15 @@ impl Shard {
     }
 
     /// How much a write may grow the keys. A follower must apply every committed entry, so the leader also enforces the
-    /// followers' limits.
+    /// followers' limits. But a follower that has stopped storing the log is as good as dead: no delete could free its
+    /// memory, and no write takes any.
     pub(super) fn growth(&self, now: Now) -> Growth {
         if self.is_short_of_disk(now) {
             return Growth::MustShrink(DISK_FULL);
         }
         let longest = self.replica.config().lease * REPORT_LEASES;
-        let current = self.shortages(now).filter(|&(_, _, age)| age < longest);
+        let is_advancing = |id| self.replica.advanced_at(id).is_none_or(|at| now.time - at < longest);
+        let current = self.shortages(now).filter(|&(id, _, age)| age < longest && is_advancing(id));
         let followers_free = current.filter_map(|(_, shortage, _)| shortage.free_for_keys).min().unwrap_or(u64::MAX);
         match (self.budget.free_for_keys, followers_free) {
             (0, _) => Growth::Refused(OUT_OF_MEMORY),
@@ -122,7 +124,7 @@ impl Shard {
     }
 
     /// The most bytes that a write may allocate. While a snapshot is being read, a write frees nothing. So over budget,
-    /// writes proceed only as fast as the snapshot releases old values.
+    /// writes proceed only as fast as the snapshot releases old values, and a slow follower's snapshot is abandoned.
     pub(super) fn memory_room(&self) -> usize {
         if self.keeps_too_much_alive() {
             return 0;
@@ -130,7 +132,7 @@ impl Shard {
         self.budget.window.map_or(usize::MAX, |limit| limit.saturating_sub(self.usage().window) as usize)
     }
 
-    fn keeps_too_much_alive(&self) -> bool {
+    pub(super) fn keeps_too_much_alive(&self) -> bool {
         self.budget.snapshot.is_some_and(|limit| self.store.memory() as u64 > limit) && self.store.has_snapshot()
     }
 

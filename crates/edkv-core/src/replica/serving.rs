@@ -7,6 +7,7 @@ use edkv_store::{Context, MustWait, Scan, TooMuchWork, Transaction, Watch, Work}
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
+use super::snapshot_transfer::Outgoing;
 use super::{Now, Shard, WallTime};
 use crate::flow::Bottleneck;
 
@@ -148,6 +149,9 @@ impl Shard {
         self.flow.note_wait(Bottleneck::Quorum);
         // Other shards use the same memory, so emptying this window would not help a write that was refused for memory.
         self.refused_memory_room = Some(refused.memory_room).filter(|&room| room < usize::MAX && refused.room > 0);
+        if self.refused_memory_room.is_some() && self.keeps_too_much_alive() {
+            self.outgoing.iter_mut().for_each(Outgoing::note_blocked_write);
+        }
         self.is_making_room |= refused.room > 0 && self.refused_memory_room.is_none();
         Refusal::WindowFull
     }

@@ -6,7 +6,8 @@
 //! the protocol asks for a new one. A transfer for a [move](super::moving) also has a rate limit.
 //!
 //! The first chunk holds no keys, and the leader takes the snapshot only after the follower has flushed that chunk. A
-//! snapshot keeps old values alive and can block writes, so none is taken for a follower whose disk has hung.
+//! snapshot keeps old values alive and can block writes, so none is taken for a follower whose disk has hung, and a
+//! slow follower's is abandoned if it does block a write.
 //!
 //! Each follower has a transfer of its own, and each peer its own [permits](Limits::permit_transfer). So a follower
 //! that is hung, slow or held to a rate delays no other.
@@ -14,7 +15,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{NodeId, SnapshotMeta, Time};
+use ed_raft::{Config, NodeId, SnapshotMeta, Time};
 use edkv_store::{Snapshot, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,9 @@ pub(super) const CHUNKS_IN_FLIGHT: u64 = 4;
 const TIMEOUT_IN_LEASES: u32 = 10;
 /// Chunks and their acknowledgements queue behind other shards' entries, which may add so many leases to the timeout.
 const LONGEST_QUEUE_IN_LEASES: u32 = 40;
+
+/// A transfer is slow if its follower stores less than `Config::in_flight_bytes` in this many leases.
+const LEASES_TO_JUDGE_SPEED: u32 = 2;
 
 /// Identifies one transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +63,10 @@ pub(super) struct Outgoing {
     next_chunk_at: Time,
     /// The round trip being timed, and the count of stored chunks that ends it.
     timed: Option<(u64, Sample)>,
+    /// When the current period of [`LEASES_TO_JUDGE_SPEED`] began, and `stored` at that time.
+    period: (Time, u64),
+    /// Whether the snapshot has blocked a write in this period.
+    has_blocked_a_write: bool,
 }
 
 /// Produces a snapshot's chunks, in order. Reading keys is slow, so this runs without the shard's lock.
@@ -73,6 +81,8 @@ pub(super) struct Source {
 
 struct Rest {
     made: u64,
+    /// The size of all the chunks produced.
+    bytes: u64,
     /// The size of the last chunk produced.
     last_bytes: u64,
     /// The bytes produced since [`Shard::take_snapshot_bytes`].
@@ -113,6 +123,7 @@ impl Source {
         let mut keys = Vec::new();
         let has_keys = rest.made > 0 && rest.snapshot.as_mut()?.0.next_chunk_of(self.chunk_bytes as usize, &mut keys);
         rest.last_bytes = keys.len() as u64;
+        rest.bytes += rest.last_bytes;
         rest.uncounted_bytes += rest.last_bytes;
         let chunk = match rest.made {
             0 => SnapshotChunk::Begin,
@@ -125,6 +136,23 @@ impl Source {
 }
 
 impl Outgoing {
+    pub(super) fn note_blocked_write(&mut self) {
+        self.has_blocked_a_write = self.has_snapshot;
+    }
+
+    /// Ends the period if it is over. Returns whether writers waited in it for a slow follower.
+    fn holds_writers_back(&mut self, now: Time, config: &Config) -> bool {
+        if now - self.period.0 < config.lease * LEASES_TO_JUDGE_SPEED {
+            return false;
+        }
+        // The chunks may all have been produced, and the snapshot then keeps nothing alive.
+        let rest = self.source.rest.lock();
+        let (_, before) = std::mem::replace(&mut self.period, (now, self.stored));
+        let stored_bytes = (self.stored - before) * rest.bytes / rest.made.saturating_sub(1).max(1);
+        let is_slow = rest.snapshot.is_some() && stored_bytes < config.in_flight_bytes;
+        std::mem::take(&mut self.has_blocked_a_write) && is_slow
+    }
+
     /// Adds the chunks that are due to the output. Returns when the next chunk is due.
     fn request_chunks(&mut self, now: Time, chunks: &mut Vec<Source>) -> Time {
         while self.requested < if self.has_snapshot { self.stored + CHUNKS_IN_FLIGHT } else { 1 } {
@@ -193,6 +221,7 @@ impl Shard {
             let queue = follower.map_or(Duration::ZERO, |it| longest_queue.min(it.answered - it.answered_append));
             !self.replica.is_awaiting_snapshot(outgoing.source.to)
                 || now.time - outgoing.progressed_at > timeout + queue
+                || outgoing.holds_writers_back(now.time, self.replica.config())
         };
         let over: Vec<Outgoing> = self.outgoing.extract_if(.., is_over).collect();
         // A transfer that has just ended is not begun again at once, so that another shard can take its permit.
@@ -219,7 +248,7 @@ impl Shard {
         // This call only registers the transfer with the protocol. The metadata to send is taken later, with the
         // snapshot.
         self.replica.begin_snapshot(to, 0);
-        let rest = Arc::new(Mutex::new(Rest { made: 0, last_bytes: 0, uncounted_bytes: 0, snapshot: None }));
+        let rest = Arc::new(Mutex::new(Rest { made: 0, bytes: 0, last_bytes: 0, uncounted_bytes: 0, snapshot: None }));
         self.outgoing.push(Outgoing {
             source: Source { to, transfer: TransferId(self.rng.u64(..)), chunk_bytes: 0, rest },
             _permit: permit,
@@ -230,6 +259,8 @@ impl Shard {
             rate: None,
             next_chunk_at: now.time,
             timed: None,
+            period: (now.time, 0),
+            has_blocked_a_write: false,
         });
     }
 
@@ -242,7 +273,7 @@ impl Shard {
             && let Some(snapshot_meta) = self.replica.begin_snapshot(to, self.store.memory() as u64)
         {
             outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
-            outgoing.has_snapshot = true;
+            (outgoing.has_snapshot, outgoing.period) = (true, (now.time, outgoing.stored));
             outgoing.rate = self.next_copy_rate(to);
         }
         let share = self.paced_share(to, limits);

@@ -187,3 +187,35 @@ fn on_a_full_node_an_idle_feed_shrinks_to_its_part() {
     group.wait();
     assert!(group.shards[..3].iter().all(|shard| shard.usage().keys < 20_000));
 }
+
+#[test]
+fn writes_do_not_wait_for_the_snapshot_of_a_slow_follower() {
+    let mut group = Group::new();
+    group.leave_behind(2, Duration::from_millis(1000));
+    group.shards[0].set_budget(Budget { snapshot: Some(0), ..Budget::default() });
+    let (mut wait, mut longest) = (0, 0);
+    for _ in 0..10_000 {
+        group.tick();
+        wait = if group.set(0, b"k", b"v").is_ok() { 0 } else { wait + 1 };
+        longest = longest.max(wait);
+    }
+    assert!((1..500).contains(&longest), "a write waited for {longest} ms");
+
+    group.slow_disks.clear();
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.shards[2].store().len(), 9);
+}
+
+#[test]
+fn a_full_follower_whose_disk_has_hung_stops_no_growth() {
+    // The follower is left behind with entries that the leader still has, and then with some that it has dropped.
+    for mib in [3, 8] {
+        let mut group = Group::new();
+        group.slow_disks.insert(2, Duration::from_secs(3600));
+        group.fill(mib);
+        group.shards[2].set_shortage(Shortage { free_for_keys: Some(0), ..Shortage::default() });
+        group.wait();
+        group.set(0, b"k", b"v").unwrap();
+        assert_eq!(group.shards[0].store().len(), mib as usize + 1);
+    }
+}
