@@ -60,6 +60,13 @@ impl Checkpoints {
         self.created.lock().insert(group, id);
         Ok(CheckpointWriter { file, disk: self.disk.clone(), unfinished: Some(name), buffer, size: 0, checksum })
     }
+
+    /// Deletes a checkpoint's file, for which no [`Batch::finish_checkpoint`](crate::Batch::finish_checkpoint) will be
+    /// written.
+    pub fn discard(&self, group: Group, id: u64) {
+        // If this fails, the next start deletes the file.
+        let _ = self.disk.remove(&Name::Checkpoint { group, run: self.run, id }.to_string());
+    }
 }
 
 /// A checkpoint being written. Dropping an unfinished writer deletes the file.

@@ -58,6 +58,8 @@ pub struct Space {
     pub in_flight_bytes: u64,
     /// The groups that should begin a checkpoint now, in this order.
     pub checkpoints_due: Vec<Group>,
+    /// The groups that are due, but are receiving a snapshot. Each should take a checkpoint before it accepts another.
+    pub checkpoints_postponed: Vec<Group>,
     /// The groups that should abandon the snapshot that they are receiving.
     pub snapshots_to_abandon: Vec<Group>,
 }
@@ -176,6 +178,8 @@ impl<'a> Review<'a> {
     pub(crate) fn decide(&self, paced: Vec<Group>, can_delete: bool) -> (Space, Limits) {
         let (is_stuck, limits) = (self.is_stuck(), self.limits());
         let is_deleting = can_delete && limits.is_trimming;
+        let postponed = self.groups.iter().filter(|it| it.size.is_receiving && !is_stuck && paced.contains(&it.group));
+        let checkpoints_postponed = postponed.map(|it| it.group).collect();
         let checkpoints_due = self.checkpoints_due(paced, is_stuck);
         let is_freeing =
             is_deleting || !checkpoints_due.is_empty() || self.groups.iter().any(|it| it.written.is_some());
@@ -197,6 +201,7 @@ impl<'a> Review<'a> {
             credit_bytes,
             in_flight_bytes: (self.growth() + self.margin / 2) / 4,
             checkpoints_due,
+            checkpoints_postponed,
             snapshots_to_abandon: self.snapshots_to_abandon(low_water),
         };
         (space, limits)

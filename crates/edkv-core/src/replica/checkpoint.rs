@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use ed_raft::{Stored, Write};
+use ed_raft::{Stored, Time, Write};
 use edkv_log::Checkpoints;
 use edkv_store::Snapshot;
 
@@ -13,7 +13,17 @@ use super::output::LogEntry;
 use super::records::Record;
 use super::{Fence, Shard, Urgency};
 
+/// The most leases for which a replica refuses snapshots, so that a checkpoint can begin.
+const LEASES_TO_AWAIT_A_CHECKPOINT: u32 = 10;
+
 impl Shard {
+    /// Has the replica accept no further snapshot until a checkpoint has begun. A slow follower may need one snapshot
+    /// after another, and its log would otherwise never be reclaimed.
+    pub fn await_checkpoint(&mut self) {
+        self.awaits_checkpoint_until =
+            self.reports.latest.time + self.replica.config().lease * LEASES_TO_AWAIT_A_CHECKPOINT;
+    }
+
     /// Logs the start of a checkpoint, and takes a cheap snapshot of the shard. Returns `None` while committed entries
     /// are unapplied, or while a snapshot is arriving, because the checkpoint would replace that snapshot's first
     /// records.
@@ -21,6 +31,7 @@ impl Shard {
         if self.incoming.is_some() || self.is_halted() || !self.is_store_current() {
             return None;
         }
+        self.awaits_checkpoint_until = Time::ZERO;
         self.gather_writes();
         let id = self.rng.u64(..);
         self.output.log.push(LogEntry::BeginCheckpoint { id });
@@ -30,15 +41,18 @@ impl Shard {
     }
 
     /// Logs that a [written](Checkpoint::write) checkpoint replaces the records before its start. If the write failed,
-    /// logs that the checkpoint is abandoned.
-    pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) {
+    /// logs that the checkpoint is abandoned. Returns false if the checkpoint's replica has been deleted. The host must
+    /// then [discard](Checkpoint::discard) the checkpoint.
+    pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
         let Checkpoint { id, size, instance, .. } = *checkpoint;
-        if instance == self.instance {
+        let is_wanted = instance == self.instance && !self.moving.is_deleted;
+        if is_wanted {
             self.output
                 .log
                 .push(size.map_or(LogEntry::AbandonCheckpoint { id }, |size| LogEntry::FinishCheckpoint { id, size }));
             self.schedule(Urgency::Immediate);
         }
+        is_wanted
     }
 }
 
@@ -54,6 +68,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Deletes the file, which the log will never hear of. This blocks.
+    pub fn discard(self, checkpoints: &Checkpoints) {
+        checkpoints.discard(self.shard, self.id);
+    }
+
     /// Writes the file and flushes it. This blocks.
     pub fn write(&mut self, checkpoints: &Checkpoints) -> edkv_log::Result<()> {
         let mut file = checkpoints.create(self.shard, self.id)?;

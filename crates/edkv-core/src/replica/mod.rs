@@ -199,6 +199,8 @@ pub struct Shard {
     outgoing: Vec<Outgoing>,
     incoming: Option<Incoming>,
     postponed: Option<Postponed>,
+    /// See [`Shard::await_checkpoint`].
+    awaits_checkpoint_until: Time,
     chunk_counts: ChunkCounts,
     /// The blocked clients.
     waiters: Vec<Waiter>,

@@ -255,6 +255,7 @@ impl Shard {
             outgoing: Vec::new(),
             incoming: None,
             postponed: None,
+            awaits_checkpoint_until: Default::default(),
             chunk_counts: Default::default(),
             waiters: Vec::new(),
             cancelled: Default::default(),

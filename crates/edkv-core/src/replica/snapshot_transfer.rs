@@ -102,7 +102,8 @@ pub(super) struct Incoming {
     pub(super) progressed_at: Time,
 }
 
-/// A transfer whose first chunk the follower has not answered, because there is no memory for the rest.
+/// A transfer whose first chunk the follower has not answered, because there is no memory for the rest, or because a
+/// checkpoint must begin first.
 pub(super) struct Postponed {
     from: NodeId,
     transfer: TransferId,
@@ -306,8 +307,16 @@ impl Shard {
         let has_flushed = self.chunk_counts.logged - self.chunk_counts.flushed < CHUNKS_IN_FLIGHT;
         if number == 0 && !is_known && has_flushed && self.replica.leader() == Some(from) {
             let bytes = self.reports.data_bytes_of(from).unwrap_or(0);
-            self.postponed =
-                (!self.has_room_for_snapshot(bytes)).then_some(Postponed { from, transfer, offered_at: now.time });
+            let awaits_checkpoint = now.time < self.awaits_checkpoint_until;
+            if awaits_checkpoint {
+                // The leader has given up any earlier transfer, which would keep the checkpoint from beginning.
+                self.abandon_incoming_snapshot();
+            }
+            self.postponed = (awaits_checkpoint || !self.has_room_for_snapshot(bytes)).then_some(Postponed {
+                from,
+                transfer,
+                offered_at: now.time,
+            });
             if self.postponed.is_none() {
                 self.expect_chunks(now, from, transfer, bytes);
             }

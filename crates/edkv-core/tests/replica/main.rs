@@ -2,6 +2,7 @@
 
 mod applying;
 mod budget;
+mod checkpoints;
 mod clocks;
 mod disk_space;
 mod flow;

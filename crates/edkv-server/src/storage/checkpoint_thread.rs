@@ -64,7 +64,9 @@ pub(super) fn run(jobs: &Jobs, replicas: &Replicas, checkpoints: &Checkpoints) -
                             tracing::warn!(shard, "a checkpoint found no room on the disk, and will be tried again");
                             std::thread::sleep(FULL_DISK_PAUSE);
                         }
-                        replicas.with_shard(shard, |shard| shard.finish_checkpoint(&checkpoint));
+                        if replicas.with_shard(shard, |shard| shard.finish_checkpoint(&checkpoint)) != Some(true) {
+                            checkpoint.discard(checkpoints);
+                        }
                     }
                 }
                 last = shards;

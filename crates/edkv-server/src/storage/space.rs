@@ -111,6 +111,9 @@ impl SpaceMonitor {
         if was_short != status.is_full || (was_paused && self.space.credit_bytes > 0) {
             (0..disk.sizes.len() as u32).for_each(|group| self.storage.workers.schedule(group, Urgency::Immediate));
         }
+        for &group in &self.space.checkpoints_postponed {
+            self.storage.replicas.with_shard(group, Shard::await_checkpoint);
+        }
         for &group in &self.space.snapshots_to_abandon {
             self.storage.replicas.with_shard(group, Shard::abandon_incoming_snapshot);
         }

@@ -368,6 +368,7 @@ impl Node {
             .snapshots_to_abandon
             .iter()
             .for_each(|&group| self.shards[group as usize].0.abandon_incoming_snapshot());
+        self.space.checkpoints_postponed.iter().for_each(|&group| self.shards[group as usize].0.await_checkpoint());
         self.maintenance.extend(self.log.maintenance());
     }
 
@@ -396,7 +397,9 @@ impl Node {
         self.maintenance.drain(..).try_for_each(Maintenance::run).expect("the disk works");
         if let Some((number, mut checkpoint)) = self.checkpoint.take() {
             found_room(checkpoint.write(&self.log.checkpoints()), io);
-            self.shards[number].0.finish_checkpoint(&checkpoint);
+            if !self.shards[number].0.finish_checkpoint(&checkpoint) {
+                checkpoint.discard(&self.log.checkpoints());
+            }
             io.stats.count(Count::Checkpoints);
         } else if let Some(number) = self.space.checkpoints_due.first().map(|&group| group as usize) {
             self.checkpoint = self.shards[number].0.begin_checkpoint().map(|checkpoint| (number, checkpoint));

@@ -1,0 +1,61 @@
+//! Checkpoints that meet a snapshot or a move.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use edkv_log::{Batch, Disk, FreshnessMarker, Log, MemDisk, Options, Owner};
+
+use crate::group::Group;
+
+fn open(disk: Arc<MemDisk>, options: Options) -> Log {
+    let owner = Owner { cluster: "test".into(), node: 0 };
+    edkv_log::open(disk, FreshnessMarker::on(&MemDisk::new()), &owner, options, 1).unwrap().0
+}
+
+#[test]
+fn a_follower_that_needs_one_snapshot_after_another_takes_a_checkpoint_between_them() {
+    let mut log = open(Arc::new(MemDisk::new()), Options { segment_bytes: 1 << 16, ..Options::default() });
+    for _ in 0..300 {
+        let mut batch = Batch::new();
+        batch.record(0, |bytes| bytes.resize(bytes.len() + (1 << 20), 0));
+        log.write([&batch]).unwrap();
+    }
+    let mut group = Group::new();
+    group.leave_behind(2, Duration::from_millis(100));
+    let value = vec![0; 64 << 10];
+    let mut gap = 0;
+    let has_begun = (0..10_000u32).any(|millis| {
+        group.tick();
+        group.set(0, &[millis as u8 % 64], &value).unwrap();
+        let size = group.shards[2].state_size();
+        if size.is_receiving {
+            let space = log.review_space(|_| Some(size), false).unwrap().unwrap();
+            space.checkpoints_postponed.iter().for_each(|_| group.shards[2].await_checkpoint());
+        }
+        // On a slow disk, the next review and the checkpoint thread take a while to find the gap.
+        gap = if size.is_receiving { 0 } else { gap + 1 };
+        gap > 500 && group.shards[2].begin_checkpoint().is_some()
+    });
+    assert!(has_begun);
+
+    group.slow_disks.clear();
+    group.wait();
+    assert_eq!(group.shards[2].store().len(), group.shards[0].store().len());
+}
+
+#[test]
+fn a_replica_that_moves_away_during_a_checkpoint_leaves_no_file() {
+    let disk = Arc::new(MemDisk::new());
+    let log = open(disk.clone(), Options::default());
+    let files = || disk.list().unwrap().into_iter().filter(|name| name.starts_with("checkpoint")).count();
+    let mut group = Group::new();
+    let mut checkpoint = group.shards[2].begin_checkpoint().unwrap();
+    group.set_target(&[0, 1, 3], &[2]);
+    group.set_target(&[0, 1, 3], &[]);
+    checkpoint.write(&log.checkpoints()).unwrap();
+    assert_eq!(files(), 1);
+    if !group.shards[2].finish_checkpoint(&checkpoint) {
+        checkpoint.discard(&log.checkpoints());
+    }
+    assert_eq!(files(), 0);
+}
