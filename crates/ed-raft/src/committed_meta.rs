@@ -4,17 +4,24 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Ending, Entry, HistoryId, Index, Membership, Payload, Position, Term};
 
+/// When the table of epochs reaches this many rows, the older half is forgotten. The table must fit in one message and
+/// in one record.
+const MAX_EPOCHS: usize = 1 << 18;
+/// The first row, once an epoch that was cut has been forgotten. No receipt falls in it, but it fails a sync that covers
+/// the whole history.
+const FORGOTTEN_CUT: Epoch = Epoch { term: Term(0), first: Index(0), ending: Some(Ending::Cut) };
+
 /// The committed log's effect on the protocol: the history, the epochs and the membership. Every snapshot includes it.
 ///
 /// Any replica can be asked for a [`Fate`]. A `Durable` or `Lost` result is the same on every replica and never
-/// changes.
+/// changes, except that it becomes `Open` once the receipt's epoch has been forgotten.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommittedMeta {
     last: Position,
     /// `None` on a replica that has stored nothing.
     history: Option<HistoryId>,
     recovery_generation: Option<Term>,
-    /// Every epoch so far, oldest first.
+    /// The epochs, oldest first. See [`MAX_EPOCHS`].
     epochs: Vec<Epoch>,
     membership: Membership,
 }
@@ -59,7 +66,8 @@ pub enum Fate {
     Durable,
     /// The receipt's entry was after a cut.
     Lost(Cut),
-    /// Not known yet. If a barrier set after the receipt arrived has passed, the group never issued the receipt.
+    /// Not known yet. If a barrier set after the receipt arrived has passed, the group never issued the receipt,
+    /// or has forgotten its epoch.
     Open,
 }
 
@@ -69,7 +77,7 @@ pub enum SyncError {
     /// The first cut in the range that the sync covers.
     #[error("epoch {} was cut after index {}", .0.epoch, .0.last)]
     Lost(Cut),
-    /// The starting receipt is not from this group.
+    /// The starting receipt is not from this group, or its epoch has been forgotten.
     #[error("this group never issued that receipt")]
     NeverIssued,
 }
@@ -174,13 +182,24 @@ impl CommittedMeta {
                     ended.ending = Some(*previous);
                 }
                 self.epochs.push(Epoch { term: entry.term, first: self.last.index, ending: None });
+                self.forget_old_epochs();
             }
+        }
+    }
+
+    /// This depends only on the committed log, so every replica forgets the same epochs at the same entry.
+    fn forget_old_epochs(&mut self) {
+        if self.epochs.len() >= MAX_EPOCHS {
+            let forgotten = ..self.epochs.len() - MAX_EPOCHS / 2;
+            let was_cut = self.epochs[forgotten].iter().any(|epoch| epoch.ending == Some(Ending::Cut));
+            self.epochs.splice(forgotten, was_cut.then_some(FORGOTTEN_CUT));
         }
     }
 
     /// The position in `epochs` of the epoch that could have issued `receipt`.
     fn place_of(&self, receipt: Receipt) -> Option<usize> {
-        let place = self.epochs.binary_search_by_key(&receipt.epoch, |epoch| epoch.term).ok()?;
+        let place = self.epochs.binary_search_by_key(&receipt.epoch, |epoch| epoch.term).ok();
+        let place = place.filter(|&place| self.epochs[place] != FORGOTTEN_CUT)?;
         (self.history == Some(receipt.history) && receipt.index >= self.epochs[place].first).then_some(place)
     }
 
@@ -191,6 +210,44 @@ impl CommittedMeta {
     fn cut_of(&self, place: usize) -> Option<Cut> {
         let (epoch, next) = (self.epochs[place], self.epochs.get(place + 1)?);
         let resume = Receipt { history: self.history?, epoch: next.term, index: next.first };
-        (epoch.ending == Some(Ending::Cut)).then(|| Cut { epoch: epoch.term, last: self.last_of(place), resume })
+        let last = if epoch == FORGOTTEN_CUT { Index(0) } else { self.last_of(place) };
+        (epoch.ending == Some(Ending::Cut)).then_some(Cut { epoch: epoch.term, last, resume })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeId;
+
+    /// Term `t` is the one entry at index `t + 1`. Only the terms in `cuts` end cut.
+    fn after(terms: u64, cuts: &[u64]) -> CommittedMeta {
+        let mut meta = CommittedMeta::initial(HistoryId(1), Membership::of_voters([NodeId(0)]));
+        for term in 1..=terms {
+            let previous = if cuts.contains(&(term - 1)) { Ending::Cut } else { Ending::Whole };
+            meta.commit(&Entry { term: Term(term), payload: Payload::Settle { previous } });
+        }
+        meta
+    }
+
+    fn receipt(term: u64, index: u64) -> Receipt {
+        Receipt { history: HistoryId(1), epoch: Term(term), index: Index(index) }
+    }
+
+    #[test]
+    fn the_table_stays_small_and_a_forgotten_receipt_is_never_confirmed() {
+        let (terms, recent) = (4_000_000, 3_900_000);
+        let meta = after(terms, &[7, recent]);
+        assert!(meta.epochs().len() < MAX_EPOCHS);
+        for old in [receipt(7, 8), receipt(7, 9), receipt(0, 1), receipt(0, u64::MAX)] {
+            assert_eq!((meta.fate(old), meta.sync(Some(old))), (Fate::Open, Err(SyncError::NeverIssued)));
+        }
+        assert_eq!(meta.fate(receipt(recent, recent + 1)), Fate::Durable);
+        assert!(matches!(meta.fate(receipt(recent, recent + 2)), Fate::Lost(_)));
+
+        let Err(SyncError::Lost(forgotten)) = meta.sync(None) else { panic!("the first cut is no longer reported") };
+        assert_eq!((forgotten.epoch, forgotten.last), (Term(0), Index(0)));
+        assert!(matches!(meta.sync(Some(forgotten.resume)), Err(SyncError::Lost(cut)) if cut.epoch == Term(recent)));
+        assert!(after(terms, &[]).sync(None).is_ok());
     }
 }

@@ -164,7 +164,7 @@ impl Session {
             }
             (End::Resolved(DurabilityResult::NeverIssued), _) => {
                 let words = "this shard's history never issued that receipt; is it from another cluster, or from before \
-                             a recovery or a restore?";
+                             a recovery or a restore? Or it is over 131,072 changes of leader old, and forgotten";
                 ErrorReply::Err(words.into())
             }
             // The write was applied, so the error must not be one that clients retry.
