@@ -16,6 +16,12 @@ We printed every link's queue and every leader's limits through the failing runs
 
 Over seeds 0 to 23 of `briefly-busy-cores`, the time ready was 0 to 72% without its two fixes, 14 to 73% with the second, and 38 to 78% with both.
 
+## Two stalls in a row
+
+With these changes, `feed` seed 5002674 broke `outage`, with 16 leases. A small entry crawled over the leader's link in seven leases, which ended the inquiry, and the next tail got eight more.
+That was possible before, and asking half a lease later made it likelier. The second tail now gets no leases before the asking. The test is
+`a_small_tail_that_crawls_through_does_not_give_the_next_eight_leases`.
+
 ## Tried, and not kept
 
 A follower may always have one and a half tails in flight, and a tail grows with the queue. So on a link that cannot carry that, the queue grows until writers wait.

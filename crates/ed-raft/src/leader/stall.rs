@@ -49,6 +49,9 @@ pub(super) struct Stall {
     /// When the inquiry begins, once something has waited too long. Groups on one clock ask together, so that their
     /// followers' probes share a padding, and take less of links that are already full.
     asks_at: Option<Time>,
+    /// Set when a small tail has crawled through just before the leader would have resigned. Until then, the next tail
+    /// does not get the leases before asking again: the two waits are one outage.
+    suspect_until: Time,
     /// Set while the leader is asking for stall reports.
     inquiry: Option<Inquiry>,
     /// Whether the leader refuses writes, so that it can resign without losing any.
@@ -144,10 +147,15 @@ impl Leader {
         let flush_wait = self.stall.flush.update(now, lease, core.disk.flushed(), last).max(core.disk_wait);
         self.stall.lapsed_at = if now < self.lease_end { Time::NEVER } else { self.stall.lapsed_at.min(now) };
         let lease_wait = now - self.stall.lapsed_at.max(self.elected_at);
-        let is_late = commit_wait.max(flush_wait).max(lease_wait) >= lease * LEASES_BEFORE_ASKING;
+        let is_relapse = now < self.stall.suspect_until && commit_wait >= lease / 4;
+        let counted_wait = commit_wait + if is_relapse { lease * LEASES_BEFORE_ASKING } else { Duration::ZERO };
+        let is_late = counted_wait.max(flush_wait).max(lease_wait) >= lease * LEASES_BEFORE_ASKING;
         self.stall.asks_at = is_late.then(|| self.stall.asks_at.unwrap_or(now.next_multiple_of(lease / 2)));
         if self.stall.asks_at.is_none_or(|at| now < at) {
-            if self.stall.inquiry.take().is_some() {
+            if let Some(inquiry) = self.stall.inquiry.take() {
+                if inquiry.has_lagged && !inquiry.has_kept_up {
+                    self.stall.suspect_until = now + lease * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING);
+                }
                 self.followers.values_mut().for_each(|progress| progress.reported = None);
             }
             // A resignation goes ahead even if the disk has since advanced a little.
@@ -177,7 +185,7 @@ impl Leader {
         let is_too_long = |wait| has_better && wait >= lease * (LEASES_BEFORE_ASKING + LEASES_OF_ASKING);
         self.stall.is_resigning |= is_too_long(lease_wait);
         self.stall.is_resigning |= is_too_long(flush_wait) && is_disk_alone;
-        (self.stall.is_resigning && core.log.is_all_committed()) || (is_too_long(commit_wait) && is_link_stalled)
+        (self.stall.is_resigning && core.log.is_all_committed()) || (is_too_long(counted_wait) && is_link_stalled)
     }
 
     /// Once the tail is crossing too slowly to be safe from a resignation, only a quorum gets entries. The followers
