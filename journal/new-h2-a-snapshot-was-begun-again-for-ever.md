@@ -33,3 +33,9 @@ On real processes the five replicas serve after 3 s, which is the time that the 
 
 While its quorum needs a snapshot, a leader whose own link crawls is replaced after forty leases or more, instead of eight. If that link carries
 256 KiB in five leases, the leader stays until the snapshot has arrived. No format changed.
+
+## A snapshot that the quorum did not need
+
+At first any moving snapshot counted, even while a healthy follower could have committed the tail. A leader on a crawling link then kept the lead for 40 leases, and the simulator
+broke `outage` in 7 of 3,000 trials of a sick leader. A snapshot now counts only if the followers that need none, and whose probes have not failed, are no quorum with the leader.
+The test is `a_snapshot_that_the_quorum_does_not_need_excuses_no_stall`.

@@ -267,7 +267,13 @@ impl Leader {
         let patience = core.config.lease * (LEASES_FOR_A_SLOW_SNAPSHOT << doublings);
         let is_patient = self.stall.commit.0.front().is_some_and(|&(_, since)| now - since < patience);
         let least = if is_patient { core.config.min_progress_bytes() } else { core.config.probe_bytes() };
-        let is_copying = (progress.needs_snapshot(&core.log) || progress.transfer.is_some()) && bytes >= Some(least);
+        let is_behind = |it: &Progress| it.needs_snapshot(&core.log) || it.transfer.is_some();
+        // A snapshot excuses nothing while healthy followers could commit the tail without it.
+        let may_yet_pass = self.stall.asks_at.is_some_and(|at| now - at < core.config.probe_limit());
+        let is_healthy = |it: Reported| it.passing.is_some() || may_yet_pass;
+        let could_commit = |it: &Progress| Some(!is_behind(it) && it.reported.is_some_and(is_healthy));
+        let is_needed = self.quorum_value(core, true, could_commit) != Some(true);
+        let is_copying = is_behind(progress) && is_needed && bytes >= Some(least);
         let has_everything = progress.flushed.min(core.disk.flushed()) == core.log.last().index;
         if is_copying || has_everything { Some(u64::MAX) } else { bytes }
     }
