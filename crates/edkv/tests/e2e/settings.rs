@@ -112,6 +112,7 @@ fn a_lease_can_be_set_back_on_links_that_are_too_long_for_the_default_lease() ->
     // The meta group must remember its lease, which the placement no longer has.
     cluster.nodes().iter().for_each(Node::kill);
     cluster.nodes().iter().try_for_each(Node::start)?;
+    wait_for_lease(cluster.nodes(), Duration::from_millis(100))?;
     succeed(a0, "config set timing.lease 2s")?;
     cluster.wait_ready()
 }
