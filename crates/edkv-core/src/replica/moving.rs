@@ -213,8 +213,8 @@ impl Shard {
         if !self.is_under_replicated() {
             let keeps_up = |id| self.replica.followers().any(|it| it.id == id && it.unsent_bytes.is_some());
             let learners = membership.members().iter().filter(|member| !member.voter).map(|member| member.id);
-            let may_go = |&id: &NodeId| !target.members.contains(&id) && !(may_stay(id) && keeps_up(id));
-            steps.extend(learners.filter(may_go).map(Change::Remove));
+            let is_kept = |id| target.members.contains(&id) || (may_stay(id) && keeps_up(id));
+            steps.extend(learners.filter(|&id| !is_kept(id)).map(Change::Remove));
         } else if may_promote {
             // Fewer voters would commit on fewer copies, or in one zone during a move. So a recovery promotes even the
             // nodes that are down.
