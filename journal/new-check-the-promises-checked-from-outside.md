@@ -52,3 +52,15 @@ A release build ran on four cores of a busy machine, for 15 minutes. No client s
 All five causes were known. The last scenario fails only with seeds that start a node on a full disk.
 
 The change of home on slow disks had failed with every earlier seed. It passed here, with an outage of 6 s against the bound of 10 s, although the build has the same bug.
+
+## `538d648d`, with seed 7106
+
+This commit has some of the fixes. A development build, with its assertions on, ran on the same cores. No client stalled for over 0.06 s. The clients made 10,906,349 calls,
+and failures lost 72,364 unsynced writes. **One scenario of the 30 broke a promise,** and 33 rules of the 34 were kept.
+
+| Scenario | What the clients saw |
+|---|---|
+| The home changes on slow disks | With five replicas and flushes of 250 ms, a shard confirmed no durable write for 30 s. Nothing was lost. |
+
+The five scenarios that had failed above passed. That says little of two. Random faults do not always start a node on a full disk. And the scenario with the shortened lease took 19 s to heal,
+as it did in the one run that `89a44e3` passed.
