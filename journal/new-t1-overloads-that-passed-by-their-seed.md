@@ -3,11 +3,11 @@
 2027-01-05
 
 The overload tests ran only seed 0. Of seeds 0 to 15, seven missed a bound in at least one of four scenarios, so any change that shifted the draws could fail CI.
-We printed every link's queue and every leader's limits through the failing runs. There were six causes, all in the system. No scenario and no bound has changed.
+We printed every link's queue and every leader's limits through the failing runs. We found six causes, all in the system. No scenario and no bound has changed.
 
 | Scenario, seeds | How it showed | The cause | The fix |
 |---|---|---|---|
-| `zone-return` 8, 13, 14, 15 | Writers were throttled for 10 s and more | Between crossing pre-votes the lower id won, in every shard. So one zone took most of a lost zone's shards, and its link had no room for their catching up. | Each shard has its own order of the nodes, `Config::tie_break`. |
+| `zone-return` 8, 13, 14, 15 | Writers were throttled for 10 s and more | Between crossing pre-votes the lower id won, in every shard. So one zone took most of a lost zone's shards, and its link had no room for their catching up. | Each shard has its own order of the nodes, `Config::tie_break`. That is [not enough](#what-is-left). |
 | `zone-loss` 12 | One shard had no leader for 1.5 s | Two pre-candidates granted each other's pre-votes. With round trips near the election timeout, they split three terms in a row. | The one with the better claim withholds its pre-vote, for at most a lease in each term. |
 | `catch-up-overloaded` 9, 12 | One shard took no put for over 500 ms | Light writers had left a debt of 50 KB with the follower that writers were paced to, and it is repaid at one byte for three. | A shard that has taken no write for 100 ms takes a small one. |
 | `briefly-busy-cores` 8 | All replicas were ready for 18% of the time | The follower had taken one shard home, and that shard's flood crowded out the others' backlogs: 700 KB in flight against 13 KB. Shares converged by 256 bytes in a round trip. | The limit of a follower that writers wait for grows by 2 KiB. |
@@ -29,7 +29,7 @@ We lowered that share as the queue grew, in two ways. The first kept `zone-loss`
 
 ## The tests
 
-Three scripts in `elections/` hold the first two fixes. CI now runs three or four seeds of these scenarios, and `cargo xtask exhaustive sixteen` runs sixteen.
+Three scripts in `elections/` hold the first two fixes. CI now runs three or four seeds of `zone-loss`, `catch-up-overloaded` and the busy cores, and `cargo xtask exhaustive sixteen` runs sixteen.
 
 ## What it costs
 
@@ -41,4 +41,5 @@ Three scripts in `elections/` hold the first two fixes. CI now runs three or fou
 
 ## What is left
 
-Which zone takes a shard is still chance. `zone-return` holds when one zone takes 15 of the 21 shards, which was the most in 32 seeds. It does not hold with 18.
+**`zone-return` is not fixed.** The zones now share a lost zone's shards evenly on average, but seeds 3, 13 and 14 still throttle writers, of 13 that were run. They were not traced.
+The share of one and a half tails is the likely cause. `with_any_seed_a_zone_returns_and_holds_no_put` is expected to fail, and the test of seed 0 can still fail when the draws shift.
