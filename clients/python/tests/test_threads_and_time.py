@@ -96,6 +96,33 @@ class Tasks(unittest.IsolatedAsyncioTestCase):
             await scope.sync()
 
 
+class OneLoss(OneShard):
+    """The first get finds no key, because of a delete that is lost."""
+
+    gets = 0
+
+    async def call(self, address, questions, *rest):
+        match questions[0]:
+            case b"ED.GET", *_:
+                self.gets += 1
+                return [[None, b"f-0-1-5"] if self.gets == 1 else [b"booked", b"f-0-2-5"]]
+            case b"ED.FATE", _, b"f-0-2-5" | b"000000000000000f-0-2-5", *_:
+                return [b"DURABLE"]
+            case b"ED.FATE", *_:
+                return [redis.ResponseError("LOST 1 4 f-0-2-1 words", status_code="LOST")]
+        return await super().call(address, questions, *rest)
+
+
+class Raising(unittest.TestCase):
+    def test_what_a_durable_read_raises_rests_only_on_values_that_survive(self):
+        def read(reads):
+            raise LookupError(reads.get("trip").value)
+
+        with mock.patch("edkv._client.Pool", return_value=OneLoss()):
+            client = edkv.Client("a:1")
+        self.assertRaisesRegex(LookupError, "booked", client.durably, read)
+
+
 class Interruption(unittest.TestCase):
     def test_a_sync_ends_and_tells_the_truth_wherever_a_write_was_interrupted(self):
         pool = OneShard()

@@ -13,7 +13,7 @@ from ._asyncio import Asyncio
 from ._call import Argument, Call
 from ._changes import Change, Cursor, FeedPosition, parse_changes, parse_cursor
 from ._commands import WriteCommands, key_position, unchanged
-from ._errors import Lost, Rejected, Unavailable
+from ._errors import Lost, Rejected, Unavailable, Unknown
 from ._feed import AsyncFeed
 from ._map import Map
 from ._pool import Pool
@@ -104,15 +104,17 @@ class AsyncClient(WriteCommands):
         attempt begins after `timeout`: the call then raises `Unavailable`. `Lost` means that an adopted write is
         lost. Unlike a sync, this call says nothing about other writes.
 
-        An error from `read` is raised unchanged. `Rejected` may tell of the data, so it is first made durable as a
-        result is.
+        An exception from `read` may tell of the data, so it is first made durable as a result is, and then raised
+        unchanged. Only `Unavailable`, `Unknown`, `Lost` and a cancellation are raised at once.
         """
         deadline = time.monotonic() + self._timeout
         while True:
             reads = AsyncReads(self)
             try:
                 value = await reads._attempt(read)
-            except Rejected:
+            except (Unavailable, Unknown, Lost):
+                raise
+            except Exception:
                 if not (lost := await reads._first_loss()):
                     raise
             else:
