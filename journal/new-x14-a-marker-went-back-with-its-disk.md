@@ -45,3 +45,8 @@ when the wall clock steps, but it would have voted by then, and every correction
 
 If the wall clock is stepped by over a second between a node's last flush and its next start, or the marker's owner or mode is changed, that start counts as a reboot.
 Each flush reads two clocks. The marker has a second header, after the first.
+
+## A copy that was renamed into place
+
+A runtime directory that was copied within a second of the last flush, and later renamed into place with a copy of the disk, still passed for current: the copy's time fitted
+the stamp, and renaming a directory does not change its files' times. The stamp now names the file's inode as well. The test is `real_files::a_copy_of_a_marker_vouches_for_nothing`.

@@ -38,20 +38,24 @@ pub(crate) struct MarkerRecord {
 struct Stamp {
     written: i64,
     booted: i64,
+    /// The inode of the file that was written. A copy has another, however soon it was made.
+    inode: u64,
 }
 
 impl Stamp {
-    fn now() -> Stamp {
+    fn now(inode: u64) -> Stamp {
         let [wall, uptime] = [ClockId::Realtime, ClockId::Boottime].map(clock_gettime);
         let written = millis(wall.tv_sec, wall.tv_nsec);
-        Stamp { written, booted: written - millis(uptime.tv_sec, uptime.tv_nsec) }
+        Stamp { written, booted: written - millis(uptime.tv_sec, uptime.tv_nsec), inode }
     }
 
     /// Whether the marker is still `as_found` as when it was stamped. A file that is copied back was last changed later
     /// than its stamp says. A machine that resumes from a snapshot has missed some uptime, so once its wall clock has
     /// been set right, it seems to have booted later.
     fn fits(self, as_found: Stamp) -> bool {
-        self.written.abs_diff(as_found.written) <= TOLERANCE_MS && self.booted.abs_diff(as_found.booted) <= TOLERANCE_MS
+        self.inode == as_found.inode
+            && self.written.abs_diff(as_found.written) <= TOLERANCE_MS
+            && self.booted.abs_diff(as_found.booted) <= TOLERANCE_MS
     }
 }
 
@@ -120,7 +124,7 @@ impl FreshnessMarker {
     pub(crate) fn update(&self, marker_record: MarkerRecord) -> io::Result<()> {
         let Ok(present) = &self.0 else { return Ok(()) };
         let mut bytes = file_header::wrap(MAGIC, &(&present.boot, marker_record));
-        bytes.extend(present.as_found.iter().flat_map(|_| file_header::wrap(MAGIC, &Stamp::now())));
+        bytes.extend(present.as_found.iter().flat_map(|it| file_header::wrap(MAGIC, &Stamp::now(it.inode))));
         present.file.write_at(0, &bytes)
     }
 }
@@ -134,7 +138,8 @@ impl Present {
         let file = open_in_memory(directory, &name)?;
         // No program can set the time of a file's last change of status.
         let status = directory.join(name).symlink_metadata()?;
-        Present::new(file, boot, Some(Stamp { written: millis(status.ctime(), status.ctime_nsec()), ..Stamp::now() }))
+        let written = millis(status.ctime(), status.ctime_nsec());
+        Present::new(file, boot, Some(Stamp { written, ..Stamp::now(status.ino()) }))
     }
 
     fn new(file: Box<dyn File>, boot: String, as_found: Option<Stamp>) -> io::Result<Present> {
@@ -153,7 +158,7 @@ mod tests {
 
     /// A marker that was written just now, as a start would find it after the wall clock had been set `step_ms` ahead.
     fn found_after(step_ms: i64) -> FreshnessMarker {
-        let (tmpfs, now) = (MemDisk::new(), Stamp::now());
+        let (tmpfs, now) = (MemDisk::new(), Stamp::now(1));
         let marker_at = |as_found| {
             let file = tmpfs.edit("marker").or_else(|_| tmpfs.create("marker")).unwrap();
             FreshnessMarker::of(Present::new(file, String::new(), Some(as_found)))

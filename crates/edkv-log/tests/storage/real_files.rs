@@ -219,3 +219,16 @@ fn a_marker_that_is_put_back_with_its_disk_vouches_for_nothing() {
     assert_ne!(after, incarnation);
     assert_eq!(machine.start().unwrap().1.incarnation, after);
 }
+
+/// The copy is made just after a flush, and to rename its directory does not change the marker's own times.
+#[test]
+fn a_copy_of_a_marker_vouches_for_nothing() {
+    let mut machine = Machine::with_a_checkpoint();
+    let incarnation = machine.start().unwrap().1.incarnation;
+    let copy = Machine::new();
+    for marker in fs::read_dir(&machine.tmpfs).unwrap().map(|it| it.unwrap()) {
+        fs::copy(marker.path(), copy.tmpfs.path().join(marker.file_name())).unwrap();
+    }
+    machine.tmpfs = copy.tmpfs;
+    assert_ne!(machine.start().unwrap().1.incarnation, incarnation);
+}
