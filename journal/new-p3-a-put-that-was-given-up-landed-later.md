@@ -29,3 +29,11 @@ After a cancelled write, calls on that slot can wait for up to `reply_timeout`. 
 
 No client can call back bytes that have left its machine. A network that holds a packet for longer than the client waited can still deliver the write, which is why `Unknown`
 says that a write "may still be applied".
+
+## The node ran what it had already received
+
+A reset stops only the bytes that have not arrived. With 600 heavy commands queued for the permit, a large `zadd` waited behind them and failed as `Unknown` after 3 s. The
+client's next `zadd` was light, so it ran at once, and was durable. Then the first one got the permit, and overwrote it. A node that was paused could likewise read a request that came before the reset.
+
+So a connection now looks for a reset before it runs requests, unless it has looked in the last 10 ms. That serves the Rust client too. It costs one system call in 10 ms for each busy connection, which was not measured.
+The test is `departed::a_write_that_has_waited_is_not_run_once_its_connection_is_reset`. The network can still lose the reset, and a proxy may not pass it on.

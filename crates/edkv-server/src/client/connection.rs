@@ -29,6 +29,8 @@ pub(crate) const READ_BYTES: usize = 32 << 10;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Without this limit the kernel buffers megabytes of replies for a client that does not read, outside `max_memory`.
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+/// How long a connection runs requests on the strength of one look for a reset. No client gives up this soon.
+const RESET_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Serves one client until it disconnects. `input` holds what was read during authentication.
 pub(crate) async fn serve(
@@ -57,6 +59,7 @@ pub(crate) async fn serve(
         task: Waker::noop().clone(),
         at_end: false,
         has_turn: false,
+        connected_at: Instant::now(),
     };
     loop {
         match poll_fn(|cx| connection.poll_within_budget(cx)).await? {
@@ -88,6 +91,8 @@ struct Connection<'a> {
     at_end: bool,
     /// The next poll follows [`priority::take_turn`].
     has_turn: bool,
+    /// When the socket was last seen not to have been reset.
+    connected_at: Instant,
 }
 
 /// What to do after a poll that has nothing to wait for.
@@ -149,7 +154,7 @@ impl<'a> Connection<'a> {
 
         let mut has_read_enough = false;
         loop {
-            let is_queued = self.run(cx);
+            let is_queued = self.run(cx)?;
             if self.session.has_overflowed() {
                 return self.drop_for_memory(cx);
             }
@@ -192,10 +197,16 @@ impl<'a> Connection<'a> {
     }
 
     /// Runs the session. Returns true if the session is queued for a [`Permit`], in which case `cx` will be woken.
-    fn run(&mut self, cx: &mut Context) -> bool {
+    fn run(&mut self, cx: &mut Context) -> io::Result<bool> {
         let permit = self.poll_permit(cx);
         let is_waiting = permit.is_none() && self.queued.is_some();
         let began = Instant::now();
+        // A client resets its connection when it gives up a write, which must not then land after its next one. The
+        // request may have waited here, or in the kernel. A socket that has been reset has no peer.
+        if !self.input.unread().is_empty() && began - self.connected_at >= RESET_CHECK_INTERVAL {
+            self.stream.socket().peer_addr()?;
+            self.connected_at = began;
+        }
         let consumed = self.session.run(self.input.unread(), permit.is_some());
         let took = began.elapsed();
         if consumed > 0 {
@@ -203,7 +214,7 @@ impl<'a> Connection<'a> {
         }
         self.session.count_run(&self.input.unread()[..consumed], took);
         self.input.consume(consumed);
-        is_waiting
+        Ok(is_waiting)
     }
 
     fn poll_permit(&mut self, cx: &mut Context) -> Option<Permit<'a>> {

@@ -14,6 +14,7 @@ mod clocks;
 mod command_line;
 mod containers;
 mod crowds;
+mod departed;
 mod dev;
 mod disk;
 mod disk_space;
