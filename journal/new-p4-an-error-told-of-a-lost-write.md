@@ -25,3 +25,11 @@ Three scenarios, beginning with "an error that tells of the data has a fate, as 
 ## What it costs
 
 The text of those errors has changed. An error of a `DURABLE` command now takes a round trip to the majority, and is `TIMEOUT` without one. Nothing was measured.
+
+## Two more ways
+
+An `APPEND` that would make a string too long fails its whole transaction, as does too much work. `EXEC` then gave only the error, with no reply to the queued `ED.MARK`. A scope's sync succeeded,
+though the string's length was that of a speculative put. Such an error now ends with the mark, if one was queued: `a_transaction_that_fails_as_a_whole_still_gives_its_mark`.
+
+A Python function can also end with an exception of its own, such as "no such trip", because of a value that is then lost. `durably` raised it at once. It now checks the receipts first, as for
+a result: `Raising` in `tests/test_threads_and_time.py`. So a function with a bug takes a round trip longer to fail, and fails as `Unavailable` without a majority.

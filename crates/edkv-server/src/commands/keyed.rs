@@ -22,13 +22,9 @@ impl Session {
         })?;
         let has_failed = is_error(self.out(), start);
         if has_failed {
-            // An error such as `WRONGTYPE` tells of the key, just as a value does. `OOM` tells only of the node.
-            if self.out().as_bytes()[start..].starts_with(b"-OOM") {
+            if !add_receipt_to_error(self.out(), start, receipt) {
                 return Ok(());
             }
-            let end = self.out().len() - "\r\n".len();
-            self.out().truncate(end);
-            self.out().raw(format!("{RECEIPT_IN_ERROR}{receipt}\r\n").as_bytes());
         } else {
             self.out().receipt(receipt);
         }
@@ -120,6 +116,17 @@ pub(super) fn begin_receipt_pair(out: &mut Writer, reply: impl FnOnce(&mut Write
         out.raw(&error);
     }
     !failed
+}
+
+/// Ends the error at `start`, which is the last reply, with `receipt`, and returns true. An error such as `WRONGTYPE`
+/// tells of the data, just as a value does. `OOM` tells only of the node, and gets no receipt.
+pub(super) fn add_receipt_to_error(out: &mut Writer, start: usize, receipt: Receipt) -> bool {
+    let tells_of_data = !out.as_bytes()[start..].starts_with(b"-OOM");
+    if tells_of_data {
+        out.truncate(out.len() - "\r\n".len());
+        out.raw(format!("{RECEIPT_IN_ERROR}{receipt}\r\n").as_bytes());
+    }
+    tells_of_data
 }
 
 pub(super) fn is_error(out: &Writer, start: usize) -> bool {

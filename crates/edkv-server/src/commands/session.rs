@@ -75,7 +75,7 @@ pub(crate) struct Session {
     /// The blocked command is heavy, and needs a permit (`client/pacing.rs`).
     needs_permit: bool,
     /// The running command has that permit.
-    has_permit: bool,
+    pub(super) has_permit: bool,
     /// The shard of the latest keyed command. A heavy command queues for its permit under this shard.
     pub(super) last_shard: u32,
     pub(super) transaction: Transaction,

@@ -8,7 +8,7 @@ use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt, slot};
 
 use super::access::no_access_to_keys;
-use super::keyed::{begin_receipt_pair, common_slot, cross_slot, is_error, without_durable};
+use super::keyed::{add_receipt_to_error, begin_receipt_pair, common_slot, cross_slot, is_error, without_durable};
 use super::table::{Command, Handler, NO_KEYS, NO_MULTI};
 use super::{Args, Session, Stop, bad_input};
 
@@ -212,6 +212,15 @@ impl Session {
             Ok(Some((receipt, shard.mark(now)?)))
         });
         self.transaction.watches = watches;
+        // A transaction can fail as a whole because of what it found, such as a key's size. Its mark is then still due.
+        if let Ok(Some((_, mark))) = receipts
+            && is_error(self.out(), start)
+            && (!is_out_of_work || self.has_permit)
+            && queued.iter().any(|it| matches!(it.command.handler, Handler::Mark))
+        {
+            add_receipt_to_error(self.out(), start, mark);
+            return Ok(());
+        }
         self.check_work(is_out_of_work, start)?;
 
         let receipts = receipts?;

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use edkv_lab::{Connection, Options};
 use edkv_wire::resp::Reply;
-use edkv_wire::{shard_of, slot};
+use edkv_wire::{ErrorReply, shard_of, slot};
 
 use crate::support::{Router, bulk, is_lost, ok, ready_to_lose, receipt, single, start};
 
@@ -80,6 +80,31 @@ fn a_reply_that_outgrows_memory_never_loses_an_element() -> Result<()> {
         if let Ok(reply) = client.receive().and_then(|_| client.receive()) {
             assert_eq!(reply, bulk("first"));
         }
+    }
+    Ok(())
+}
+
+/// These errors tell how large a key is, which may be the doing of a write that will be lost.
+#[test]
+fn a_transaction_that_fails_as_a_whole_still_gives_its_mark() -> Result<()> {
+    let cluster = start(single())?;
+    let mut client = cluster.node("a0").connect()?;
+    client.call(&["SET", "{a}log", &"x".repeat(4 << 20)])?;
+    for first in (0..140_000).step_by(2000) {
+        let pairs: String = (first..first + 2000).map(|field| format!(" {field} 12.50,48.85")).collect();
+        assert_eq!(client.call(&format!("HSET {{a}}hash{pairs}").split(' ').collect::<Vec<_>>())?, Reply::Int(2000));
+    }
+    let written = receipt(&client.call(&["ED.MARK", "{a}"])?)?;
+    for (command, words) in [("APPEND {a}log x", "ERR string exceeds"), ("HGETALL {a}hash", "ERR too much work")] {
+        let mut error_of = |commands: &[&str]| match exec(&mut client, commands)? {
+            Reply::Error(error) if error.to_string().starts_with(words) => {
+                Ok(ErrorReply::parse_with_receipt(error.to_string().as_bytes()).1)
+            }
+            reply => anyhow::bail!("{command} got {:.100}", format!("{reply:?}")),
+        };
+        let mark = error_of(&[command, "ED.MARK {a}"])?.with_context(|| format!("{command} has no receipt"))?;
+        assert!(mark.index >= written.parse::<edkv_wire::Receipt>()?.index);
+        assert_eq!(error_of(&[command])?, None);
     }
     Ok(())
 }
