@@ -6,6 +6,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
+use edkv_client::{Client, Options, Put};
+use edkv_cluster::Window;
+use edkv_lab::{Flushes, PATIENCE};
 use edkv_wire::resp::Reply;
 
 use crate::support::{address, single, start, wait_until};
@@ -37,4 +40,28 @@ fn a_write_that_has_waited_is_not_run_once_its_connection_is_reset() -> Result<(
     })?;
     assert_eq!(client.call(&["EXISTS", "trip"])?, Reply::Int(0));
     Ok(())
+}
+
+/// Durable calls have a queue of their own, in which this put waits behind more calls than may be in flight.
+#[test]
+#[should_panic(expected = "known issue: a durable put that was dropped lands after a plain one")]
+fn a_dropped_durable_put_does_not_land_after_a_later_plain_put() {
+    let last_value = || -> Result<Option<Vec<u8>>> {
+        let window = Window { age: Duration::from_secs(600), entries: 100_000_000, bytes: 1 << 40 };
+        let cluster = start(edkv_lab::Options { shards: 1, window, ..single() })?;
+        let options = Options { timeout: PATIENCE, reply_timeout: PATIENCE, ..Options::default() };
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let client = Client::connect_with([address(&cluster, "a0")], options).await?;
+            let durable = Put { ttl: None, durable: true };
+            client.put_with("other", "", durable).await?;
+            cluster.node("a0").set_flushes(Flushes::Hung)?;
+            (0..20_000).for_each(|_| drop(client.put_with("other", "", durable)));
+            drop(client.put_with("trip", "booked", durable));
+            client.put("trip", "paid").await?;
+            cluster.node("a0").set_flushes(Flushes::Normal)?;
+            Ok(client.get_durable("trip").await?.value)
+        })
+    };
+    let is_paid = last_value().unwrap().is_some_and(|value| value == b"paid");
+    assert!(is_paid, "known issue: a durable put that was dropped lands after a plain one");
 }
