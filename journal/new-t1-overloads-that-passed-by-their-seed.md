@@ -41,5 +41,5 @@ Three scripts in `elections/` hold the first two fixes. CI now runs three or fou
 
 ## What is left
 
-**`zone-return` is not fixed.** The zones now share a lost zone's shards evenly on average, but seeds 3, 13 and 14 still throttle writers, of 13 that were run. They were not traced.
-The share of one and a half tails is the likely cause. `with_any_seed_a_zone_returns_and_holds_no_put` is expected to fail, and the test of seed 0 can still fail when the draws shift.
+**`zone-return` is not fixed.** The zones now share a lost zone's shards evenly on average, but seeds 3, 13 and 14 still throttle writers, of 13 that were run. In those three, one zone still took 15 to 17
+of the 21 shards, by the chance of the election timers. Five seeds that pass had at most 13. `with_any_seed_a_zone_returns_and_holds_no_put` is expected to fail, and the test of seed 0 can still fail when the draws shift.
