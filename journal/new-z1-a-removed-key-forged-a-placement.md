@@ -19,6 +19,9 @@ An answer counts only if over half of the answering nodes list its author as a m
 
 Requiring equal placements from a majority was considered. It adds nothing while a member's key is trusted, and a node could wait for as long as shards were moving.
 
+That fix was not enough. A dialler left the check of the name to TLS, which ignores case and follows wildcards. So one key answered as `z9` and as `Z9`, and the two outvoted
+the member that answered. A dialler now compares the name exactly, as a listener always did. `one_certificate_does_not_pass_for_two_nodes_that_vouch_for_each_other` shows it.
+
 ## The tests
 
 `an_empty_node_takes_no_placement_from_a_node_that_the_members_do_not_list`, `two_removed_nodes_do_not_outvote_two_members` and

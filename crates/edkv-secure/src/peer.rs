@@ -46,13 +46,18 @@ impl PeerTls {
 
     /// Performs the handshake as the client. The server must prove that it is `node`.
     pub async fn connect(&self, node: &str, tcp: TcpStream) -> io::Result<Stream> {
-        self.certificate.connector().connect(&peer_name(&self.cluster, node), tcp).await
+        self.check_name(self.certificate.connector().connect(&peer_name(&self.cluster, node), tcp).await?, node)
     }
 
     /// Performs the handshake as the server. The client must prove that it is `node`.
     pub async fn accept(&self, node: &str, tcp: TcpStream) -> io::Result<Stream> {
-        let stream = self.certificate.accept(tcp).await?;
-        let Stream::Tls(tls) = &stream else { unreachable!("an acceptor encrypts") };
+        self.check_name(self.certificate.accept(tcp).await?, node)
+    }
+
+    /// Fails unless the other end's certificate has exactly the name of `node`. TLS itself ignores case and follows
+    /// wildcards, which would let one certificate pass for several nodes.
+    fn check_name(&self, stream: Stream, node: &str) -> io::Result<Stream> {
+        let Stream::Tls(tls) = &stream else { unreachable!("a handshake encrypts") };
         let shown = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
         if shown.is_some_and(|shown| clusters_of(shown, node).contains(&self.cluster)) {
             return Ok(stream);

@@ -30,9 +30,8 @@ fn bad_certificates(cluster: &Cluster, node: &str) -> Result<Vec<Issued>> {
     let (ours, name) = (&cluster.secrets().context("it is secure")?.authority, format!("{node}.lab.edkv"));
     let foreign = Authority::create(&cluster.dir().join("foreign"))?;
     let other_cluster = format!("{node}.other.edkv");
-    [foreign.issue(&name), ours.issue_expired(&name), ours.issue("c0.lab.edkv"), ours.issue(&other_cluster)]
-        .into_iter()
-        .collect()
+    let misnamed = ["c0.lab.edkv", &other_cluster, &format!("{}.lab.edkv", node.to_uppercase()), "*.lab.edkv"];
+    [foreign.issue(&name), ours.issue_expired(&name)].into_iter().chain(misnamed.map(|it| ours.issue(it))).collect()
 }
 
 /// Listens in place of `b0` until `a0` connects. Returns the connection and its first line.
@@ -213,6 +212,55 @@ async fn a_node_takes_no_placement_from_a_stranger_at_a_members_address() -> Res
         .await??;
         assert!(cluster.node("a0").placement()?.node_named("z9").is_none());
     }
+    Ok(())
+}
+
+/// To TLS, `z9` and `Z9` are one name. To a placement they are two nodes, which would outvote the member that answers.
+#[tokio::test]
+async fn one_certificate_does_not_pass_for_two_nodes_that_vouch_for_each_other() -> Result<()> {
+    let cluster = start(Options { secure: true, ..small() })?;
+    let (b0, c0) = (cluster.node("b0"), cluster.node("c0"));
+    let mut forged = cluster.node("a0").placement()?;
+    for (node, id) in forged.nodes.iter_mut().filter(|node| node.id != "b0").zip(["z9", "Z9"]) {
+        (node.id, node.peer) = (id.into(), c0.entry().peer);
+    }
+    forged.version += 1000;
+    c0.stop()?;
+    b0.stop()?;
+    b0.wipe_disk()?;
+    let listener = TcpListener::bind(c0.addresses().listen_peer).await?;
+    let own = identity(&cluster.secrets().context("it is secure")?.authority.issue("z9.lab.edkv")?)?;
+    b0.start()?;
+
+    // A round of queries calls this address at most three times, and a node that has joined dials it by an id.
+    let answering = async {
+        for id in ["z9", "Z9"].repeat(5) {
+            let mut call = loop {
+                let mut call = listener.accept().await?.0;
+                let greeting = line(&mut call).await.unwrap_or_default();
+                ensure!(!greeting.to_lowercase().ends_with(" b0 z9\n"), "b0 has joined the stranger");
+                if greeting.ends_with(" b0 *\n") {
+                    break call;
+                }
+            };
+            let answer = serde_json::to_string(&Answer { node: id.into(), placement: forged.clone() })?;
+            let answer_one = async {
+                line(&mut call).await?;
+                call.write_all(format!("proceed {id}\n").as_bytes()).await?;
+                let mut stream = Acceptor::new(&own, None).accept(call).await?;
+                line(&mut stream).await?;
+                stream.write_all(format!("welcome {answer}\n").as_bytes()).await?;
+                anyhow::Ok(stream.flush().await?)
+            };
+            drop(answer_one.await);
+        }
+        Ok(())
+    };
+    timeout(PATIENCE, answering).await??;
+    drop(listener);
+    c0.start()?;
+    cluster.wait_ready()?;
+    assert!(b0.placement()?.node_named("z9").is_none());
     Ok(())
 }
 
