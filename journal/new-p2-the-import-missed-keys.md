@@ -17,6 +17,9 @@ decides, since it is exact. Every master must agree with the seed about the owne
 
 With `--db` or `--match`, a write used to give a warning and the exit code 0. The import cannot tell which keys were written, so that is now an error.
 
+The first fix left a gap. A master that is cut off does not hear that another has taken its slots, so its own state stayed the same, and the new master's writes were missed.
+Each master's state now includes its view of every slot's owner. `a_slot_that_is_taken_from_a_master_without_its_knowledge_fails_the_import` shows it.
+
 ## The tests
 
 `a_write_is_noticed_though_a_save_or_a_reset_of_the_statistics_follows`, `a_seed_that_has_not_heard_of_a_master_fails_the_import`, and

@@ -62,7 +62,8 @@ pub(super) struct Source {
 
 pub(super) struct Master {
     pub(super) address: String,
-    /// The run id, the replication id, the counts of [`FLUSHES`], and in a cluster the configuration epoch and the slots.
+    /// The run id, the replication id, the counts of [`FLUSHES`], and in a cluster the configuration epoch and the
+    /// master's view of who owns each slot.
     state: String,
     /// The master's counters when the import began.
     activity: Activity,
@@ -173,8 +174,8 @@ impl Master {
         let info = ask_text(connection, &["INFO", "all"]).await?;
         ensure!(
             state_of(connection, &info).await? == self.state,
-            "it has restarted, failed over or been flushed, or its slots or its replication id have changed, since the \
-             import began"
+            "it has restarted, failed over or been flushed, or its slots, another master's slots or its replication id \
+             have changed, since the import began"
         );
         let activity = Activity::of(&info);
         ensure!(
@@ -311,29 +312,34 @@ async fn state_of(connection: &mut Connection, info: &str) -> Result<String> {
     if !is_cluster(info) {
         return Ok(run);
     }
-    let own = own_row(connection).await?;
-    let [_, _, _, _, _, _, epoch, _, slots @ ..] = &own[..] else {
+    let rows = node_rows(connection).await?;
+    let [_, _, _, _, _, _, epoch, _, slots @ ..] = own_row(&rows)? else {
         return Err(anyhow!("CLUSTER NODES got a malformed reply"));
     };
     ensure!(!slots.iter().any(|slot| slot.starts_with('[')), "its slots are being moved; wait until that has ended");
-    Ok(format!("{run} {epoch} {}", slots.join(" ")))
+    // A master that is cut off does not hear that it has been replaced, but the other masters do.
+    let owners = rows.iter().filter(|row| row.len() > 8).map(|row| (&row[0], &row[8..]));
+    Ok(format!("{run} {epoch} {:?}", BTreeMap::from_iter(owners)))
 }
 
 /// What tells a server from every other: its node id in a cluster, and otherwise its run id.
 async fn id_of(connection: &mut Connection, info: &str) -> Result<String> {
-    Ok(if is_cluster(info) { own_row(connection).await?.swap_remove(0) } else { run_id(info)?.to_owned() })
+    Ok(if is_cluster(info) { own_row(&node_rows(connection).await?)?[0].clone() } else { run_id(info)?.to_owned() })
 }
 
 fn run_id(info: &str) -> Result<&str> {
     field(info, "run_id").context("its INFO has no run_id, so it cannot be told from another server")
 }
 
-/// The columns of the server's own row of `CLUSTER NODES`.
-async fn own_row(connection: &mut Connection) -> Result<Vec<String>> {
+/// The columns of each row of `CLUSTER NODES`.
+async fn node_rows(connection: &mut Connection) -> Result<Vec<Vec<String>>> {
     let nodes = ask_text(connection, &["CLUSTER", "NODES"]).await?;
-    let mut rows = nodes.lines().map(|line| line.split(' ').map(str::to_owned).collect::<Vec<_>>());
-    let own = rows.find(|row| row.get(2).is_some_and(|flags| flags.contains("myself")));
-    own.context("CLUSTER NODES got a malformed reply")
+    Ok(nodes.lines().map(|line| line.split(' ').map(str::to_owned).collect()).collect())
+}
+
+fn own_row(rows: &[Vec<String>]) -> Result<&[String]> {
+    let own = rows.iter().find(|row| row.get(2).is_some_and(|flags| flags.contains("myself")));
+    own.map(Vec::as_slice).context("CLUSTER NODES got a malformed reply")
 }
 
 fn is_cluster(info: &str) -> bool {

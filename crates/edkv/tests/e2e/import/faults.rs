@@ -279,13 +279,8 @@ fn an_address_that_leads_to_another_server_fails_the_import_and_deletes_nothing(
 fn a_seed_that_has_not_heard_of_a_master_fails_the_import() -> Result<()> {
     let cluster = start(single())?;
     let redis = Redis::cluster(&cluster, REDIS, &[])?;
-    let new = Server::start(&cluster, REDIS, 9, &["--cluster-enabled", "yes", "--cluster-node-timeout", "60000"])?;
-    let (seed, old, id) = (&redis.servers[0], redis.owner(b"a"), new.text(&["CLUSTER", "MYID"])?);
-    seed.call(&["CLUSTER", "MEET", &new.address.ip().to_string(), &new.address.port().to_string()])?;
-    wait_until("the new master to be known", || {
-        let knows = |server: &Server| server.text(&["CLUSTER", "NODES"]).is_ok_and(|nodes| nodes.contains(&id));
-        Ok(knows(seed) && knows(old) && new.text(&["CLUSTER", "INFO"])?.contains("cluster_state:ok"))
-    })?;
+    let (new, id) = add_master(&cluster, &redis)?;
+    let (seed, old) = (&redis.servers[0], redis.owner(b"a"));
     // For a minute, the seed hears nothing of that master.
     seed.call(&["CLUSTER", "FORGET", &id])?;
     let number = slot(b"a").to_string();
@@ -294,6 +289,38 @@ fn a_seed_that_has_not_heard_of_a_master_fails_the_import() -> Result<()> {
     new.call(&["SET", "a", "x"])?;
     Import::start(&cluster, &redis, &[])?.expect(1)?.says("slots");
     Ok(())
+}
+
+/// As in a failover that the old master has not heard of. Only the other masters show that anything has changed.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_slot_that_is_taken_from_a_master_without_its_knowledge_fails_the_import() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::cluster(&cluster, REDIS, &[])?;
+    redis.populate(100)?;
+    let (new, id) = add_master(&cluster, &redis)?;
+    let (other, old, number) = (&redis.servers[0], redis.owner(b"a"), slot(b"a").to_string());
+    let import = start_slowly(&cluster, &redis, &[], "scan")?;
+    import.while_paused(|| {
+        old.call(&["CLUSTER", "FORGET", &id])?;
+        new.call(&["CLUSTER", "SETSLOT", &number, "IMPORTING", &old.text(&["CLUSTER", "MYID"])?])?;
+        [&new, other].iter().try_for_each(|it| it.call(&["CLUSTER", "SETSLOT", &number, "NODE", &id]).map(drop))?;
+        new.call(&["SET", "a", "x"]).map(drop)
+    })?;
+    import.expect(1)?.says("slots");
+    Ok(())
+}
+
+/// Adds a master with no slots, and waits until the first and the last master know it. Also returns its id.
+fn add_master(cluster: &Cluster, redis: &Redis) -> Result<(Server, String)> {
+    let new = Server::start(cluster, REDIS, 9, &["--cluster-enabled", "yes", "--cluster-node-timeout", "60000"])?;
+    let (first, last, id) = (&redis.servers[0], redis.owner(b"a"), new.text(&["CLUSTER", "MYID"])?);
+    first.call(&["CLUSTER", "MEET", &new.address.ip().to_string(), &new.address.port().to_string()])?;
+    wait_until("the new master to be known", || {
+        let knows = |server: &Server| server.text(&["CLUSTER", "NODES"]).is_ok_and(|nodes| nodes.contains(&id));
+        Ok(knows(first) && knows(last) && new.text(&["CLUSTER", "INFO"])?.contains("cluster_state:ok"))
+    })?;
+    Ok((new, id))
 }
 
 #[test]
