@@ -144,7 +144,8 @@ impl MemberQueries {
         }
         let placement = cluster.placement();
         let answers = PlacementQuery::ask_members(&placement, &cluster.me.id, cluster.peer_tls.as_ref()).await;
-        let is_enough = is_in_touch(&placement, &cluster.me.id, &answers);
+        // A lone node is its own majority, but its disk may be from before the other nodes were added.
+        let is_enough = !answers.is_empty() && is_in_touch(&placement, &cluster.me.id, &answers);
         later_placement(&cluster.placement(), &answers).into_iter().for_each(|later| cluster.learn(later.clone()));
         asked.insert((Instant::now(), is_enough)).1
     }

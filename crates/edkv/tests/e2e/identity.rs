@@ -298,3 +298,31 @@ fn a_node_whose_every_peer_was_replaced_while_it_was_away_says_so_and_recover_te
     cluster.wait_ready()?;
     router.check(&records)
 }
+
+/// The old disk is from when `a0` was the only node, so nothing on it names `a1`, which has served the shards since.
+#[test]
+#[should_panic(expected = "known issue: recover begins a history beside one that serves")]
+fn recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_never_knew() {
+    let recover = || {
+        let cluster = start(Options { spares_per_zone: 1, ..single() })?;
+        let old = cluster.node("a0");
+        old.stop()?;
+        old.save_disk()?;
+        old.start()?;
+        cluster.wait_ready()?;
+        cluster.add_node("a")?;
+        cluster.admin(&AdminOp::Drain("a0".to_owned()))?;
+        cluster.wait_ready()?;
+        Router::new(&cluster).save(&Records::small(0..100))?;
+
+        old.stop()?;
+        old.restore_disk()?;
+        old.start()?;
+        wait_until("it to ask for an operator", || {
+            Ok(old.status()?.problems.concat().contains("which it does not know"))
+        })?;
+        anyhow::Ok(cluster.tool(&["recover", "--yes", "--addr", &old.entry().client])?.output()?)
+    };
+    let output = recover().unwrap();
+    assert!(!output.status.success(), "known issue: recover begins a history beside one that serves: {output:?}");
+}

@@ -1,0 +1,23 @@
+# `recover` through a lone node's old disk began a second history
+
+2027-01-05
+
+## How it showed
+
+The `cluster` simulation broke the rule `Superseded` in a cluster with one replica. `a0` had been the only node, and its shards had since moved to `a1`. Then `a0` got a disk
+from before `a1` was added. `edkv recover` through `a0` began a new history from that disk, while `a1` went on serving the old one.
+
+## The cause
+
+The command fences the nodes that the placement or a replica names. Nothing on that disk names `a1`, and `a0` takes no placement from a caller that it does not know. To the command,
+this is a cluster of one node that has lost data. Nor did `a0` say that it refused `a1`, because a lone node is its own majority, and so counted as in touch.
+
+## What was done
+
+A node that no member answers now says that it refuses an unknown caller, in its log and its status, and advises `edkv recover` with a current member's address. That command
+gives it the latest placement.
+
+## What is left
+
+`recover` with only the old node's address still goes ahead. It could refuse while an unknown node calls, but then any certificate could block a recovery, and while `a1`
+is down or cut off nothing shows that it exists. `recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_never_knew` shows it, and is expected to fail.
