@@ -18,7 +18,7 @@ otherwise uses that one. Each further address is tried 150 ms after the one befo
 
 ## The tests
 
-The three in `net/names.rs`: a lookup that outlives its attempt, one that fails, and a silent address.
+The four in `net/names.rs`: a lookup that outlives its attempt, one that fails, a silent address, and a dial of a peer while a lookup hangs.
 
 ## What it costs
 

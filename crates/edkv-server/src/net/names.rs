@@ -109,6 +109,7 @@ mod tests {
     use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
+    use crate::peer::PlacementQuery;
 
     const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -158,5 +159,22 @@ mod tests {
         let addresses = [&silent, &live].map(|listener| listener.local_addr().unwrap());
         let _filling = TcpStream::connect(addresses[0]).await.unwrap();
         timeout(PATIENCE, connect_to_any(addresses.to_vec())).await.unwrap().unwrap();
+    }
+
+    /// No name server knows the name, so only a dial that goes through [`resolve`] arrives.
+    #[tokio::test]
+    async fn a_peer_is_dialled_at_its_last_good_address_while_a_lookup_hangs() {
+        let (peer, address) = (TcpListener::bind(at(0)[0]).await.unwrap(), "no such name:1".to_owned());
+        let hung = Name { answer: Some(Ok(vec![peer.local_addr().unwrap()])), is_pending: true };
+        NAMES.known.lock().insert(address.clone(), watch::Sender::new(hung));
+        let dialling = async {
+            loop {
+                PlacementQuery { node: "a0", cluster: None, id: None, tls: None }.ask_some([&address], 1).await;
+            }
+        };
+        tokio::select! {
+            call = timeout(PATIENCE, peer.accept()) => drop(call.expect("the peer was never dialled").unwrap()),
+            () = dialling => {}
+        }
     }
 }
