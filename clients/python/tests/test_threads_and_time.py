@@ -12,6 +12,7 @@ from unittest import mock
 import redis
 
 import edkv
+from edkv._pool import NotApplied
 from edkv._threads import in_parallel
 
 
@@ -121,6 +122,24 @@ class Raising(unittest.TestCase):
         with mock.patch("edkv._client.Pool", return_value=OneLoss()):
             client = edkv.Client("a:1")
         self.assertRaisesRegex(LookupError, "booked", client.durably, read)
+
+
+class Overtime(unittest.TestCase):
+    @unittest.expectedFailure  # A known issue: the call asks for the leader once more, and silent nodes make that slow.
+    def test_a_call_that_has_used_all_its_time_waits_for_no_other_node(self):
+        pool = OneShard()
+        with mock.patch("edkv._client.Pool", return_value=pool):
+            client = edkv.Client("a:1", timeout=0.1, reply_timeout=0.1)
+        asked = []
+
+        async def fail_slowly(_, questions, *__):
+            asked.append(questions[0][0])
+            time.sleep(0.2)
+            return [NotApplied("the node is silent")] * len(questions)
+
+        pool.call = fail_slowly
+        self.assertRaises(edkv.Unavailable, client.put, "key", "1")
+        self.assertEqual(asked, [b"ED.SET"])
 
 
 class Interruption(unittest.TestCase):
