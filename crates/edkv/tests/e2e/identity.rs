@@ -324,5 +324,7 @@ fn recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_n
         anyhow::Ok(cluster.tool(&["recover", "--yes", "--addr", &old.entry().client])?.output()?)
     };
     let output = recover().unwrap();
-    assert!(!output.status.success(), "known issue: recover begins a history beside one that serves: {output:?}");
+    // On a busy machine, the command may give up waiting for a history that it has begun.
+    let has_gone_ahead = output.status.success() || String::from_utf8_lossy(&output.stderr).contains("GOES ON FROM");
+    assert!(!has_gone_ahead, "known issue: recover begins a history beside one that serves: {output:?}");
 }
