@@ -25,3 +25,9 @@ receipt still fails. That error names epoch 0 and index 0, and its receipt resum
 
 A receipt that is over 131,072 epochs old may have no fate. That is four months at a thousand changes of leader a day. `shard_cuts_total` falls when cuts are forgotten.
 The table can take 6 MiB for a replica, which is still not counted as keys. No encoding changed.
+
+## A replica that had stopped in a forgotten epoch
+
+A replica also uses the table to notice a leader that contradicts its committed entries. At first a forgotten entry counted as contradicted. So a replica that returned
+after the others had forgotten its last epoch refused every snapshot, for ever, and its status blamed old disks. An entry whose term and index are both before the oldest
+epoch that is kept now contradicts nothing. The test is `a_replica_that_stopped_in_a_forgotten_epoch_is_not_contradicted`.

@@ -162,13 +162,20 @@ impl CommittedMeta {
         }
     }
 
-    /// Whether another entry than `entry` has committed at its index.
+    /// Whether another entry than `entry` is known to have committed at its index.
     pub(crate) fn contradicts(&self, entry: Position) -> bool {
         let committed_term = || {
             let begun = &self.epochs[..self.epochs.partition_point(|epoch| epoch.first <= entry.index)];
             begun.last().map_or(Term(0), |epoch| epoch.term)
         };
-        entry.index <= self.last.index && entry.term != committed_term()
+        entry.index <= self.last.index && entry.term != committed_term() && !self.may_have_forgotten(entry)
+    }
+
+    /// Whether `entry` could be of an epoch before the oldest that is kept.
+    fn may_have_forgotten(&self, entry: Position) -> bool {
+        self.epochs.iter().find(|&&epoch| epoch != FORGOTTEN_CUT).is_some_and(|oldest| {
+            (Term(1)..oldest.term).contains(&entry.term) && (Index(2)..oldest.first).contains(&entry.index)
+        })
     }
 
     /// Applies the next committed entry.
@@ -249,5 +256,21 @@ mod tests {
         assert_eq!((forgotten.epoch, forgotten.last), (Term(0), Index(0)));
         assert!(matches!(meta.sync(Some(forgotten.resume)), Err(SyncError::Lost(cut)) if cut.epoch == Term(recent)));
         assert!(after(terms, &[]).sync(None).is_ok());
+    }
+
+    #[test]
+    fn a_replica_that_stopped_in_a_forgotten_epoch_is_not_contradicted() {
+        let position = |term, index| Position { term: Term(term), index: Index(index) };
+        for cuts in [&[][..], &[7]] {
+            let meta = after(MAX_EPOCHS as u64, cuts);
+            let kept = MAX_EPOCHS as u64 / 2 + 1;
+            for term in [0, 1, 7, kept - 1, kept] {
+                assert!(!meta.contradicts(after(term, cuts).last()), "a replica that stopped in term {term}");
+            }
+            // The table still shows that these were never committed.
+            for entry in [position(1, 1), position(kept, 8), position(7, kept + 1)] {
+                assert!(meta.contradicts(entry), "{entry:?}");
+            }
+        }
     }
 }
