@@ -39,3 +39,12 @@ While its quorum needs a snapshot, a leader whose own link crawls is replaced af
 At first any moving snapshot counted, even while a healthy follower could have committed the tail. A leader on a crawling link then kept the lead for 40 leases, and the simulator
 broke `outage` in 7 of 3,000 trials of a sick leader. A snapshot now counts only if the followers that need none, and whose probes have not failed, are no quorum with the leader.
 The test is `a_snapshot_that_the_quorum_does_not_need_excuses_no_stall`.
+
+## Two leaders that took turns
+
+That rule brought the first bug back if the link between the two current replicas carried only small messages. Each one's probes passed by way of the third, so each
+resigned for the other, and the third's snapshot was begun again for ever. A replica that resigned during a snapshot, and stalls again within a hundred leases, now takes
+the snapshot to be needed. It also sends entries to every follower: it used to prefer the follower that had been *sent* most, which was the one that received nothing.
+
+The test is `leaders_that_cannot_reach_each_other_do_not_take_turns_at_a_snapshot`. Each of the two still resigns once. Two attempts to show the loop on real processes failed,
+since the snapshot must go at under half the rate of a probe.

@@ -40,6 +40,8 @@ pub(crate) struct RaftCore {
     /// Whether the host left committed entries unapplied at its last turn. As a leader it could serve no client yet.
     pub(crate) has_backlog: bool,
     pub(crate) prober: Prober,
+    /// When this replica last resigned, if it was sending a snapshot then.
+    pub(crate) dropped_snapshot_at: Option<Time>,
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub(crate) received: u64,
     /// See [`Replica::note_disk_wait`](crate::Replica::note_disk_wait).
@@ -114,6 +116,7 @@ impl RaftCore {
             retiring: false,
             has_backlog: false,
             prober: Prober::default(),
+            dropped_snapshot_at: None,
             received: 0,
             disk_wait: Duration::ZERO,
             committed_elsewhere: Some(Position::default()),

@@ -176,6 +176,7 @@ impl Role {
                 leader.review_recipients(core, now);
                 if leader.review_stall(core, now) {
                     let limit = leader.recovery_limit(core, now);
+                    core.dropped_snapshot_at = leader.is_sending_a_snapshot().then_some(now);
                     self.step_down(core, now);
                     core.begin_recovery(now, limit);
                 }

@@ -39,6 +39,8 @@ const AMPLE_PROBES: u64 = 32;
 /// A commit may wait this many leases for a snapshot that moves at all, and (below) how often that wait can double.
 const LEASES_FOR_A_SLOW_SNAPSHOT: u32 = 40;
 const MAX_SNAPSHOT_DOUBLINGS: u64 = 16;
+/// A replica that resigns during a snapshot, and stalls again within this many leases, has seen the others do no better.
+const LEASES_FOR_THE_OTHERS_TO_TRY: u32 = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Stall {
@@ -200,6 +202,7 @@ impl Leader {
             inquiry.has_lagged |= has_passed && spent >= lease && (inquiry.moved as f64) < expected;
             inquiry.has_lagged && has_passed && now - inquiry.slow_commit_at < lease
         });
+        let is_in_danger = is_in_danger && !self.have_others_tried(core);
         // The followers that have been sent most stay ahead, for as long as they respond and their disks keep up.
         self.followers.values_mut().filter(|it| !it.is_only_flushing()).for_each(|it| it.disk_kept_up_at = now);
         let can_take =
@@ -230,6 +233,10 @@ impl Leader {
     /// Whether the leader is asking for stall reports. It then ignores health probes, which must pass without it.
     pub(crate) fn is_stalled(&self) -> bool {
         self.stall.inquiry.is_some()
+    }
+
+    pub(crate) fn is_sending_a_snapshot(&self) -> bool {
+        self.followers.values().any(Progress::is_awaiting_snapshot)
     }
 
     pub(crate) fn on_stall_report(&mut self, core: &RaftCore, now: Time, from: NodeId, report: StallReport) {
@@ -272,10 +279,17 @@ impl Leader {
         let may_yet_pass = self.stall.asks_at.is_some_and(|at| now - at < core.config.probe_limit());
         let is_healthy = |it: Reported| it.passing.is_some() || may_yet_pass;
         let could_commit = |it: &Progress| Some(!is_behind(it) && it.reported.is_some_and(is_healthy));
-        let is_needed = self.quorum_value(core, true, could_commit) != Some(true);
+        let is_needed = self.have_others_tried(core) || self.quorum_value(core, true, could_commit) != Some(true);
         let is_copying = is_behind(progress) && is_needed && bytes >= Some(least);
         let has_everything = progress.flushed.min(core.disk.flushed()) == core.log.last().index;
         if is_copying || has_everything { Some(u64::MAX) } else { bytes }
+    }
+
+    /// Whether this replica resigned during a snapshot shortly before this stall. A probe passes without the leader, so
+    /// the followers that seem healthy may be out of its reach, and only the one that needs the snapshot within it.
+    fn have_others_tried(&self, core: &RaftCore) -> bool {
+        let since_resigning = self.stall.asks_at.zip(core.dropped_snapshot_at).map(|(asked, dropped)| asked - dropped);
+        since_resigning.is_some_and(|it| it < core.config.lease * LEASES_FOR_THE_OTHERS_TO_TRY)
     }
 
     /// The bytes that must reach a quorum in five leases: half of what a follower could send, judging by its probe. By
