@@ -219,3 +219,27 @@ fn a_full_follower_whose_disk_has_hung_stops_no_growth() {
         assert_eq!(group.shards[0].store().len(), mib as usize + 1);
     }
 }
+
+/// Each attempt is abandoned for the writers' sake, and the next begins again.
+#[test]
+#[should_panic(expected = "known issue: the slow follower never catches up")]
+fn a_slow_follower_catches_up_while_its_leader_is_short_of_memory() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    for key in 0..1024u32 {
+        group.set(0, &key.to_le_bytes(), &[0; 16 << 10]).unwrap();
+        group.tick();
+    }
+    group.wait();
+    group.cut_off.clear();
+    group.slow_disks.insert(2, Duration::from_millis(300));
+    group.shards[0].set_budget(Budget { snapshot: Some(0), ..Budget::default() });
+    let has_caught_up = (0..60_000).any(|millis| {
+        group.tick();
+        if millis % 10 == 0 {
+            _ = group.set(0, b"k", b"v");
+        }
+        group.shards[2].store().len() >= 1024
+    });
+    assert!(has_caught_up, "known issue: the slow follower never catches up");
+}
