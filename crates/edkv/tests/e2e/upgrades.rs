@@ -115,6 +115,26 @@ fn a_recovery_does_not_undo_the_finalizing() -> Result<()> {
     Ok(())
 }
 
+/// The only node that runs has a sorted set, and a placement of before the finalizing.
+#[test]
+fn data_of_a_later_version_than_the_placement_does_not_invite_a_rollback() -> Result<()> {
+    let cluster = start_at_version_1(Options { nodes_per_zone: 2, ..single() })?;
+    let lacks_meta_group = |node: &&Node| node.status().is_ok_and(|status| status.meta_group.is_none());
+    let node = cluster.nodes().iter().find(lacks_meta_group).context("every node holds the meta group")?;
+    let (key, placement_file) = (key_for_shard(node.serving()?[0], 6), node.data_dir().join("cluster_meta"));
+    let earlier = fs::read(&placement_file)?;
+    edkv(&cluster, &["upgrade", "finalize", "--timeout=60s"], "", 0)?;
+    assert_eq!(node.connect()?.call(&["ZADD", &key, "1", "ann"])?, Reply::Int(1));
+    cluster.nodes().iter().try_for_each(Node::stop)?;
+
+    fs::write(&placement_file, earlier)?;
+    node.start()?;
+    wait_until("the node to read its keys", || Ok(node.status()?.data_version == Some(Version(2))))?;
+    let shown = edkv(&cluster, &["upgrade"], "", 0)?;
+    assert!(shown.contains("Roll no node back") && !shown.contains("can still be rolled back"), "{shown}");
+    Ok(())
+}
+
 #[test]
 fn a_backup_with_sorted_sets_is_kept_out_of_a_cluster_at_version_1() -> Result<()> {
     let source = start(single())?;
