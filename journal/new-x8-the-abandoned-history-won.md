@@ -18,6 +18,10 @@ Logs are compared only within a history. Between histories the plan uses only wh
 and any replica that is fenced for it. Ordering by generation would have passed this case and failed the next, since two recoveries
 need not know of each other. Where nothing is certain the command refuses, lists the histories, and asks for `--prefer NODE`.
 
+The first version of this rule knew a cancelled recovery only by a later term of the first history. If that history had had no leader since, the next
+recovery went on from the cancelled one, which may have begun from nothing. A lifted fence now counts as well, and the operator is asked
+(`a_cancelled_history_is_not_taken_for_the_latest`).
+
 ## The tests
 
 `a_recovery_goes_on_from_the_history_that_replaced_the_first_whatever_their_terms` and

@@ -16,7 +16,10 @@ Reading found a second way. A node that joined the new history and then lost its
 ## The fix
 
 A cancellation is refused if any replica has a complete history of the pending generation, or of a later one. A replica that has lost
-both its data and the fence counts only if every node of the shard answers.
+both its data and the fence counts only if every node of the shard answers. The same holds for an unverified replica without the fence, which may run on an
+old copy of its disk (`a_node_that_may_have_an_old_disk_does_not_vouch_for_a_cancellation`).
+
+A copy that was made between the fence and the joining still counts. It looks like the disk of a node that never joined, which is the ordinary case for a cancellation.
 
 ## The tests
 

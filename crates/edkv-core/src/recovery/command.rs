@@ -159,9 +159,11 @@ impl<E: Environment> Command<E> {
             let (mut lifted, needed) = (succeeded(&outcomes, group), self.view.needed(group));
             lifted.retain(|&node| self.view.replica(group, node).is_some_and(|it| !it.fenced));
             if self.view.placement.group(group).holders().any(|node| !lifted.contains(&node)) {
-                // A node that has lost its fence with its disk may have helped a silent node's new history to serve.
+                // A node whose disk is empty or old may have lost its fence after helping a silent node's new history
+                // to serve.
                 let generation = before.fence_generation(group).0;
-                let may_have_forgotten = |it: &ReplicaStatus| it.has_lost_data && it.fence_generation < generation;
+                let may_have_forgotten =
+                    |it: &ReplicaStatus| (it.has_lost_data || !it.verified) && it.fence_generation < generation;
                 lifted.retain(|&node| before.replica(group, node).is_some_and(|it| !may_have_forgotten(it)));
             }
             let found = self.view.holders_among(group, &lifted);

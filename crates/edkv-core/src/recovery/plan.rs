@@ -229,8 +229,9 @@ fn has_replaced(new: &ReplicaStatus, old: &ReplicaStatus) -> bool {
     let Some(generation) = new.recovery_generation.filter(|&it| Some(it) > old.recovery_generation) else {
         return false;
     };
-    // The first history outlives a recovery only if that is cancelled before it has its voters, and then has a later
-    // term.
-    let has_ended_first = old.recovery_generation.is_none() && (!new.recovering || old.last_term < generation);
+    // The first history outlives a recovery only if that is cancelled before it has its voters. A lifted fence or a
+    // later term shows that.
+    let may_be_cancelled = old.last_term >= generation || (!old.fenced && old.fence_generation >= generation);
+    let has_ended_first = old.recovery_generation.is_none() && !(new.recovering && may_be_cancelled);
     has_ended_first || (old.fenced && old.fence_generation == generation)
 }

@@ -235,3 +235,22 @@ fn a_copy_of_a_backup_that_a_node_drops_is_sent_again_but_not_for_ever() {
         assert_eq!(outcome.err().map(|failure| failure.problem), expected);
     }
 }
+
+/// c0 runs on a copy of its disk from before the recovery, and a reboot has erased what would show that.
+#[test]
+fn a_node_that_may_have_an_old_disk_does_not_vouch_for_a_cancellation() {
+    for (verified, expected) in [(false, Err(Problem::TooFewToCancel(0))), (true, Ok(()))] {
+        let c0 = ReplicaStatus { verified, ..replica(None, 2) };
+        assert_eq!(Nodes::new(&[], [("a0", fenced(replica(None, 2), 5)), ("c0", c0)]).cancel(), expected);
+    }
+}
+
+/// b0 began a history from nothing, and was down while that was cancelled. The first history has had no leader since.
+#[test]
+fn a_cancelled_history_is_not_taken_for_the_latest() {
+    let mut nodes = Nodes::new(&[], [("a0", fenced(replica(None, 6), 7)), ("c0", fenced(empty(), 7))]);
+    assert_eq!(nodes.cancel(), Ok(()));
+    nodes.running.insert("b0", vec![ReplicaStatus { recovering: true, ..replica(Some(7), 7) }]);
+    assert!(matches!(nodes.source(Options::default()), Err(Problem::RivalHistories(0, _))));
+    assert_eq!(nodes.source(Options { prefer: vec!["a0".into()], ..Options::default() }), Ok("a0".into()));
+}
