@@ -2,6 +2,7 @@
 
 use ed_raft::{Index, NodeId, Position, Refusal, Replica, RoleName, Status, Term, Time};
 
+use super::disks::DataLoss;
 use super::{Event, Fault, Traced, World, trace};
 use crate::Count;
 use crate::check::Rule;
@@ -95,7 +96,19 @@ impl<H: Host> World<H> {
                 self.watch_serving(id, shard);
             }
         }
-        if self.machines[id].loss.is_some() && self.is_verified(id) {
+        self.watch_loss(id);
+    }
+
+    /// Keeps track of whether the machine's disk counts as lost, so that faults leave a majority of the disks whole.
+    fn watch_loss(&mut self, id: NodeId) {
+        let loss = self.machines[id].loss;
+        if loss.is_none() && self.is_replaced(id, false) {
+            trace!(self, "n{id} has been replaced after all");
+            self.machines[id].loss = Some(DataLoss::Returned);
+        } else if loss.is_some() && self.is_verified(id) {
+            if loss == Some(DataLoss::Returned) && self.is_replaced(id, true) {
+                return;
+            }
             trace!(self, "n{id} is verified again");
             self.machines[id].loss = None;
         }
@@ -175,6 +188,18 @@ impl<H: Host> World<H> {
             member
                 .zip(self.replica(id, number))
                 .is_some_and(|(member, replica)| member.is_verified_by(replica.disk_state()))
+        })
+    }
+
+    /// Whether a machine has returned whose replacement was admitted, or `may_be` once an entry in some log commits.
+    fn is_replaced(&self, id: NodeId, may_be: bool) -> bool {
+        self.shards.iter().enumerate().any(|(number, shard)| {
+            let Some(own) = self.replica(id, number).map(Replica::disk_state) else { return false };
+            let Status::Verified(verified_at) = own.status else { return false };
+            let logs = self.scenario.machines().filter(|_| may_be).filter_map(|at| self.replica(at, number));
+            let memberships = logs.map(Replica::membership).chain([shard.invariants.durable().membership()]);
+            let mut admissions = memberships.filter_map(|membership| membership.member(id)?.admission);
+            admissions.any(|it| it.incarnation != own.incarnation && it.index > verified_at)
         })
     }
 
