@@ -13,8 +13,8 @@ use crate::hardware::Hardware;
 use crate::rng::RngExt;
 use crate::world::{Fault, Moment, Trial};
 
-/// The bytes of a set that one `MULTI` can replace. A load that is always refused as too much work would look like an
-/// outage.
+/// The bytes of a set that one `MULTI` can replace. A trial has no larger sets: a load that is always refused as too
+/// much work would look like an outage.
 pub(crate) const LARGEST_SORTED_SET: u32 = 512 << 10;
 
 #[derive(Debug)]
@@ -194,7 +194,8 @@ impl Scenario {
     }
 
     pub(crate) fn with_sorted_sets(self) -> Self {
-        let cap = |it: Hardware| Hardware { largest_value: it.largest_value.min(LARGEST_SORTED_SET), ..it };
+        let most = if self.trial.is_some() { LARGEST_SORTED_SET } else { u32::MAX };
+        let cap = |it: Hardware| Hardware { largest_value: it.largest_value.min(most), ..it };
         Self { sorted_sets: true, hardware: self.hardware.map(cap), ..self }
     }
 

@@ -7,16 +7,20 @@ use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
 use crate::model::{EXPIRES_BY_MEMBER, FIRST_HASH, KEYS, Step};
+use crate::scenario::LARGEST_SORTED_SET;
 
 /// A client's watches on one shard.
 pub(super) struct Connection {
     watches: [Option<Watch>; KEYS as usize],
     sorted_sets: bool,
+    /// Whether a sorted set can be too large to replace.
+    has_huge_sets: bool,
 }
 
 impl Connection {
-    pub(super) fn new(sorted_sets: bool) -> Self {
-        Self { watches: Default::default(), sorted_sets }
+    pub(super) fn new(sorted_sets: bool, largest_value: u64) -> Self {
+        let has_huge_sets = sorted_sets && largest_value > LARGEST_SORTED_SET.into();
+        Self { watches: Default::default(), sorted_sets, has_huge_sets }
     }
 
     pub(super) fn forget_watches(&mut self) {
@@ -52,10 +56,12 @@ impl Connection {
                     .collect(),
             };
         })?;
-        // The checks treat a full disk like any other refusal of a write.
+        // The checks treat these like any other refusal of a write. Only a huge sorted set may be too much work.
         let is_error = |error: &[u8]| out.as_bytes().starts_with(error);
-        assert!(!is_error(b"-ERR too much work"), "{steps:?} is too much work");
-        if is_error(b"-DISKFULL") {
+        let is_too_much = is_error(b"-ERR too much work");
+        let may_be_too_much = self.has_huge_sets && steps.iter().any(|step| step.key() >= FIRST_HASH);
+        assert!(!is_too_much || may_be_too_much, "{steps:?} is too much work");
+        if is_too_much || is_error(b"-DISKFULL") {
             return Err(Refusal::WindowFull);
         }
 
@@ -200,7 +206,6 @@ fn number_in(reply: &[u8]) -> Option<i64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scenario::LARGEST_SORTED_SET;
 
     #[test]
     fn the_largest_sorted_sets_can_be_replaced_and_deleted() {

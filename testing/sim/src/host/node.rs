@@ -106,7 +106,7 @@ impl Host for Node {
             let start =
                 Start { shard, node: id, config: scenario.config.clone(), boot: Boot { seed: io.rng.u64(..), ..boot } };
             let shard = Shard::recover(start, Some(&recovered), || io.clocks()).expect("a shard recovers from its log");
-            (shard, Connection::new(scenario.sorted_sets))
+            (shard, Connection::new(scenario.sorted_sets, largest_value))
         };
         Self {
             shards: (0..scenario.shards as u32).map(recover).collect(),
