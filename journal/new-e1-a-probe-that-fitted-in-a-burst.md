@@ -22,6 +22,7 @@ The alternative was never to give up a tail that still moves. A leader whose own
 ## The tests
 
 The script `a_probe_that_fits_in_a_burst_does_not_make_the_leader_seem_slow`. On real processes behind a shaping proxy, the load above now loses no put, and no leader resigns.
+The overload scenario `short-bursts` has elections without the repeats, and none with them.
 
 ## What it costs
 
@@ -31,3 +32,8 @@ No message has changed.
 ## What is left
 
 A burst that holds all the repeats, over 2 MiB for each peer, still makes a follower seem quicker than it is. No probe of a bounded size can tell such a link from a fast one.
+With bursts of 16 MiB, the load above lost 62 of 270 acknowledged puts on real processes. `an_overload_on_equal_links_with_long_bursts_causes_no_election` is expected to fail.
+
+Narrower links fail with short bursts or none. In the simulator, 4 MB a second with bursts of 1 MB had elections in four seeds of six, and 3 MB a second without bursts in all six, with or without the repeats.
+At 2 MB a second, what two connections have in flight takes longer than a lease, and lease probes wait in the same queue. Leaders then lose their terms without resigning.
+`an_overload_on_equal_links_with_long_queues_causes_no_election` is expected to fail.

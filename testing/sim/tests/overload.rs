@@ -210,3 +210,27 @@ fn a_home_whose_link_is_full_pauses_no_shard_for_long() {
     let outcome = run(Scenario::NarrowerHome);
     assert!(outcome.longest_outage() < ms(3000), "known issue: a home whose link is full pauses its shards");
 }
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn an_overload_on_equal_links_with_short_bursts_causes_no_election() {
+    run_each(Scenario::ShortBursts, 0..3).for_each(|outcome| assert_eq!(outcome.elections, 0));
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: an overloaded leader resigns on links with long bursts")]
+fn an_overload_on_equal_links_with_long_bursts_causes_no_election() {
+    for outcome in run_each(Scenario::LongBursts, 0..3) {
+        assert_eq!(outcome.elections, 0, "known issue: an overloaded leader resigns on links with long bursts");
+    }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: an overload causes elections on links with long queues")]
+fn an_overload_on_equal_links_with_long_queues_causes_no_election() {
+    for outcome in run_each(Scenario::LongQueues, 0..3) {
+        assert_eq!(outcome.elections, 0, "known issue: an overload causes elections on links with long queues");
+    }
+}

@@ -184,6 +184,7 @@ impl World {
                 self.nodes[node].go_on(io);
             }),
             Change::Sending(rate) => machine.sending.rate = Some(rate),
+            Change::Bursts(burst) => machine.sending.burst = burst,
             Change::Receiving(rate) => machine.receiving.rate = Some(rate),
             Change::Processor(rate, stolen) => nodes.for_each(|node| {
                 let processor = &mut self.nodes[node].processor;

@@ -44,6 +44,10 @@ pub(super) struct Rate {
 pub(super) struct Queue {
     pub(super) rate: Option<Rate>,
     pub(super) empty_at: Time,
+    /// For how long an idle link saves up its rate, to pass a burst at once.
+    pub(super) burst: Duration,
+    /// When the link will have saved up its whole burst again.
+    rested_at: Time,
 }
 
 #[derive(Clone, Default)]
@@ -85,7 +89,9 @@ impl Queue {
     pub(super) fn pass(&mut self, now: Time, bytes: u64) -> Time {
         let nanos =
             |rate: Rate| ((bytes + HEADER_BYTES) * 1_000_000_000 / rate.bytes).max(1_000_000_000 / rate.packets);
-        self.empty_at = self.empty_at.max(now) + Duration::from_nanos(self.rate.map_or(0, nanos));
+        let (start, time) = (self.empty_at.max(now), Duration::from_nanos(self.rate.map_or(0, nanos)));
+        self.rested_at = self.rested_at.max(start) + time;
+        self.empty_at = start + (self.rested_at - start).saturating_sub(self.burst);
         self.empty_at
     }
 }

@@ -57,6 +57,12 @@ pub enum Scenario {
     NarrowerHome,
     /// Six shards of 1 MiB values get a new home, while entries fill the link out of whichever node leads.
     FullLinksHome,
+    /// Every node can send 8 MB a second, in bursts of 1 MB, and one shard is flooded with values of 256 KiB.
+    ShortBursts,
+    /// The same with 4 MB a second, in bursts of 16 MB. Not yet handled well.
+    LongBursts,
+    /// The same with 2 MB a second and no bursts, so that a link's queue grows longer than a lease. Not yet handled well.
+    LongQueues,
     /// Each node takes 300 puts a second.
     Trickle,
     /// No faults, under the load that three nodes are sized for.
@@ -78,6 +84,8 @@ pub(super) enum Change {
     /// The zone's nodes restart with empty disks.
     Wipe,
     Sending(Rate),
+    /// After a rest, it can send at once what its rate allows in this time.
+    Bursts(Duration),
     Receiving(Rate),
     /// What each of its nodes' processors gets through, and the part of a core that other programs take.
     Processor(Rate, f32),
@@ -172,6 +180,13 @@ impl Plan {
     fn full_links_home() -> Self {
         let links = (0..3).map(|zone| (0, zone, Change::Sending(megabytes(10))));
         Self { changes: links.chain([(8000, 2, Change::Home)]).collect(), ..Self::narrower_home() }
+    }
+
+    /// One shard of large values, on equal links that are too narrow for the load but pass a `burst` at once.
+    fn equal_links(rate: u64, burst: Duration) -> Self {
+        let link = |zone| [(0, zone, Change::Sending(megabytes(rate))), (0, zone, Change::Bursts(burst))];
+        let plan = Self::one_leader(0, (500, 15_000), (0..3).flat_map(link).collect());
+        Self { shards: 1, keys: 8, value_bytes: 256 << 10, clients: vec![loud(200); 4], ..plan }
     }
 
     fn trickle() -> Self {
@@ -270,6 +285,9 @@ impl Scenario {
             }
             Self::NarrowerHome => Plan::narrower_home(),
             Self::FullLinksHome => Plan::full_links_home(),
+            Self::ShortBursts => Plan::equal_links(8, ms(125)),
+            Self::LongBursts => Plan::equal_links(4, ms(4000)),
+            Self::LongQueues => Plan::equal_links(2, ms(0)),
             Self::Trickle => Plan::trickle(),
             Self::Calm => {
                 let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
