@@ -12,7 +12,9 @@ The node sees that a client has left only by reading to the end of its input. Be
 
 ## The fix
 
-It goes on reading, as Redis does. The input is charged to the connection's account like any other, so `max_memory` bounds it.
+It goes on reading, up to the size of the largest request. Beyond that the `XREAD` ends with nil, as if it had timed out.
+
+A first fix read without a limit but the connections' share of memory. With the default `max_memory`, 3 GB of such input took 8.8 GB.
 
 ## The test
 
@@ -20,4 +22,4 @@ It goes on reading, as Redis does. The input is charged to the connection's acco
 
 ## The cost
 
-A client that sends more than the connections' share of memory behind a blocked `XREAD` is now dropped with `OOM`. Before, TCP held it back.
+`XREAD BLOCK 0` can reply nil, if 8 MiB of requests are behind it.

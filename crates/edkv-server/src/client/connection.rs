@@ -9,6 +9,7 @@ use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use edkv_secure::Stream;
+use edkv_wire::MAX_REQUEST_BYTES;
 use edkv_wire::resp::Allowance;
 use rustix::net::sockopt;
 use socket2::SockRef;
@@ -175,11 +176,13 @@ impl<'a> Connection<'a> {
             {
                 return Poll::Ready(Ok(Next::YieldWithBacklog));
             }
-            if self.at_end {
+            // Only reading to the end shows that the client of a blocked `XREAD` has left. If too much input lies in
+            // the way, the `XREAD` ends early instead.
+            let may_read_ahead = !self.at_end && self.input.unread().len() < MAX_REQUEST_BYTES;
+            if !may_read_ahead {
                 self.session.stop_awaiting_changes();
             }
-            // Only reading to the end shows that the client of a blocked `XREAD` has left. The account bounds the input.
-            if self.at_end || !(self.session.wants_input() || self.session.awaits_changes()) {
+            if self.at_end || !(self.session.wants_input() || (may_read_ahead && self.session.awaits_changes())) {
                 return Poll::Pending;
             }
             if has_written {

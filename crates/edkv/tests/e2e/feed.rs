@@ -178,6 +178,10 @@ fn a_blocked_read_ends_when_its_client_leaves_behind_a_long_pipeline() -> Result
     Router::new(&cluster).call(&words("SET a 1"))?;
     assert_eq!(changes_in(&stays.receive()?)?.len(), 1);
     assert_eq!(stays.receive()?.as_str(), Some(long.as_str()));
+
+    let mut floods = Consumer::at_end(&cluster)?.block_at(leader)?;
+    (0..9).try_for_each(|_| floods.send(&["ECHO", &long]))?;
+    assert_eq!(floods.receive()?, Reply::Nil, "the node keeps no more input than the largest request");
     Ok(())
 }
 
