@@ -16,6 +16,12 @@ A unanimous election counted only empty and damaged disks as losses. Yet the can
 Such a vote counts as a loss, if the candidate knows that the later admission has committed. A returned machine that meets a replica which a move has deleted is stopped by
 [the roll call](../docs/internals/protocol.md#the-roll-call).
 
+## A loss that a crash brought back
+
+`raft` 31032889 then stopped a shard of five with two lost disks. A third machine had returned, was admitted again, and reported itself verified. It crashed before that was on its disk,
+and so claimed its earlier admission again, and counted as a third loss. It now reports the earlier admission until the write ends, as a replica does with any other loss. That costs it one flush.
+The script `a_returned_machine_is_verified_only_once_its_disk_says_so` fails without this.
+
 ## What remains
 
 A candidate that holds the last admission, but never heard that it committed, misses that loss. We first counted uncommitted admissions too. The simulator then stopped

@@ -396,7 +396,11 @@ impl RaftCore {
         if let Some(index) = admission.filter(|&index| index <= self.disk.flushed()) {
             self.end_loss();
             if !self.disk_state().status.has_lost_data() {
-                self.hard.disk_state.status = Status::Verified(index);
+                let earlier = std::mem::replace(&mut self.hard.disk_state.status, Status::Verified(index));
+                // A replaced machine that has returned counts as a loss for as long as it claims its earlier admission.
+                if matches!(earlier, Status::Verified(at) if at < index) {
+                    self.ending_loss = Some((earlier, self.disk.write_for(&self.hard_to_store())));
+                }
             }
         }
     }
