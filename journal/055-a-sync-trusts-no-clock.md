@@ -23,3 +23,6 @@ sync came. That adds no entry, so any number of syncs can share one message. The
 ways, as patches, and the simulator must catch both. For the first it gives one seed in five clocks that may do anything but go back. That patch is hard to catch
 under load, most likely because a deposed leader that has taken a put can commit nothing, and so fails the sync anyway. Both [the simulator](017-simulating-the-protocol-and-the-node.md#what-was-wrong-with-the-simulator)
 and [the second checker](023-independent-checks.md#can-it-fail) missed it at first.
+
+*2027-01-05:* it stayed rare among the seeds of `raft`, because the clients that spare a partitioned leader also spare its successor, whose link to that leader is
+cut too. The target `wild-clocks` spares only the leader whose clock has stopped, and catches the patch in one seed of four.

@@ -120,6 +120,7 @@ fn run(task: Task) -> Result<()> {
 fn simulate(from: u64) -> Result<()> {
     [
         ("raft", 100_000),
+        ("wild-clocks", 5_000),
         ("node", 20_000),
         ("recovery", 20_000),
         ("sorted-sets", 10_000),

@@ -46,6 +46,8 @@ use crate::world::World;
 pub enum Target {
     /// `ed-raft` alone, under a minimal host.
     Raft,
+    /// Like `raft`, with one fault: a leader is partitioned, and its clock all but stops.
+    WildClocks,
     /// The node's shards, store, log and freshness marker, on in-memory disks.
     Node,
     /// Like `node`, with an operator who backs up, restores and recovers a shard.
@@ -77,6 +79,7 @@ pub struct Report {
 pub fn run(target: Target, seed: u64, trace: bool) -> Report {
     let (violations, stats) = match target {
         Target::Raft => World::<Bare>::new(seed, trace, identity).run(),
+        Target::WildClocks => World::<Bare>::new(seed, trace, Scenario::with_wild_clocks).run(),
         Target::Node => World::<Node>::new(seed, trace, identity).run(),
         Target::Recovery => World::<Node>::new(seed, trace, Scenario::for_recovery).run_recovery(),
         Target::SortedSets if seed.is_multiple_of(2) => {

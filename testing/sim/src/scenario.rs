@@ -193,6 +193,19 @@ impl Scenario {
         }
     }
 
+    /// The only fault deposes leaders, which keep their leases and get no puts. So only a fresh round stops their syncs.
+    pub(crate) fn with_wild_clocks(self) -> Self {
+        let lease = self.config.lease;
+        Self {
+            wild_clocks: true,
+            faults: vec![(Fault::Depose, 1)],
+            targeted_faults: [0; Moment::COUNT],
+            fault_gap: lease * 32,
+            request_gap: self.request_gap.min(lease / 16),
+            ..self
+        }
+    }
+
     pub(crate) fn with_sorted_sets(self) -> Self {
         let most = if self.trial.is_some() { LARGEST_SORTED_SET } else { u32::MAX };
         let cap = |it: Hardware| Hardware { largest_value: it.largest_value.min(most), ..it };

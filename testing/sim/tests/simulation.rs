@@ -54,6 +54,7 @@ fn must_reach(target: Target, count: Count) -> bool {
         Target::Feed => is_of_feed || is_of_recovery || matches!(count, PutsLost | Snapshots | Checkpoints | Moves),
         _ if is_of_feed => false,
         Target::Raft => !is_of_cluster && !is_of_recovery && !is_of_node,
+        Target::WildClocks => matches!(count, WildSeeds | Partitions | Syncs | SyncsLost),
         Target::Node => !is_of_cluster && !is_of_recovery,
         Target::Recovery => is_of_recovery || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
         Target::SortedSets => matches!(count, LateExpiries | Moves) || must_reach(Target::Recovery, count),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ed_raft::{NodeId, Receipt, Term, Time};
 
 use super::inputs::Input;
-use super::{Event, Moment, Traced, World, trace};
+use super::{Event, Fault, Moment, Traced, World, trace};
 use crate::check::{Answer, Call, Consumer, Invariants, Rule};
 use crate::host::{Host, Ticket};
 use crate::model::{EXPIRES_BY_MEMBER, FIRST_HASH, KEYS, Reply, Request, Step};
@@ -54,6 +54,10 @@ impl<H: Host> World<H> {
         let is_deposed = self.replica(id, shard).is_some_and(|replica| replica.term() < latest);
         let writes =
             matches!(request, Request::Run(steps) if !matches!(steps[..], [Step::Get(_) | Step::CountAndScan]));
+        // A partition also cuts a link of the next leader, whose puts are what the deposed leader's sync would miss.
+        if self.scenario.has(Fault::Depose) {
+            return writes && self.machines[id].clock.is_wild();
+        }
         self.scenario.puts_find_the_leader && writes && (is_deposed || self.is_cut_off(id))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ed_raft::{Change, Config, NodeId, Time};
 
-use super::clock::{Clock, HONEST_RATES, WILD_RATES};
+use super::clock::{Clock, HONEST_RATES, TRUE_RATE, WILD_RATES};
 use super::healing::LONGEST_FAULT;
 use super::inputs::Input;
 use super::machine::Machine;
@@ -59,6 +59,8 @@ pub(crate) enum Fault {
     Relocate,
     /// The victim, or every machine, switches to a different lease. A restart returns to the seed's own lease.
     ChangeLease,
+    /// Partitions a leader and all but stops its clock, so that it keeps its lease while another is elected.
+    Depose,
 }
 
 impl Fault {
@@ -119,6 +121,12 @@ impl<H: Host> World<H> {
             Fault::Relocate if self.io.rng.percent(80) => self.relocate(id),
             Fault::Relocate => self.scenario.machines().for_each(|id| self.relocate(id)),
             Fault::ChangeLease => self.change_lease(id),
+            Fault::Depose => {
+                let leader = self.any_leader(shard).unwrap_or(id);
+                self.partition(Fault::Isolate, leader, self.event_queue.now + self.scenario.config.lease * 8);
+                let rate = |id| if id == leader { WILD_RATES[0] } else { TRUE_RATE };
+                return self.scenario.machines().for_each(|id| self.set_clock(id, rate(id), Duration::ZERO));
+            }
             Fault::HandOver => {
                 let successor = self.any_machine();
                 self.scenario.machines().for_each(|id| self.feed(id, Input::HandOver(shard, successor)));
