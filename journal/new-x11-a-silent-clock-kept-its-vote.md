@@ -28,6 +28,13 @@ dead node that was right. So punctuality in the second case and safety in the fi
 `a_new_leader_counts_the_clock_of_the_one_that_died` demanded the old rule. Its replacement has the same faults, and demands the same
 punctuality once the dead node is back.
 
+## After a pause
+
+Under a lease of more than a second, a paused leader still counted a silent clock in two ways. A command that ran before the first poll used
+the votes from before the pause, and a report that had waited out the pause passed for new. A vote now ends at a stated time, which every command
+checks, and the second of silence counts from the time that the report echoes. The tests are `a_leader_that_wakes_under_a_long_lease_shortens_no_life`
+and `a_report_that_waited_out_a_pause_under_a_long_lease_shortens_no_life`.
+
 ## What it costs
 
 With one replica of three down and another's clock wrong, keys now always live longer, by up to the clock's error. Before, that

@@ -49,6 +49,8 @@ pub(super) struct HeardClock {
     pub(super) bounds: ClockBounds,
     /// When the bounds were measured.
     pub(super) at: Time,
+    /// The clock was read after this time, which is long before `at` if the report has waited.
+    pub(super) since: Time,
     /// See [`Report::doubt_ms`].
     pub(super) doubt_ms: Option<u64>,
 }
@@ -157,8 +159,11 @@ impl Shard {
         }
         let lease = replica.config().lease.max(self.reports.longest_lease);
         let earlier = heard.iter().position(|it| it.from == sender).and_then(|at| heard.swap_remove(at).clock);
-        let measured = report.echo_ms.and_then(|echo_ms| ClockBounds::measure(report.unix_ms, echo_ms, now, lease));
-        let measured = measured.map(|bounds| HeardClock { bounds, at: now.time, doubt_ms: report.doubt_ms });
+        let measured = report.echo_ms.and_then(|echo_ms| {
+            let bounds = ClockBounds::measure(report.unix_ms, echo_ms, now, lease)?;
+            let since = Time::ZERO + Duration::from_millis(echo_ms);
+            Some(HeardClock { bounds, at: now.time, since, doubt_ms: report.doubt_ms })
+        });
         // A thread that has waited for the lock may bring older bounds, which would drift before the lease ends.
         let clock = earlier.into_iter().chain(measured).max_by_key(|clock| clock.at);
 

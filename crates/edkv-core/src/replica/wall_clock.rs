@@ -11,8 +11,10 @@
 
 use std::time::Duration;
 
+use ed_raft::Time;
 use smallvec::SmallVec;
 
+use super::reports::HeardClock;
 use super::{Now, Shard};
 
 /// How long after a report was due its sender's clock still has a vote, unless a lease ends first.
@@ -46,6 +48,8 @@ pub(super) struct MajorityClock {
     has_majority: bool,
     /// The monotonic clock when the bounds were combined.
     at_ms: u64,
+    /// When the first of the clocks loses its vote.
+    good_until: Time,
 }
 
 /// A lease assumes that clock rates differ by under a tenth, so each clock is within a sixteenth of the true rate.
@@ -90,8 +94,14 @@ impl ClockBounds {
 }
 
 impl MajorityClock {
-    pub(super) const OWN: Self =
-        Self { earliest: ClockBounds::OWN, latest: ClockBounds::OWN, widest_ms: 0, has_majority: false, at_ms: 0 };
+    pub(super) const OWN: Self = Self {
+        earliest: ClockBounds::OWN,
+        latest: ClockBounds::OWN,
+        widest_ms: 0,
+        has_majority: false,
+        at_ms: 0,
+        good_until: Time::NEVER,
+    };
 
     /// Combines voters' clocks, of which `votes` must agree on each end of the range. `own` says whether this
     /// node is a voter. `read` is monotonic in the bounds, so the nth lowest clock is given by the nth lowest bounds.
@@ -138,14 +148,14 @@ impl MajorityClock {
 impl Shard {
     /// The time by which this replica expires keys while it leads.
     pub fn wall_time(&self, now: Now) -> WallTime {
-        self.reports.majority_clock.read(now)
+        self.majority_clock(now).read(now)
     }
 
     /// The time from which the shard counts new deadlines, which is never early while a majority of clocks is right.
     /// `None` unless this replica or its leader knows a majority's clocks.
     pub fn shard_time(&self, now: Now) -> Option<u64> {
         match self.replica.leader()? {
-            leader if leader == self.replica.id() => self.reports.majority_clock.latest(now),
+            leader if leader == self.replica.id() => self.majority_clock(now).latest(now),
             leader => {
                 let clock = self.reports.clock_of(leader)?;
                 Some(clock.bounds.read_late(now).saturating_add(clock.doubt_ms?))
@@ -162,33 +172,41 @@ impl Shard {
         Some(now.unix_ms.wrapping_sub(time) as i64)
     }
 
+    /// A command may be the first thing to run after a pause, in which clocks have lost their votes.
+    fn majority_clock(&self, now: Now) -> MajorityClock {
+        let clock = self.reports.majority_clock;
+        if now.time <= clock.good_until { clock } else { self.combine_clocks(now.time) }
+    }
+
     /// Recomputes the majority clock. Call this after every change of role, membership or reports.
     pub(super) fn review_clocks(&mut self) {
-        let config = self.replica.config();
-        self.reports.note_lease(config.lease, self.replica.leading().is_some());
+        self.reports.note_lease(self.replica.config().lease, self.replica.leading().is_some());
+        self.reports.majority_clock = self.combine_clocks(self.reports.latest.time);
+    }
+
+    fn combine_clocks(&self, now: Time) -> MajorityClock {
         if self.replica.leading().is_none() {
-            self.reports.majority_clock = MajorityClock::OWN;
-            return;
+            return MajorityClock::OWN;
         }
-        let (membership, me, now) = (self.replica.membership(), self.replica.id(), self.reports.latest);
+        let (membership, me) = (self.replica.membership(), self.replica.id());
         let (own, majority) = (membership.is_voter(me), membership.voters().count() / 2 + 1);
         let known = membership.voters().filter(|it| it.id != me).filter_map(|it| self.reports.clock_of(it.id));
-        let max_age = self.reports.longest_lease.min(config.heartbeat + SILENCE);
-        let heard = known.clone().filter(|clock| now.time - clock.at <= max_age);
+        let (lease, silence) = (self.reports.longest_lease, self.replica.config().heartbeat + SILENCE);
+        let votes_until = |clock: &HeardClock| (clock.at + lease).min(clock.since + silence);
+        let heard = known.clone().filter(|clock| now <= votes_until(clock));
+        let good_until = heard.clone().map(|clock| votes_until(&clock)).min().unwrap_or(Time::NEVER);
         let mut clock = MajorityClock::of(own, heard.map(|it| it.bounds), majority);
         // A long lease outlasts the reports that came with it. Every clock must then agree, so each can only add life.
         if !clock.has_majority {
             let all = known.clone().count() + usize::from(own);
             clock = MajorityClock::of(own, known.map(|it| it.bounds), all.max(majority));
         }
-        self.reports.majority_clock = MajorityClock { at_ms: now.monotonic_ms(), ..clock };
+        MajorityClock { at_ms: self.reports.latest.monotonic_ms(), good_until, ..clock }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ed_raft::Time;
-
     use super::*;
 
     const TRUE_MS: u64 = 1_000_000;

@@ -143,6 +143,46 @@ fn a_leader_that_hears_nobody_under_a_long_lease_shortens_no_life() {
 }
 
 #[test]
+fn a_leader_that_wakes_under_a_long_lease_shortens_no_life() {
+    for skew in [TWO_HOURS, -TWO_HOURS] {
+        let mut group = Group::new();
+        group.set_lease(30_000);
+        group.skews.insert(2, skew);
+        group.pass(Duration::from_millis(100));
+        group.skews.clear();
+        // The leader is paused, and a command is the first thing that it runs.
+        group.now.time = group.now.time + Duration::from_secs(10);
+        group.now.unix_ms += 10_000;
+        group.skews.insert(0, skew);
+        assert!(group.shards[0].is_serving(group.now));
+        let time = group.shards[0].wall_time(group.clocks_of(0));
+        assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms), "skew {skew}");
+    }
+}
+
+#[test]
+fn a_report_that_waited_out_a_pause_under_a_long_lease_shortens_no_life() {
+    for skew in [TWO_HOURS, -TWO_HOURS] {
+        let mut group = Group::new();
+        group.set_lease(30_000);
+        group.skews.insert(2, skew);
+        let (_, probe) = group.delayed_probes().into_iter().find(|(to, _)| *to == NodeId(2)).unwrap();
+        let now = group.clocks_of(2);
+        group.shards[2].receive(now, NodeId(0), probe);
+        let (_, answer) = group.shards[2].send_lease_probes(now).pop().unwrap();
+        group.skews.clear();
+        group.now.time = group.now.time + Duration::from_secs(10);
+        group.now.unix_ms += 10_000;
+        group.skews.insert(0, skew);
+        let now = group.clocks_of(0);
+        group.shards[0].receive(now, NodeId(2), answer);
+        assert!(group.shards[0].is_serving(now));
+        let time = group.shards[0].wall_time(now);
+        assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms), "skew {skew}");
+    }
+}
+
+#[test]
 fn no_node_gives_an_early_time_while_the_leader_cannot_tell_which_clock_is_wrong() {
     for (node, skew) in [(0, TWO_HOURS), (0, -TWO_HOURS), (1, TWO_HOURS), (1, -TWO_HOURS)] {
         let mut group = Group::new();
