@@ -48,3 +48,9 @@ the snapshot to be needed. It also sends entries to every follower: it used to p
 
 The test is `leaders_that_cannot_reach_each_other_do_not_take_turns_at_a_snapshot`. Each of the two still resigns once. Two attempts to show the loop on real processes failed,
 since the snapshot must go at under half the rate of a probe.
+
+## Five replicas
+
+`raft` 186648887036213 made no write durable for 45 leases. Two links of five crawled, and two healthy followers had fallen behind, so the quorum did need a snapshot. Yet the tail did not reach
+the third healthy follower either. That shows a fault of the leader, so the snapshot must then move 256 KiB in five leases, unless the others have had their turn.
+The test is `a_snapshot_that_crawls_excuses_no_stall_if_a_follower_could_send_it`. Groups of three are not affected.

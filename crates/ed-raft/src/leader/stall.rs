@@ -273,8 +273,13 @@ impl Leader {
         let doublings = core.term().0.saturating_sub(core.log.committed_meta().epoch().0).min(MAX_SNAPSHOT_DOUBLINGS);
         let patience = core.config.lease * (LEASES_FOR_A_SLOW_SNAPSHOT << doublings);
         let is_patient = self.stall.commit.0.front().is_some_and(|&(_, since)| now - since < patience);
-        let least = if is_patient { core.config.min_progress_bytes() } else { core.config.probe_bytes() };
         let is_behind = |it: &Progress| it.needs_snapshot(&core.log) || it.transfer.is_some();
+        // If the tail does not reach a healthy follower either, the fault is this leader's, and not the snapshot's.
+        let lacks_tail = |it: &Progress| self.stall.commit.0.front().is_some_and(|&(goal, _)| it.held < goal);
+        let is_starved =
+            |it: &Progress| !is_behind(it) && lacks_tail(it) && it.reported.is_some_and(|it| it.passing.is_some());
+        let is_patient = is_patient && (self.have_others_tried(core) || !self.followers.values().any(is_starved));
+        let least = if is_patient { core.config.min_progress_bytes() } else { core.config.probe_bytes() };
         // A snapshot excuses nothing while healthy followers could commit the tail without it.
         let may_yet_pass = self.stall.asks_at.is_some_and(|at| now - at < core.config.probe_limit());
         let is_healthy = |it: Reported| it.passing.is_some() || may_yet_pass;
