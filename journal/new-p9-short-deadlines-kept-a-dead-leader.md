@@ -23,3 +23,12 @@ the leader if it failed, and leaves a good connection in the pool. It keeps its 
 ## What it costs
 
 One more task for each attempt. Nothing was measured.
+
+## A Python call outlasted its time
+
+With several nodes silent, a call took 9.3 s of the 8 s that `timeout` and `reply_timeout` allow. Each dial and each search for the leader had a limit of its own, and they added up.
+
+Now dials, waits for a reply and searches all end at `timeout` plus `reply_timeout`. A wait for a turn ends at `timeout`, and nothing is sent after it. If a call has no time left
+to search, the shard's next call searches first. The tests are `Overtime` and `test_a_call_waits_for_silent_nodes_only_once`. Nothing was measured.
+
+The blocking client's name lookups, and its read of a reply that stops halfway, still have only their own limits.

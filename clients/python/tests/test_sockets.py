@@ -69,7 +69,7 @@ class Cluster:
                 return [[node, node, address.encode()] for node, address in self.addresses.items()]
             case b"ED.SHARDS", *_:
                 return [[0, 0, 16383, self.epoch, self.leader, b"a", [b"a", b"b"]]]
-            case b"ED.SET", _, value:
+            case b"ED.SET", _, value, *_:
                 self.applied.append(value[:3])
                 return [b"OK", b"f-0-1-1"]
         return b"OK"
@@ -125,6 +125,20 @@ class GivenUpWrites(unittest.IsolatedAsyncioTestCase):
             await new
         self.assertEqual(cluster.applied, [b"any", b"old", b"new"])
 
+    async def test_a_cancelled_put_does_not_land_after_one_of_the_other_kind(self):
+        for durable in (True, False):
+            cluster = Cluster(self)
+            options = {"reply_timeout": PATIENCE, "timeout": PATIENCE, "suspect_after": 1}
+            async with edkv.AsyncClient(cluster.seed, **options) as client:
+                old = asyncio.create_task(client.put("stall", "old", durable=durable))
+                await asyncio.to_thread(cluster.is_stalled.wait)
+                old.cancel()
+                new = asyncio.create_task(client.put("stall", "new", durable=not durable))
+                await asyncio.wait([new], timeout=0.2)
+                cluster.may_go_on.set()
+                await new
+            self.assertEqual(cluster.applied, [b"old", b"new"])
+
     async def test_a_put_that_is_cancelled_before_it_is_sent_is_never_sent(self):
         cluster = Cluster(self)
         async with edkv.AsyncClient(cluster.seed, reply_timeout=PATIENCE, timeout=PATIENCE, suspect_after=1) as client:
@@ -137,6 +151,18 @@ class GivenUpWrites(unittest.IsolatedAsyncioTestCase):
 
 
 class Deadlines(unittest.IsolatedAsyncioTestCase):
+    async def test_a_call_waits_for_silent_nodes_only_once(self):
+        """The calls may take 4.5 s. To wait for the leader, and then for one more node, would take 8 s."""
+        cluster, options = Cluster(self), {"timeout": 0.5, "reply_timeout": 4, "suspect_after": PATIENCE}
+        with edkv.Client(cluster.seed, **options) as blocking:
+            async with edkv.AsyncClient(cluster.seed, **options) as client:
+                cluster.silent.update(cluster.addresses)
+                began = time.monotonic()
+                calls = [asyncio.to_thread(blocking.get, "key"), *(client.get("key") for _ in range(40))]
+                for outcome in await asyncio.gather(*calls, return_exceptions=True):
+                    self.assertIsInstance(outcome, edkv.Unavailable)
+                self.assertLess(time.monotonic() - began, 8)
+
     async def test_calls_that_are_cancelled_early_still_find_the_next_leader(self):
         cluster = Cluster(self)
         async with edkv.AsyncClient(cluster.seed, suspect_after=1, reply_timeout=PATIENCE) as client:

@@ -125,7 +125,6 @@ class Raising(unittest.TestCase):
 
 
 class Overtime(unittest.TestCase):
-    @unittest.expectedFailure  # A known issue: the call asks for the leader once more, and silent nodes make that slow.
     def test_a_call_that_has_used_all_its_time_waits_for_no_other_node(self):
         pool = OneShard()
         with mock.patch("edkv._client.Pool", return_value=pool):
@@ -140,6 +139,27 @@ class Overtime(unittest.TestCase):
         pool.call = fail_slowly
         self.assertRaises(edkv.Unavailable, client.put, "key", "1")
         self.assertEqual(asked, [b"ED.SET"])
+
+    def test_the_next_call_asks_for_the_leader_first(self):
+        pool = OneShard()
+        with mock.patch("edkv._client.Pool", return_value=pool):
+            client = edkv.Client("a:1")
+        asked, answer, now = [], pool.call, [time.monotonic()]
+
+        async def fail_slowly_once(address, questions, *_):
+            asked.append(questions[-1][0])
+            if len(asked) > 1:
+                return await answer(address, questions)
+            now[0] += 8.5
+            return [NotApplied("the node is silent")]
+
+        pool.call = fail_slowly_once
+        with mock.patch("time.monotonic", lambda: now[0]):
+            self.assertRaises(edkv.Unavailable, client.put, "key", "1")
+            self.assertEqual(len(asked), 1)
+            now[0] += 0.1
+            client.put("key", "2")
+        self.assertEqual(asked[-2:], ["ED.SHARDS", b"ED.SET"])
 
 
 class Interruption(unittest.TestCase):

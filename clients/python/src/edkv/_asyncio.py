@@ -1,7 +1,9 @@
 """The runtime of `AsyncClient`."""
 
 import asyncio
-from collections.abc import Callable, Hashable, Mapping, Sequence
+import time
+from collections.abc import AsyncIterator, Callable, Hashable, Mapping, Sequence
+from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
 import redis.asyncio
@@ -67,6 +69,8 @@ class Semaphore:
         self._semaphore = asyncio.Semaphore(count)
 
     async def acquire(self, timeout: float | None = None) -> bool:
+        if not self._semaphore.locked():
+            return await self._semaphore.acquire()
         try:
             async with asyncio.timeout(timeout):
                 return await self._semaphore.acquire()
@@ -79,17 +83,23 @@ class Semaphore:
 
 class Asyncio:
     def __init__(self) -> None:
-        self._turns: dict[Hashable, asyncio.Semaphore] = {}
+        self._turns: dict[Hashable, Semaphore] = {}
         self._orphans: set[asyncio.Task[None]] = set()
         """The shielded tasks whose callers have been cancelled. Each ends by the client's own timeouts."""
 
     def connection(self, tls_ca: str | None, **options: Any) -> Connection:
         return Connection(BareConnection(tls_ca, **options))
 
-    def turn(self, queue: Hashable, limit: int) -> asyncio.Semaphore:
+    @asynccontextmanager
+    async def turn(self, queue: Hashable, limit: int, deadline: float) -> AsyncIterator[None]:
         if queue not in self._turns:
-            self._turns[queue] = asyncio.Semaphore(limit)
-        return self._turns[queue]
+            self._turns[queue] = Semaphore(limit)
+        has_turn = await self._turns[queue].acquire(deadline - time.monotonic())
+        try:
+            yield
+        finally:
+            if has_turn:
+                self._turns[queue].release()
 
     def semaphore(self, count: int) -> Semaphore:
         return Semaphore(count)

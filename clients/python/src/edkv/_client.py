@@ -67,7 +67,7 @@ class AsyncClient(WriteCommands):
         self._runtime = runtime = self._runtime_type()
         self._pool = Pool(runtime, reply_timeout, suspect_after, password, tls_ca)
         self._map = Map(runtime, seeds or ("127.0.0.1:7000",), self._pool, suspect_after, dial)
-        self._router = Router(runtime, self._map, self._pool, timeout, dial)
+        self._router = Router(runtime, self._map, self._pool, timeout, reply_timeout, dial)
         self._timeout, self._longest_call = timeout, timeout + reply_timeout
         # The server-side timeout of a sync or fate. Kept below `reply_timeout`, so that a healthy node never seems
         # silent.

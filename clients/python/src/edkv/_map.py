@@ -70,7 +70,7 @@ class Map:
 
         async def ask(seed: str) -> None:
             try:
-                described = list((await self._describe(seed, None, is_loaded)).values())
+                described = list((await self._describe(seed, None, is_loaded, math.inf)).values())
                 self.shards = self.shards or described
             except Unanswered as error:
                 failures.append(str(error))
@@ -95,20 +95,20 @@ class Map:
         self._stuck_since.pop(shard, None)
         self._confirmed_leaders.pop(shard, None)
 
-    async def refresh_periodically(self, node: str) -> None:
+    async def refresh_periodically(self, node: str, until: float) -> None:
         """Fetches the whole map from `node`, which is known to be up, if the periodic refresh is due."""
         if self._claim_full_refresh(PERIODIC_REFRESH_INTERVAL):
-            await self._learn_from(node, None, {})
+            await self._learn_from(node, None, {}, until)
 
     def who_confirms(self, shard: int, leader: str) -> str | None:
         """Returns a replica whose latest report is that `leader` leads the shard, if there is one."""
         replica, named = self._confirmed_leaders.get(shard, (None, None))
         return replica if named == leader else None
 
-    async def refresh(self, doubted: Mapping[int, str | None]) -> None:
+    async def refresh(self, doubted: Mapping[int, str | None], until: float) -> None:
         """Asks for the current leaders of the shards in `doubted`, which maps each shard to the leader that failed.
 
-        Skips any shard that another call is refreshing or has just refreshed.
+        Skips any shard that another call is refreshing or has just refreshed. Ends by the time `until`.
         """
         with self._lock:
             now = time.monotonic()
@@ -118,19 +118,19 @@ class Map:
         if not shards:
             return
         try:
-            await self._fall_back_on_seeds(doubted)
+            await self._fall_back_on_seeds(doubted, until)
             asked, shard = None if self._claim_full_refresh(FULL_REFRESH_INTERVAL) else shards, random.choice(shards)
             # Ask the shard's replicas first, since they learn of a new leader first. Then ask any node, since the shard
             # may have moved off all the known replicas.
             for nodes in (self.shards[shard].replicas, self._addresses.values()):
                 others = [node for node in nodes if node != doubted[shard]]
-                if others and await self._learn_from(random.choice(others), asked, doubted):
+                if others and await self._learn_from(random.choice(others), asked, doubted, until):
                     return
         finally:
             with self._lock:
                 self._next_refresh.update(dict.fromkeys(shards, time.monotonic() + REFRESH_INTERVAL))
 
-    async def _fall_back_on_seeds(self, doubted: Mapping[int, str | None]) -> None:
+    async def _fall_back_on_seeds(self, doubted: Mapping[int, str | None], until: float) -> None:
         """Queries the seeds again, in case every known node has been replaced. Seed names are resolved afresh.
 
         This waits longer than a failover takes, so that a failover does not send every client to the seeds.
@@ -145,7 +145,7 @@ class Map:
 
         async def ask(seed: str) -> None:
             with suppress(Unanswered):
-                self._learn(await self._describe(seed, None, self._is_too_long), doubted)
+                self._learn(await self._describe(seed, None, self._is_too_long, until), doubted)
 
         await self._runtime.in_parallel(ask, seeds)
 
@@ -160,12 +160,16 @@ class Map:
     async def _is_too_long(self, silence: float) -> bool:
         return silence > self.time_limit
 
-    async def _learn_from(self, node: str, shards: Sequence[int] | None, doubted: Mapping[int, str | None]) -> bool:
+    async def _learn_from(
+        self, node: str, shards: Sequence[int] | None, doubted: Mapping[int, str | None], until: float
+    ) -> bool:
         """Updates the map from `node`, and returns whether `node` answered. A wrong answer only costs a refused
         call.
         """
+        if time.monotonic() >= until:
+            return False
         try:
-            described = await self._describe(self._dial(node), shards, self._is_too_long)
+            described = await self._describe(self._dial(node), shards, self._is_too_long, until)
         except Unanswered:
             described = {}
         for number in doubted.keys() & (described or doubted):
@@ -189,10 +193,12 @@ class Map:
                 elif heard.epoch == known.epoch and heard.replicas != known.replicas:
                     self.shards[number] = replace(known, replicas=heard.replicas)
 
-    async def _describe(self, address: str, shards: Sequence[int] | None, give_up: GiveUp) -> dict[int, Shard]:
+    async def _describe(
+        self, address: str, shards: Sequence[int] | None, give_up: GiveUp, until: float
+    ) -> dict[int, Shard]:
         """Fetches a node's view of `shards`. If `shards` is None, fetches all shards and the node list."""
         questions: list[Args] = [("ED.NODES",), ("ED.SHARDS",)] if shards is None else [("ED.SHARDS", *shards)]
-        replies: list[Any] = await self._pool.call(address, questions, give_up)
+        replies: list[Any] = await self._pool.call(address, questions, give_up, 0.0, lambda: True, until)
         for question, rows in zip(questions, replies):
             if not isinstance(rows, list) or not rows:
                 raise Unanswered(f"no answer to {question[0]!s} from {address}: {rows}")

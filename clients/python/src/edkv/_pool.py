@@ -4,6 +4,7 @@ The pool uses redis-py's bare connections, because redis-py's higher layers rese
 exclusive use of a connection, so a waiting sync blocks no other call.
 """
 
+import math
 import threading
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -44,20 +45,21 @@ class Pool:
         give_up: GiveUp,
         blocks_for: float = 0.0,
         may_send: Callable[[], bool] = lambda: True,
+        until: float = math.inf,
     ) -> list[Any]:
         """Sends the requests once, in one pipeline, and returns a reply for each. `may_send` is asked last of all.
 
         Error replies, `NotApplied` and `Unanswered` are returned, not raised. The node's silence counts only after
-        `blocks_for`.
+        `blocks_for`. No wait goes on past the time `until`.
         """
         try:
-            connection = await self._reuse(address) or await self._dial(address, give_up)
+            connection = await self._reuse(address) or await self._dial(address, give_up, until)
         except redis.RedisError as error:
             return [NotApplied(f"{address}: {error}")] * len(requests)
         replies: list[Any] = []
         try:
             if may_send():
-                await self._exchange(connection, requests, replies, give_up, blocks_for)
+                await self._exchange(connection, requests, replies, give_up, until, blocks_for)
             else:
                 replies = [NotApplied("an earlier write to the key was cancelled, and may still land")] * len(requests)
         except BaseException as error:
@@ -96,7 +98,11 @@ class Pool:
                     return connection
             await connection.close()
 
-    async def _dial(self, address: str, give_up: GiveUp) -> Connection:
+    async def _dial(self, address: str, give_up: GiveUp, until: float) -> Connection:
+        # TCP and TLS may each take the whole of the connect timeout.
+        time_left = (until - time.monotonic()) / (2 if self._tls_ca else 1)
+        if time_left <= 0:
+            raise redis.TimeoutError("no time is left to dial")
         host, _, port = address.rpartition(":")
         connection = self._runtime.connection(
             self._tls_ca,
@@ -105,13 +111,13 @@ class Pool:
             protocol=2,
             driver_info=None,
             socket_timeout=self._reply_timeout,
-            socket_connect_timeout=min(self._reply_timeout, 10 * self._suspect_after),
+            socket_connect_timeout=min(self._reply_timeout, 10 * self._suspect_after, time_left),
         )
         login: list[Args] = [] if self._password is None else [("AUTH", self._password)]
         # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,
         # receives no write.
         replies: list[Any] = []
-        await self._exchange(connection, [*login, ("ED.HOLD", 0)], replies, give_up)
+        await self._exchange(connection, [*login, ("ED.HOLD", 0)], replies, give_up, until)
         for reply in replies:
             if isinstance(reply, redis.ResponseError):
                 await connection.close()
@@ -124,17 +130,24 @@ class Pool:
         requests: Sequence[Args],
         replies: list[Any],
         give_up: GiveUp,
+        until: float,
         blocks_for: float = 0,
     ) -> None:
         """Appends each reply to `replies`, so that those that come before a failure count."""
         patience = min(self._suspect_after, self._reply_timeout)
+
+        def next_wait(due_at: float) -> float:
+            now = time.monotonic()
+            return max(min(max(due_at, now) + patience, until) - now, 0)
+
         try:
             await connection.send(requests)
             for _ in requests:
                 due_at = time.monotonic() + blocks_for
-                while not await connection.has_reply(max(due_at - time.monotonic(), 0) + patience):
+                while not await connection.has_reply(next_wait(due_at)):
                     silence = time.monotonic() - due_at
-                    if (silence > self._reply_timeout or await give_up(silence)) and not await connection.has_reply(0):
+                    is_late = silence > self._reply_timeout or time.monotonic() >= until
+                    if (is_late or await give_up(silence)) and not await connection.has_reply(0):
                         raise redis.TimeoutError("the node fell silent")
                 try:
                     replies.append(await connection.read())

@@ -6,9 +6,10 @@ nobody would know when a cancelled write can no longer land.
 """
 
 import itertools
+import math
 import time
 from collections.abc import Callable, Sequence
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, nullcontext
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, nullcontext, suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -40,14 +41,25 @@ class Attempt:
 
     leader: str
     calls: Sequence[Call[Any]]
+    deadline: float
+    """Nothing is sent after this time."""
+    until: float
+    """Nothing is waited for after this time."""
     is_sent: bool = False
     is_cancelled: bool = False
     has_ended: bool = False
 
 
 class Router:
-    def __init__(self, runtime: Runtime, map_: Map, pool: Pool, timeout: float, dial: Callable[[str], str]) -> None:
+    def __init__(
+        self, runtime: Runtime, map_: Map, pool: Pool, timeout: float, reply_timeout: float, dial: Callable[[str], str]
+    ) -> None:
         self._runtime, self._map, self._pool, self._timeout, self._dial = runtime, map_, pool, timeout, dial
+        self._reply_timeout = reply_timeout
+        self._unfinished_searches: dict[int, str | None] = {}
+        """The shards whose last call ran out of time to look for a leader, each with the leader that failed. The next
+        call looks first, or calls with a short `timeout` would never find one.
+        """
         self._cancelled_writes: dict[Attempt, int] = {}
         """The slot of each write that was cancelled after it was sent, and is still under way. Later calls on that slot
         wait, since the write could otherwise land after them.
@@ -60,8 +72,11 @@ class Router:
         """
         began, is_first_round = time.monotonic(), True
         deadline = began + self._timeout
+        until = deadline + self._reply_timeout + max((call.blocks_for for call in calls), default=0)
         for call in calls:
             call.shard = self._map.shard_of(call.key)
+        if self._unfinished_searches:
+            await self._finish_searches(calls, until)
         while calls:
             leaders = {call.shard: self._map.shards[call.shard].leader for call in calls}
             by_leader: dict[str, list[Call[Any]]] = {}
@@ -69,11 +84,11 @@ class Router:
                 if leader := leaders[call.shard]:
                     by_leader.setdefault(leader, []).append(call)
             pipelines = [
-                (leader, its_calls[start : start + MAX_PIPELINE])
+                Attempt(leader, its_calls[start : start + MAX_PIPELINE], deadline, until)
                 for leader, its_calls in by_leader.items()
                 for start in range(0, len(its_calls), MAX_PIPELINE)
             ]
-            await self._runtime.in_parallel(lambda pipeline: self._attempt(Attempt(*pipeline), deadline), pipelines)
+            await self._runtime.in_parallel(self._attempt, pipelines)
 
             calls = [call for call in calls if call.is_pending()]
             if not calls:
@@ -81,14 +96,25 @@ class Router:
             doubted = {call.shard: leaders[call.shard] for call in calls}
             # The first redirect is followed at once. Otherwise, back off and ask another node for the leader.
             if not (is_first_round and self._have_moved(doubted)):
-                await self._runtime.shield(self._pause_and_refresh(doubted, began))
+                await self._runtime.shield(self._pause_and_refresh(doubted, began, until))
             if time.monotonic() >= deadline:
                 return self._mark_unreachable(calls)
             is_first_round = False
 
-    async def _pause_and_refresh(self, doubted: dict[int, str | None], began: float) -> None:
-        await self._runtime.sleep(min(max(PAUSES[0], (time.monotonic() - began) / 8), PAUSES[1]))
-        await self._map.refresh(doubted)
+    async def _pause_and_refresh(self, doubted: dict[int, str | None], began: float, until: float) -> None:
+        now = time.monotonic()
+        await self._runtime.sleep(min(max(PAUSES[0], (now - began) / 8), PAUSES[1], max(until - now, 0)))
+        await self._map.refresh(doubted, until)
+        if time.monotonic() >= until:
+            self._unfinished_searches.update(doubted)
+
+    async def _finish_searches(self, calls: Sequence[Call[Any]], until: float) -> None:
+        doubted = {}
+        for call in calls:
+            with suppress(KeyError):
+                doubted[call.shard] = self._unfinished_searches.pop(call.shard)
+        if doubted:
+            await self._runtime.shield(self._map.refresh(doubted, until))
 
     def _mark_unreachable(self, calls: Sequence[Call[Any]]) -> None:
         """Fails a call as `Unreachable` if its shard has a live leader that only this client cannot reach."""
@@ -102,22 +128,22 @@ class Router:
     def _have_moved(self, doubted: dict[int, str | None]) -> bool:
         return all(self._map.shards[shard].leader not in (leader, None) for shard, leader in doubted.items())
 
-    async def _attempt(self, attempt: Attempt, deadline: float) -> None:
+    async def _attempt(self, attempt: Attempt) -> None:
         """Waits for a turn, and then makes the attempt. A cancellation does not end the turn."""
         first, turn = attempt.calls[0], AsyncExitStack()
 
         async def take_turn() -> None:
             try:
                 async with turn:
-                    if time.monotonic() < deadline and not self._have_moved({first.shard: attempt.leader}):
+                    if time.monotonic() < attempt.deadline and not self._have_moved({first.shard: attempt.leader}):
                         await self._send(attempt)
             finally:
                 attempt.has_ended = True
                 self._cancelled_writes.pop(attempt, None)
             if attempt.is_cancelled and isinstance(first.outcome, NotApplied | Unanswered):
-                await self._map.refresh({call.shard: attempt.leader for call in attempt.calls})
+                await self._map.refresh({call.shard: attempt.leader for call in attempt.calls}, math.inf)
 
-        await turn.enter_async_context(self._turn(attempt.leader, first))
+        await turn.enter_async_context(self._turn(attempt.leader, first, attempt.deadline))
         try:
             await self._runtime.shield(take_turn())
         except BaseException:
@@ -133,18 +159,26 @@ class Router:
 
         async def is_deposed(silence: float) -> bool:
             doubted: dict[int, str | None] = {call.shard: leader for call in calls}
-            await self._map.refresh(doubted)
+            await self._map.refresh(doubted, attempt.until)
             # Reads are safe to resend, so abandon the silent node as soon as any one shard has a new leader.
             return silence > self._map.time_limit and any(self._have_moved({shard: leader}) for shard in doubted)
 
+        is_late = False
+
         def may_send() -> bool:
+            nonlocal is_late
+            is_late = time.monotonic() >= attempt.deadline
             slots = set(self._cancelled_writes.values())
             must_wait = slots and any(key_slot(call.key) in slots for call in calls)
-            attempt.is_sent = not (attempt.is_cancelled or must_wait)
+            attempt.is_sent = not (attempt.is_cancelled or must_wait or is_late)
             return attempt.is_sent
 
         requests = [request for call in calls for request in call.requests]
-        replies = await self._pool.call(self._dial(leader), requests, is_deposed, calls[0].blocks_for, may_send)
+        address = self._dial(leader)
+        replies = await self._pool.call(address, requests, is_deposed, calls[0].blocks_for, may_send, attempt.until)
+        if is_late:
+            # The dial has used up the time. The node is not to blame, so the calls keep their outcomes.
+            return
         unread = iter(replies)
         for call in calls:
             reply = call.deciding_reply(list(itertools.islice(unread, len(call.requests))))
@@ -154,17 +188,17 @@ class Router:
                 self._map.redirect(call.shard, named)
                 if named == leader:
                     # No node redirects to itself, so another node answered: the name was stale when dialled.
-                    await self._pool.close(self._dial(leader))
+                    await self._pool.close(address)
             call.conclude(reply)
             if not isinstance(call.outcome, NotApplied | Unanswered):
                 self._map.note_served(call.shard)
         if not isinstance(replies[-1], Exception):
-            await self._map.refresh_periodically(leader)
+            await self._map.refresh_periodically(leader, attempt.until)
 
-    def _turn(self, leader: str, call: Call[Any]) -> AbstractAsyncContextManager[Any]:
+    def _turn(self, leader: str, call: Call[Any], deadline: float) -> AbstractAsyncContextManager[Any]:
         if call.blocks_for:
             # A feed has one such call for each shard.
             return nullcontext()
         if call.waits:
-            return self._runtime.turn((leader, call.shard), MAX_WAITING_PER_SHARD)
-        return self._runtime.turn(leader, MAX_IMMEDIATE_PER_NODE)
+            return self._runtime.turn((leader, call.shard), MAX_WAITING_PER_SHARD, deadline)
+        return self._runtime.turn(leader, MAX_IMMEDIATE_PER_NODE, deadline)

@@ -45,8 +45,11 @@ class Semaphore(Protocol):
 class Runtime(Protocol):
     def connection(self, tls_ca: str | None, **options: Any) -> Connection: ...
 
-    def turn(self, queue: Hashable, limit: int) -> AbstractAsyncContextManager[Any]:
-        """Lets at most `limit` callers of one `queue` proceed at once, if nothing else bounds the number of callers."""
+    def turn(self, queue: Hashable, limit: int, deadline: float) -> AbstractAsyncContextManager[Any]:
+        """Lets at most `limit` callers of one `queue` proceed at once, if nothing else bounds the number of callers.
+
+        At `deadline` a caller proceeds without its turn, so that it can fail.
+        """
 
     def semaphore(self, count: int) -> Semaphore: ...
 

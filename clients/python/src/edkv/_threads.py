@@ -91,7 +91,7 @@ class Threads:
     def connection(self, tls_ca: str | None, **options: Any) -> Connection:
         return Connection(BareConnection(tls_ca, **options))
 
-    def turn(self, queue: Hashable, limit: int) -> nullcontext[None]:
+    def turn(self, queue: Hashable, limit: int, deadline: float) -> nullcontext[None]:
         """The application's threads bound the number of callers."""
         return nullcontext()
 
