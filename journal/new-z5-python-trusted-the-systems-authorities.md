@@ -21,3 +21,8 @@ Both Python clients make their own TLS context, from `tls_ca` alone.
 ## What it costs
 
 A client whose nodes have certificates from a public authority must name that authority in `tls_ca`, as in Rust. The file is read at each dial. Nothing was measured.
+
+## The redis-py recipe
+
+The recipe had the same hole, and redis-py has no option that closes it. So the recipe has a connection class that builds its own context. That overrides a private method, and
+`the_redis_py_recipe_trusts_no_authority_of_the_system` fails if a later redis-py stops calling it.

@@ -1,16 +1,24 @@
 """A durable read (read, sync, then act) with redis-py."""
 
+import ssl
 import time
 
-from redis import exceptions
+from redis import SSLConnection, exceptions
 from redis.cluster import RedisCluster
 
 MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 
 
+class TrustingOnly(SSLConnection):
+    """Trusts the authority in `ssl_ca_certs` alone. redis-py would trust the system's authorities too."""
+
+    def _build_ssl_context(self):
+        return ssl.create_default_context(cafile=self.ca_certs)
+
+
 def connect(host, port, password=None, ca_file=None):
-    tls = {"ssl": True, "ssl_ca_certs": ca_file} if ca_file else {}
+    tls = {"ssl": True, "connection_class": TrustingOnly, "ssl_ca_certs": ca_file} if ca_file else {}
     return RedisCluster(host, port, password=password, socket_timeout=3, decode_responses=True, **tls)
 
 

@@ -20,7 +20,7 @@ use std::process::Command;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Cluster, Options, wait_for};
+use edkv_lab::{Authority, Cluster, Options, wait_for};
 use edkv_wire::{Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
 
@@ -144,6 +144,26 @@ fn the_redis_py_recipe_gives_up_a_read_that_the_library_refuses() -> Result<()> 
     puppet.expect("bill trip:1 trip:2", "read nothing")?;
     let said = [puppet.hear()?, puppet.hear()?];
     ensure!(said[0] == "read nothing" && said[1].starts_with("error") && said[1].contains("slot"), "{said:?}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_redis_py_recipe_trusts_no_authority_of_the_system() -> Result<()> {
+    let cluster = start(Options { secure: true, ..small() })?;
+    let secrets = cluster.secrets().context("it is secure")?;
+    let (own, other) =
+        (secrets.authority.certificate(), Authority::create(&cluster.dir().join("other"))?.certificate());
+    for authority in [&own, &other] {
+        let mut puppet = Command::new("python3");
+        puppet.current_dir(format!("{ROOT}/testing/compat")).env("SSL_CERT_FILE", &own).arg("puppet.py");
+        puppet.args(address(&cluster, "b0").split(':')).arg(fs::read_to_string(&secrets.password_file)?);
+        let output = puppet.arg(authority).output()?;
+        let said = String::from_utf8_lossy(&output.stderr);
+        let is_right =
+            if authority == &own { output.status.success() } else { said.contains("CERTIFICATE_VERIFY_FAILED") };
+        ensure!(is_right, "with {authority:?}: {}, {said}", output.status);
+    }
     Ok(())
 }
 
