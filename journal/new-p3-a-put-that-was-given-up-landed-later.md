@@ -37,3 +37,13 @@ client's next `zadd` was light, so it ran at once, and was durable. Then the fir
 
 So a connection now looks for a reset before it runs requests, unless it has looked in the last 10 ms. That serves the Rust client too. It costs one system call in 10 ms for each busy connection, which was not measured.
 The test is `departed::a_write_that_has_waited_is_not_run_once_its_connection_is_reset`. The network can still lose the reset, and a proxy may not pass it on.
+
+## In Rust, a dropped write and a write of the other kind
+
+Durable and plain calls have separate queues, and a call goes on when its future is dropped. So a dropped durable put could land after a later plain put, and the other way round.
+
+Dropping an unfinished write now raises a counter. A new write looks at its shard's other queue only if that has calls, and searches it only if the counter has changed. If a dropped write to its slot
+is there, the new write is held until that has ended. A dropped durable write that is still unsent moves to the plain queue instead, without `DURABLE`, so that a plain put does not wait for a majority.
+
+The tests are `departed::a_dropped_durable_put_does_not_land_after_a_later_plain_put`, and three about dropped writes in the client's `scripted/calls.rs`.
+A held write delays the shard's later calls of its kind, until the dropped write is answered or times out. An ordinary put pays a few comparisons, and no lock or allocation. Nothing was measured.

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 
 use crate::Error;
 use crate::call::{Access, Decoded, Outcome, error_of};
+use crate::router::note_dropped_write;
 
 /// An answer that comes with a receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,10 +67,21 @@ impl<T> Pending<T> {
     }
 
     pub(crate) fn observed_by(
-        self,
+        mut self,
         observer: impl FnOnce(&Outcome) -> Result<(), Error> + Send + Sync + 'static,
     ) -> Self {
-        Self { observer: Some(Box::new(observer)), ..self }
+        self.observer = Some(Box::new(observer));
+        self
+    }
+}
+
+impl<T> Drop for Pending<T> {
+    fn drop(&mut self) {
+        if self.access == Access::Write && !self.outcome.is_terminated() {
+            // Close first: the router knows a dropped write by its closed channel.
+            self.outcome.close();
+            note_dropped_write();
+        }
     }
 }
 

@@ -132,6 +132,8 @@ pub(crate) struct Request {
     pub(crate) kind: CallKind,
     /// How long a healthy node may take to answer, as with `XREAD BLOCK`. The node's silence counts from then.
     pub(crate) blocks_for: Duration,
+    /// Which argument is the option `DURABLE`, if any.
+    pub(crate) durable_at: Option<u8>,
 }
 
 impl Request {
@@ -155,12 +157,29 @@ impl Request {
             encode_request(&mut bytes, &["EXEC"]);
         }
         let (kind, blocks_for) = (CallKind::Immediate, Duration::ZERO);
-        Self { bytes, key: start..start + key.len(), slot: edkv_wire::slot(key), shape, access, kind, blocks_for }
+        Self {
+            bytes,
+            key: start..start + key.len(),
+            slot: edkv_wire::slot(key),
+            shape,
+            access,
+            kind,
+            blocks_for,
+            durable_at: None,
+        }
     }
 
     /// Makes this a waiting request, if `waits`.
     pub(crate) fn waiting(self, waits: bool) -> Self {
         Self { kind: if waits { CallKind::Waiting } else { CallKind::Immediate }, ..self }
+    }
+
+    /// Turns a durable write into the same write without `DURABLE`.
+    pub(crate) fn make_plain(&mut self) {
+        let Ok(Reply::Array(words)) = Tokens::new(&self.bytes).reply() else { unreachable!("a request is an array") };
+        let mut args: Vec<_> = words.iter().filter_map(Reply::as_bytes).collect();
+        args.remove(self.durable_at.expect("only DURABLE makes a write wait").into());
+        *self = Self::new(&args, self.shape, self.access);
     }
 
     /// Whether a node treats the request as a write, and so refuses it until `ED.RESUME`. Every `EXEC` is so treated.
@@ -181,9 +200,23 @@ pub(crate) struct Call {
     pub(crate) deadline: Instant,
     pub(crate) caller: oneshot::Sender<Outcome>,
     pub(crate) ticket: Option<Ticket>,
+    /// The call's number among its queue's dropped writes, once it has been found to be one.
+    pub(crate) dropped_as: Option<u64>,
+    /// The call is not sent while the shard's other queue has a dropped write to its slot with a number below this.
+    pub(crate) held_for: Option<u64>,
 }
 
 impl Call {
+    pub(crate) fn new(
+        request: Request,
+        shard: u32,
+        deadline: Instant,
+        caller: oneshot::Sender<Outcome>,
+        ticket: Option<Ticket>,
+    ) -> Self {
+        Self { request, shard, deadline, caller, ticket, dropped_as: None, held_for: None }
+    }
+
     pub(crate) fn writes(&self) -> bool {
         self.request.access == Access::Write
     }

@@ -20,7 +20,7 @@ use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, 
 ///
 /// A call starts when it is made, so calls made before any is awaited are pipelined. Calls on one key take effect in
 /// the order in which they were made, except that durable calls use separate connections and are not ordered with the
-/// others.
+/// others. But no write lands before an earlier write to its key whose future has been dropped.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
@@ -197,7 +197,7 @@ impl Client {
         let (caller, outcome) = oneshot::channel();
         let (shard, now) = (shard_of(request.slot, self.shard_count()), Instant::now());
         let access = request.access;
-        self.0.router.lock().submit(Call { request, shard, deadline: self.deadline(now), caller, ticket }, now);
+        self.0.router.lock().submit(Call::new(request, shard, self.deadline(now), caller, ticket), now);
         Pending { outcome, convert, shard, access, observer: None }
     }
 

@@ -220,9 +220,12 @@ fn with_options(before: &[&[u8]], options: Put, after: &[Vec<u8>], shape: Shape,
     if let Some(ttl) = options.ttl {
         args.extend([b"PX", digits.format(ttl.as_nanos().div_ceil(1_000_000)).as_bytes()]);
     }
+    let durable_at = options.durable.then_some(args.len() as u8);
     args.extend(options.durable.then_some(&b"DURABLE"[..]));
     args.extend(after.iter().map(Vec::as_slice));
-    Request::new(&args, shape, access).waiting(options.durable)
+    let mut request = Request::new(&args, shape, access).waiting(options.durable);
+    request.durable_at = durable_at;
+    request
 }
 
 /// A number as an argument. A float keeps all its precision, and a very large or small one gets an exponent.

@@ -88,6 +88,9 @@ pub enum Cause {
     /// The call was refused, but a later write to the same key was accepted. Resending the call would reorder the two.
     #[error("it was refused, and a later write to the same key overtook it")]
     Overtaken,
+    /// The call was held for an earlier write to its slot, whose future was dropped and which has not ended.
+    #[error("an earlier write to the key was dropped, and may still land")]
+    BehindDroppedWrite,
     /// The runtime on which the client was connected has shut down.
     #[error("the client's runtime has shut down")]
     Closed,

@@ -6,6 +6,7 @@
 //! due, and so blocks no other queue. `watch` handles timeouts and leader discovery.
 
 mod backoff;
+mod dropped;
 mod link;
 mod map;
 mod queue;
@@ -19,6 +20,7 @@ use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, NodeInfo, ShardInfo};
 use tokio::sync::Notify;
 
 use self::backoff::Backoff;
+pub(crate) use self::dropped::note_dropped_write;
 use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::link::{Dial, MAX_WAITING_LINKS};
 pub(crate) use self::map::Map;
@@ -126,7 +128,7 @@ impl Router {
         self.queues.iter_mut().for_each(|queue| queue.fail_queued(|_| true, Some(Cause::Closed)));
     }
 
-    pub(crate) fn submit(&mut self, call: Call, now: Instant) {
+    pub(crate) fn submit(&mut self, mut call: Call, now: Instant) {
         let (id, shard) = (QueueId::of(&call), call.shard);
         if call.request.bytes.len() > MAX_REQUEST_BYTES {
             // The node would close the connection, which would make the outcome of the connection's other writes
@@ -136,6 +138,7 @@ impl Router {
         if self.life == Life::Closed {
             return call.finish(Err(Error::Unavailable { shard, cause: Cause::Closed }));
         }
+        self.follow_dropped_writes(&mut call, now);
         self.queues[id].join(call, self.options.backlog_bytes);
         self.dispatch(id, now);
         if !std::mem::replace(&mut self.busy, true) {
@@ -145,6 +148,7 @@ impl Router {
 
     /// Makes a queue due on a link to its shard's leader, if the queue has calls that it may send.
     fn dispatch(&mut self, id: QueueId, now: Instant) {
+        Self::release(&mut self.queues, id);
         let queue = &mut self.queues[id];
         let Some(leader) = self.map.trusted_leader(id.shard()).filter(|_| queue.can_send()) else { return };
         let link = match queue.link() {
@@ -195,6 +199,8 @@ impl Router {
             {
                 link.send(call, &mut queue.must_resume, outbox, now);
             }
+            Self::release(&mut self.queues, due);
+            let queue = &mut self.queues[due];
             queue.due = leads && queue.can_send();
             if queue.due {
                 link.due.push_back(due);
@@ -222,7 +228,7 @@ impl Router {
         let reply = link.awaited.front().ok_or(ProtocolError::MalformedReply)?.0.shape().decode(tokens)?;
         match (link.take_answered(now), reply) {
             (Awaited::Call(call), reply) => {
-                let queue = QueueId::of(&call);
+                let (queue, was_dropped) = (QueueId::of(&call), call.dropped_as.is_some());
                 // No node redirects to itself, so the link leads to another node: the name was stale when dialled.
                 let own = &self.map.info(id.node).address;
                 let is_misrouted = matches!(&reply, Err(ErrorReply::Moved { address, .. }) if address == own);
@@ -233,6 +239,9 @@ impl Router {
                     self.close(id, "another node answers at this address", now);
                 }
                 self.dispatch(queue, now);
+                if was_dropped {
+                    self.dispatch(queue.other(), now);
+                }
                 if self.queues[queue].wants_fast_retry() && !std::mem::replace(&mut self.fast_retry, true) {
                     self.wakeup.notify_one();
                 }

@@ -13,6 +13,7 @@ use std::time::Instant;
 
 use super::CALL_KINDS;
 use super::backoff::Backoff;
+use super::dropped::DroppedWrites;
 use super::link::LinkId;
 use super::map::NodeId;
 use crate::call::{Call, CallKind, Outcome};
@@ -40,6 +41,11 @@ impl QueueId {
 
     pub(super) fn of_shard(shard: u32) -> impl Iterator<Item = Self> {
         Self::all(1).map(move |Self(kind)| Self(shard as usize * CALL_KINDS.len() + kind))
+    }
+
+    /// The same shard's queue for the other kind of call.
+    pub(super) fn other(self) -> Self {
+        Self(self.0 ^ 1)
     }
 
     pub(super) fn shard(self) -> u32 {
@@ -91,6 +97,7 @@ pub(super) struct ShardQueue {
     pub(super) backing_off: bool,
     /// The backoff, and the leader whose refusals caused the backoff.
     backoff: (Backoff, Option<NodeId>),
+    pub(super) dropped: DroppedWrites,
 }
 
 impl ShardQueue {
@@ -109,6 +116,7 @@ impl ShardQueue {
             refused_rounds: 0,
             backing_off: false,
             backoff: Default::default(),
+            dropped: DroppedWrites::default(),
         }
     }
 
@@ -146,13 +154,56 @@ impl ShardQueue {
     }
 
     pub(super) fn can_send(&self) -> bool {
-        !self.unsent.is_empty() && self.requeued.is_empty() && !self.backing_off && self.in_flight < self.max_in_flight
+        self.unsent.front().is_some_and(|call| call.held_for.is_none())
+            && self.requeued.is_empty()
+            && !self.backing_off
+            && self.in_flight < self.max_in_flight
     }
 
     pub(super) fn join(&mut self, call: Call, max_bytes: usize) {
         let full = self.memory_bytes >= max_bytes;
         self.memory_bytes += call.memory_bytes();
         if full { self.fail(call, Cause::Backlog) } else { self.unsent.push_back(call) }
+    }
+
+    /// Searches the calls that are not in flight.
+    pub(super) fn find_dropped_writes(&mut self) {
+        self.requeued.iter_mut().chain(&mut self.unsent).for_each(|call| self.dropped.add_if_dropped(call));
+    }
+
+    /// Removes the chosen calls, if all of them are unsent writes that have been dropped.
+    pub(super) fn take_if_all_dropped(&mut self, is_chosen: impl Fn(&Call) -> bool) -> Option<VecDeque<Call>> {
+        let must_stay = |call: &Call| is_chosen(call) && call.dropped_as.is_none();
+        if self.requeued.iter().any(&is_chosen) || self.unsent.iter().any(must_stay) {
+            return None;
+        }
+        let mut taken: VecDeque<_>;
+        (taken, self.unsent) = self.unsent.drain(..).partition(is_chosen);
+        for call in &mut taken {
+            self.memory_bytes -= call.memory_bytes();
+            self.dropped.remove(call);
+        }
+        Some(taken)
+    }
+
+    /// Appends a dropped write from the other queue. Whatever the write was held for is now ahead of it.
+    pub(super) fn adopt(&mut self, mut write: Call) {
+        write.held_for = None;
+        self.dropped.add_if_dropped(&mut write);
+        self.join(write, usize::MAX);
+    }
+
+    pub(super) fn holds_any(&self, is_chosen: impl Fn(&Call) -> bool) -> bool {
+        self.unsent.iter().any(|call| call.held_for.is_some() && is_chosen(call))
+    }
+
+    /// The slot and [`Call::held_for`] of the first unsent call, if that is held.
+    pub(super) fn held_head(&self) -> Option<(u16, u64)> {
+        self.unsent.front().and_then(|call| Some((call.request.slot, call.held_for?)))
+    }
+
+    pub(super) fn release_head(&mut self) {
+        self.unsent[0].held_for = None;
     }
 
     pub(super) fn fall_due(&mut self, link: LinkId) {
@@ -205,7 +256,8 @@ impl ShardQueue {
     /// refusal.
     pub(super) fn fail_queued(&mut self, should_fail: impl Fn(&Call) -> bool, cause: Option<Cause>) {
         while let Some(call) = self.unsent.pop_front_if(|call| should_fail(call)) {
-            self.fail(call, cause.as_ref().or(self.last_refusal.as_ref()).cloned().unwrap_or(Cause::NoLeader));
+            let otherwise = if call.held_for.is_some() { Cause::BehindDroppedWrite } else { Cause::NoLeader };
+            self.fail(call, cause.as_ref().or(self.last_refusal.as_ref()).cloned().unwrap_or(otherwise));
         }
     }
 
@@ -227,7 +279,8 @@ impl ShardQueue {
         self.finish(call, Err(unavailable));
     }
 
-    fn finish(&mut self, call: Call, outcome: Outcome) {
+    fn finish(&mut self, mut call: Call, outcome: Outcome) {
+        self.dropped.remove(&mut call);
         self.memory_bytes -= call.memory_bytes();
         call.finish(outcome);
     }

@@ -192,7 +192,7 @@ mod tests {
         for shard in 0..shards {
             let request = Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read);
             let (deadline, caller) = (now + IDLE_TIMEOUT, oneshot::channel().0);
-            router.submit(Call { request, shard, deadline, caller, ticket: None }, now);
+            router.submit(Call::new(request, shard, deadline, caller, None), now);
         }
         router
     }

@@ -222,3 +222,52 @@ async fn a_connection_is_kept_while_its_node_is_slow_to_check_the_password() {
     tokio::time::timeout(PATIENCE / 4, fake.next()).await.expect("no login was waited for").succeed("0-1-1");
     put.await.unwrap();
 }
+
+const DURABLE: Put = Put { ttl: None, durable: true };
+
+#[tokio::test]
+async fn a_write_waits_for_a_dropped_write_of_the_other_kind() {
+    for (earlier, later) in [(DURABLE, Put::default()), (Put::default(), DURABLE)] {
+        let (mut fake, client) = Fake::with_client(patient()).await;
+        let old = client.put_with(X, "old", earlier);
+        let sent = fake.expect("a", &["ED.SET", X, "old"]).await;
+        drop(old);
+        // Another slot is not held. Its round trip gives the new value the time to overtake.
+        let other = client.put_with(Z, "1", later);
+        let new = client.put_with(X, "new", later);
+        fake.expect("a", &["ED.SET", Z]).await.succeed("1-1-1");
+        other.await.unwrap();
+
+        sent.fail("TRYAGAIN window full");
+        fake.expect("a", &["ED.SET", X, "old"]).await.succeed("0-1-2");
+        fake.expect("a", &["ED.SET", X, "new"]).await.succeed("0-1-3");
+        new.await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_dropped_durable_write_that_is_unsent_goes_ahead_of_a_plain_one_as_a_plain_write() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    drop(client.put_with(X, "DURABLE", Put { ttl: Some(Duration::from_secs(1)), durable: true }));
+    let (new, read) = (client.put(X, "new"), client.get_durable(X));
+    let (first, second) = (fake.next().await, fake.expect("a", &["ED.SET", X, "new"]).await);
+    assert_eq!(first.args, ["ED.SET", X, "DURABLE", "PX", "1000"]);
+    first.succeed("0-1-1");
+    second.succeed("0-1-2");
+    fake.expect("a", &["ED.GET", X]).await.succeed("0-1-2");
+    new.await.unwrap();
+    read.await.unwrap();
+}
+
+#[tokio::test]
+async fn dropped_writes_of_both_kinds_keep_their_order() {
+    for kinds in 0..32 {
+        let (mut fake, client) = Fake::with_client(patient()).await;
+        for number in 0..5 {
+            drop(client.put_with(X, number.to_string(), Put { ttl: None, durable: kinds >> number & 1 == 1 }));
+        }
+        for number in 0..5 {
+            fake.expect("a", &["ED.SET", X, &number.to_string()]).await.succeed("0-1-1");
+        }
+    }
+}

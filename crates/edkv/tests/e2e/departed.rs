@@ -44,7 +44,6 @@ fn a_write_that_has_waited_is_not_run_once_its_connection_is_reset() -> Result<(
 
 /// Durable calls have a queue of their own, in which this put waits behind more calls than may be in flight.
 #[test]
-#[should_panic(expected = "known issue: a durable put that was dropped lands after a plain one")]
 fn a_dropped_durable_put_does_not_land_after_a_later_plain_put() {
     let last_value = || -> Result<Option<Vec<u8>>> {
         let window = Window { age: Duration::from_secs(600), entries: 100_000_000, bytes: 1 << 40 };
@@ -63,5 +62,5 @@ fn a_dropped_durable_put_does_not_land_after_a_later_plain_put() {
         })
     };
     let is_paid = last_value().unwrap().is_some_and(|value| value == b"paid");
-    assert!(is_paid, "known issue: a durable put that was dropped lands after a plain one");
+    assert!(is_paid, "a durable put that was dropped lands after a plain one");
 }
