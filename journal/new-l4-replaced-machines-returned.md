@@ -22,18 +22,21 @@ Such a vote counts as a loss, if the candidate knows that the later admission ha
 and so claimed its earlier admission again, and counted as a third loss. It now reports the earlier admission until the write ends, as a replica does with any other loss. That costs it one flush.
 The script `a_returned_machine_is_verified_only_once_its_disk_says_so` fails without this.
 
+At first only a candidate counted them. A deposed leader that had not yet stepped down took the two as every other voter, and confirmed a sync without the put. A leader now counts one too,
+if it has heard the replacement as verified. Without that condition, `raft` 4157 and `node` 739 stopped as described below.
+
 ## What remains
 
 A candidate that holds the last admission, but never heard that it committed, misses that loss. We first counted uncommitted admissions too. The simulator then stopped
 shards that had only one lost disk (`raft` 4157 and `node` 739, at that commit), where a replacement had come and gone before it was verified. The candidate cannot tell the two apart.
 `two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit` is expected to fail.
 
-An old machine that has rebooted is an old disk, and a majority of those looks like a power cut. A deposed leader that has not yet stepped down admits returning machines
-at once, and so does not count them as losses. We did not try that case. The simulator still returns only one machine at a time, and none after a move.
+An old machine that has rebooted is an old disk, and a majority of those looks like a power cut.
+The simulator still returns only one machine at a time, and none after a move.
 
 ## The test
 
-The script `data_loss/replaced_machines_that_return_count_as_lost`, which fails without the fix.
+The scripts `data_loss/replaced_machines_that_return_count_as_lost` and `data_loss/replaced_machines_that_return_confirm_no_deposed_leader`. Both fail without the fix.
 
 ## The cost
 

@@ -30,3 +30,15 @@ Two other designs were weighed, and neither was built.
 
 Two new peer messages, and a new status in the header of Raft's messages. A replica that is being filled sends one small query a lease to each of its shard's nodes.
 An election that needs the vote of a new voter that has lost its disk in mid-move also needs the nodes that the shard is leaving. Nothing was measured.
+
+## Three gaps in the first fix
+
+A replica that an old disk had brought back ended its roll call if a move named it again, and then elected a leader with the next old disk. It now goes on until it is verified.
+After a restart it begins again only if its membership has a voter that the placement does not list. Otherwise it looks like a new voter that has rebooted, and a roll call for all of
+those would stop a shard after a power cut whenever either end of a move was dead. The tests are `a_replica_that_an_old_disk_brought_back_*`, and the last of them is expected to fail.
+
+While a roll call waited for a dead node, every voter was running, so the shard seemed to be electing and `edkv recover` refused it for ever. A replica's status now lists the nodes
+that it waits for, as `roll_call_awaits`, and they count as missing. The test is `a_shard_whose_roll_call_waits_for_a_dead_node_can_be_recovered`.
+
+The source of a recovery held a roll call if the placement no longer listed it, so the recovery never ended while a node of the shard was down. The process that began a history
+now holds none. The test is `a_recovery_from_a_replica_that_has_moved_away_waits_for_no_dead_node`.

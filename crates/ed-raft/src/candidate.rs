@@ -63,12 +63,8 @@ impl Candidate {
 
         // A unanimous vote is safe because any holder of a durable entry could have refused. If half of the disks have
         // lost data, no holder may be left.
-        // A replacement whose admission never committed has taken nothing with it.
         let committed = core.log.committed_meta().membership();
-        let is_replaced = |id, disk_state| committed.member(id).is_some_and(|member| member.has_replaced(disk_state));
-        let is_loss = |voter: &&Member| {
-            vote_of(voter.id).is_some_and(|it| it.status.has_lost_data() || is_replaced(voter.id, it))
-        };
+        let is_loss = |voter: &&Member| vote_of(voter.id).is_some_and(|it| committed.is_loss(voter.id, it));
         core.election.data_lost = 2 * membership.voters().filter(is_loss).count() >= membership.voters().count();
         !core.election.data_lost
     }

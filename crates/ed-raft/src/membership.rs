@@ -76,7 +76,7 @@ impl Member {
     }
 
     /// Whether `disk_state` is of a machine that was replaced and has returned. It lacks what its replacement stored.
-    pub(crate) fn has_replaced(&self, disk_state: DiskState) -> bool {
+    fn has_replaced(&self, disk_state: DiskState) -> bool {
         let Status::Verified(verified_at) = disk_state.status else { return false };
         self.admission.is_some_and(|it| it.incarnation != disk_state.incarnation && it.index > verified_at)
     }
@@ -129,6 +129,12 @@ impl Membership {
         let counted = |id| reported(id).filter(|(disk_state, _)| disk_state.status != Status::Abstaining);
         let by_all = self.voters().map(|member| counted(member.id).map(|(_, value)| value)).min().flatten();
         by_majority.max(by_all)
+    }
+
+    /// Whether the member `id`, in `disk_state`, lacks data that it once stored. Ask the committed membership: a
+    /// replacement whose admission never committed has taken nothing with it.
+    pub(crate) fn is_loss(&self, id: NodeId, disk_state: DiskState) -> bool {
+        disk_state.status.has_lost_data() || self.member(id).is_some_and(|member| member.has_replaced(disk_state))
     }
 
     /// This membership with `member` added, replacing any member with the same id.

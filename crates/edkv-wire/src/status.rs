@@ -176,6 +176,9 @@ pub struct ReplicaStatus {
     /// The ids of the voters, in the replica's view of the membership. A node that the placement has never listed
     /// appears as `#` and its number.
     pub voters: Vec<String>,
+    /// The ids of the nodes that have not answered the replica's roll call. It counts in no quorum until they have.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub roll_call_awaits: Vec<String>,
     /// The history id, as in a receipt, once the replica knows of a commit.
     pub history: Option<String>,
     /// The generation of the forced recovery that began the history, if one did. This is also the history's first term.

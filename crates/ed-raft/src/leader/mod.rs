@@ -239,11 +239,17 @@ impl Leader {
         self.heartbeat_at
     }
 
-    /// The number of voters that report lost data.
+    /// The number of voters that report lost data, or are replaced machines that have returned.
     fn losses(&self, core: &RaftCore) -> usize {
         let disk_state = |id| self.followers.get(&id).map_or(Some(core.disk_state()), |progress| progress.disk_state);
-        let disk_states = core.log.membership().voters().filter_map(|member| disk_state(member.id));
-        disk_states.filter(|disk_state| disk_state.status.has_lost_data()).count()
+        // A replacement that came and went before it was verified has taken nothing with it.
+        let may_have_returned = |id| self.followers.get(&id).is_some_and(|progress| progress.follows_verified);
+        let committed = core.log.committed_meta().membership();
+        let is_loss = |id| {
+            disk_state(id)
+                .is_some_and(|it| it.status.has_lost_data() || (may_have_returned(id) && committed.is_loss(id, it)))
+        };
+        core.log.membership().voters().filter(|member| is_loss(member.id)).count()
     }
 
     /// The highest value that a quorum has reached, given the leader's `own` value and a way to read each follower's.

@@ -17,7 +17,8 @@ pub enum QuorumStatus {
     LosingQuorum,
     /// A recovery has begun, and has neither finished nor been cancelled.
     Recovering,
-    /// The replicas that replied are no quorum. Holds the missing voters.
+    /// The replicas that replied are no quorum. Holds the missing voters, and the missing nodes that a voter's roll call
+    /// waits for.
     Waiting(Vec<String>),
     /// Half or more of the group's disks are known to have lost data.
     DisksLost,
@@ -34,7 +35,8 @@ impl QuorumStatus {
             let holders = usable().filter(|(_, replica)| replica.history.as_ref() == Some(history));
             let (_, best) = holders.max_by_key(|(_, replica)| recency(replica))?;
             let members = usable().filter(|(_, replica)| replica.history.as_ref().is_none_or(|it| it == history));
-            Some(Self::of_voters(best, members.filter(|(id, _)| best.voters.iter().any(|it| it == id)).collect()))
+            let voters = members.filter(|(id, _)| best.voters.iter().any(|it| it == id)).collect();
+            Some(Self::of_voters(best, voters, replicas))
         };
         let pending = replicas.iter().any(|(_, replica)| is_pending(replica)).then_some(Self::Recovering);
         histories.into_iter().filter_map(of_history).chain(pending).min().unwrap_or(Self::NoCopy)
@@ -45,10 +47,19 @@ impl QuorumStatus {
         *self > Self::LosingQuorum
     }
 
-    fn of_voters(best: &ReplicaStatus, voters: Vec<(&str, &ReplicaStatus)>) -> Self {
+    fn of_voters(
+        best: &ReplicaStatus,
+        voters: Vec<(&str, &ReplicaStatus)>,
+        replied: &[(&str, &ReplicaStatus)],
+    ) -> Self {
         let count = |is: fn(&ReplicaStatus) -> bool| voters.iter().filter(|(_, voter)| is(voter)).count();
         let mut missing = best.voters.clone();
         missing.retain(|id| voters.iter().all(|(voter, _)| voter != id));
+        for id in voters.iter().flat_map(|(_, voter)| &voter.roll_call_awaits) {
+            if !missing.contains(id) && replied.iter().all(|(other, _)| other != id) {
+                missing.push(id.clone());
+            }
+        }
         let is_quorum = 2 * count(|it| it.verified) > best.voters.len() || missing.is_empty();
         if count(|it| it.serving) > 0 {
             Self::Led

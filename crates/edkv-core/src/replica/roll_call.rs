@@ -9,7 +9,8 @@
 //! same position, unless its own process began the history.
 //!
 //! So is an unverified replica that its target does not list. An old disk may have brought it back, and its node is
-//! ready without it, so another disk may be lost next.
+//! ready without it, so another disk may be lost next. That stays so if a move then names the replica again. After a
+//! restart, the only sign is a voter in its membership that its target does not list.
 //!
 //! Such a replica asks every other node in its target how far that node has committed. Until all have answered, the
 //! replica counts in no quorum. Afterwards it refuses any log that ends before the furthest answer. Nothing is stored,
@@ -18,7 +19,7 @@
 
 use std::collections::BTreeMap;
 
-use ed_raft::{HistoryId, NodeId, Position, Status, Time};
+use ed_raft::{HistoryId, Member, NodeId, Position, Status, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Now, PeerMessage, Shard};
@@ -44,6 +45,8 @@ pub struct CommitInfo {
 pub(super) struct RollCall {
     /// The history that this process began, if any. No later membership of it can exist unknown to this replica.
     pub(super) begun: Option<HistoryId>,
+    /// Whether the target has excluded this replica while it was unverified, and it has not been verified since.
+    was_unwanted: bool,
     next_query: Time,
     /// Each node's latest answer. Only the target's nodes are kept.
     answers: BTreeMap<NodeId, CommitInfo>,
@@ -55,20 +58,30 @@ impl Shard {
         self.needs_roll_call() && self.committed_elsewhere().is_none()
     }
 
+    /// The nodes for whose answers the replica is waiting.
+    pub(super) fn silent_in_roll_call(&self) -> impl Iterator<Item = NodeId> {
+        self.other_holders().filter(|&id| self.needs_roll_call() && self.answer_of(id).is_none())
+    }
+
+    /// Whether an old disk may have brought this replica back after its deletion.
+    fn may_have_been_deleted(&self) -> bool {
+        let is_unlisted = |voter: &Member| self.holders().all(|id| id != voter.id);
+        self.roll_call.was_unwanted || self.replica.membership().voters().any(is_unlisted)
+    }
+
     fn needs_roll_call(&self) -> bool {
         match self.replica.disk_state().status {
             Status::Verified(_) => false,
+            _ if self.roll_call.begun.is_some_and(|it| Some(it) == self.replica.committed_meta().history()) => false,
             _ if self.is_unwanted() => true,
-            status if status.has_lost_data() && self.is_coming_or_going() => true,
-            _ => {
-                self.lacks_zones(self.replica.membership())
-                    && self.roll_call.begun != self.replica.committed_meta().history()
-            }
+            status if self.is_coming_or_going() && (status.has_lost_data() || self.may_have_been_deleted()) => true,
+            _ => self.lacks_zones(self.replica.membership()),
         }
     }
 
     /// Tells the protocol what the answers so far allow.
     pub(super) fn review_roll_call(&mut self) {
+        self.roll_call.was_unwanted = self.needs_roll_call() && (self.roll_call.was_unwanted || self.is_unwanted());
         let committed = if self.needs_roll_call() { self.committed_elsewhere() } else { Some(Position::default()) };
         self.replica.set_committed_elsewhere(committed);
     }
@@ -76,7 +89,7 @@ impl Shard {
     /// The furthest answer, if every other node has answered under the present target.
     fn committed_elsewhere(&self) -> Option<Position> {
         self.other_holders().try_fold(Position::default(), |furthest, id| {
-            let answer = self.roll_call.answers.get(&id).filter(|it| it.query == self.commit_query())?;
+            let answer = self.answer_of(id)?;
             // A new history need not be longer than the one that it replaces.
             let is_replaced = self.lacks_zones(self.replica.membership())
                 && answer.history != self.replica.committed_meta().history();
@@ -113,6 +126,10 @@ impl Shard {
         if info.query == self.commit_query() && self.other_holders().any(|id| id == from) {
             self.roll_call.answers.insert(from, info);
         }
+    }
+
+    fn answer_of(&self, id: NodeId) -> Option<&CommitInfo> {
+        self.roll_call.answers.get(&id).filter(|it| it.query == self.commit_query())
     }
 
     fn commit_query(&self) -> CommitQuery {

@@ -1,6 +1,7 @@
 //! One old disk must not bring back a membership that has been replaced.
 
 use ed_raft::{HistoryId, NodeId, Term};
+use edkv_core::recovery::QuorumStatus;
 use edkv_core::replica::Target;
 use edkv_log::Batch;
 
@@ -167,4 +168,86 @@ fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit
     group.cut_off.clear();
     (0..5).for_each(|_| group.wait());
     assert!(group.shards.iter_mut().all(|it| it.count(group.now) != Ok(0)), "known issue: the synced put is gone");
+}
+
+impl Group {
+    /// Node 1's old disk brings back its deleted replica, and a move names that replica before it is deleted again.
+    fn move_back_to_an_old_disk(target: Target) -> Self {
+        let mut group = Self::new();
+        group.move_away_from_two_nodes();
+        group.cut_off.insert(1);
+        group.start(1, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+        group.wait();
+        group.announce(target);
+        group
+    }
+
+    /// Whether the first membership elects a leader, once node 0 has an old disk too.
+    fn elects_with_another_old_disk(&mut self) -> bool {
+        self.cut_off = [3, 4].into();
+        self.start(0, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+        (0..5).for_each(|_| self.wait());
+        !self.serving().is_empty()
+    }
+}
+
+#[test]
+fn a_replica_that_an_old_disk_brought_back_elects_nobody_after_a_move_has_named_it_again() {
+    let mut group = Group::move_back_to_an_old_disk(moving(&[0, 1, 2], &[1, 2], &[3, 4]));
+    assert!(!group.elects_with_another_old_disk());
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    let leader = group.serving()[0];
+    assert_eq!(group.shards[leader as usize].count(group.now), Ok(1));
+}
+
+#[test]
+fn a_replica_that_an_old_disk_brought_back_elects_nobody_after_a_move_and_a_restart() {
+    let mut group = Group::move_back_to_an_old_disk(moving(&[0, 1, 3], &[1], &[4]));
+    group.start(1, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    assert!(!group.elects_with_another_old_disk());
+}
+
+/// The target lists every voter of the old membership, so node 1 looks like a new voter that has merely rebooted.
+#[test]
+#[should_panic(expected = "known issue: an old membership serves")]
+fn a_replica_that_an_old_disk_brought_back_elects_nobody_after_a_move_to_all_its_old_peers_and_a_restart() {
+    let mut group = Group::move_back_to_an_old_disk(moving(&[0, 1, 2], &[1, 2], &[3, 4]));
+    group.start(1, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    assert!(!group.elects_with_another_old_disk(), "known issue: an old membership serves");
+}
+
+/// Node 3 dies before the move to it has got anywhere. Node 2 then loses its disk, and node 0 reboots.
+#[test]
+fn a_shard_whose_roll_call_waits_for_a_dead_node_can_be_recovered() {
+    let mut group = Group::new();
+    group.cut_off.insert(3);
+    group.announce(moving(&[0, 1, 3], &[3], &[2]));
+    group.wait();
+    group.start(2, None);
+    group.start(0, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.serving(), [0; 0]);
+
+    let names = ["0", "1", "2"];
+    let statuses = [0, 1, 2].map(|node| group.shards[node].status(group.now, |id| Some(id.0.to_string())));
+    let replicas = Vec::from_iter(names.into_iter().zip(&statuses));
+    assert_eq!(QuorumStatus::of(&replicas), QuorumStatus::Waiting(vec!["3".into()]));
+
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.serving(), [0]);
+}
+
+/// The best copy that is left is on node 2, which the placement no longer lists. Node 3 stays down.
+#[test]
+fn a_recovery_from_a_replica_that_has_moved_away_waits_for_no_dead_node() {
+    let mut group = Group::leaderless(&[0, 1, 2], &[]);
+    group.set_target(&[0, 1, 3], &[]);
+    group.fence(&[0, 1, 2], 100);
+    group.shards[2].force_new_history(group.now, Term(100)).unwrap();
+    group.reconnect(&[0, 1, 2]);
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.serving(), [0]);
+    assert_eq!(group.shards[0].count(group.now), Ok(1));
 }
