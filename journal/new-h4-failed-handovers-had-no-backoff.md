@@ -16,7 +16,7 @@ before it tried again, and for only five leases. Any other winner handed over at
 
 Every replica now counts failed attempts (`replica/homecoming.rs`). The old leader knows of its own, and the other voters see the home node campaign with a release.
 An attempt has failed if another replica leads a later epoch before the home node has led for 25 leases. The wait starts at five leases and doubles ten times.
-It is also at least four times the pause that the failure caused, up to 64 leases. A success, a new home, or a restart of the home node ends it.
+It is also as long as the pause that the failure caused, up to 25 leases. A success, a new home, a recovery, or a restart of the home node ends it.
 A move that needs the leader to leave does not wait: it takes another successor.
 
 That alone left the first run 7 to 15 s of 25 without a put. So with over three voters, a shard is not handed to a home whose last flush took over half a lease.
@@ -24,6 +24,9 @@ That home flushes again every ten leases, so that the figure is never stale for 
 Writers do not wait for a new home that either rule keeps from the lead. At first they did, and the run then had no election and almost no put.
 
 One failure on a full link still costs 6 to 13 s in `narrower-home`, because the home node keeps a lead that it cannot use. That is not fixed.
+
+At first the wait was four times the pause, up to 64 leases. But any outage soon after a handover counts as its pause. A shard that lost its quorum then, and was recovered,
+stayed away from a healthy home for 64 leases, which nearly failed an end-to-end test. `a_long_outage_just_after_a_handover_keeps_the_shard_from_its_home_only_briefly` holds the shorter wait.
 
 ## The tests
 

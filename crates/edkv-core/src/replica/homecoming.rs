@@ -11,9 +11,8 @@ use ed_raft::{Body, Message, NodeId, Phase, Release, Replica, RequestVote, Term,
 /// The leases to wait after the first failure. Each further failure doubles the wait, at most (below) so many times.
 const LEASES_AFTER_A_FAILURE: u32 = 5;
 const MAX_DOUBLINGS: u32 = 10;
-/// The wait is also at least this many times the pause that the failure caused, up to (below) so many leases.
-const WAIT_PER_PAUSE: u32 = 4;
-const MOST_LEASES_FOR_A_PAUSE: u32 = 64;
+/// The wait is also as long as the pause, up to this many leases. The pause may have had another cause.
+const MOST_LEASES_FOR_A_PAUSE: u32 = 25;
 /// An attempt has succeeded once the home node has led for this many leases.
 const LEASES_TO_SUCCEED: u32 = 25;
 
@@ -69,7 +68,7 @@ impl Homecoming {
                 Some(leader) if leader == home => attempt.at_home += elapsed,
                 Some(_) => {
                     let backoff = lease * (LEASES_AFTER_A_FAILURE << self.failures.min(MAX_DOUBLINGS));
-                    let for_pause = (attempt.pause * WAIT_PER_PAUSE).min(lease * MOST_LEASES_FOR_A_PAUSE);
+                    let for_pause = attempt.pause.min(lease * MOST_LEASES_FOR_A_PAUSE);
                     (self.attempt, self.retry_at) = (None, now + backoff.max(for_pause));
                     self.failures += 1;
                 }

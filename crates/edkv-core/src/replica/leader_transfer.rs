@@ -166,6 +166,11 @@ impl Shard {
         self.advance(stage);
     }
 
+    /// Forgets the attempts to go home, which say nothing about a new history.
+    pub(super) fn reset_homecoming(&mut self) {
+        self.leader_transfer.homecoming = Homecoming::default();
+    }
+
     fn advance(&mut self, stage: Stage) {
         if self.leader_transfer.stage == Stage::Running {
             // This shutdown does not report losses from before it began.

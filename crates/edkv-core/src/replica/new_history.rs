@@ -135,6 +135,7 @@ impl Shard {
         self.gather_writes();
         self.replica.force_new_history(now.time, history, self.fence.generation);
         self.roll_call.begun = Some(history);
+        self.reset_homecoming();
         let (id, write) = self.replica.poll_write().expect("a new history must be stored");
         self.last_write = id;
         self.output.log.push(LogEntry::Record(record(write)));

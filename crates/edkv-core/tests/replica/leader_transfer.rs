@@ -101,6 +101,21 @@ fn a_handover_that_fails_is_tried_later_and_later_by_whichever_replica_leads() {
 }
 
 #[test]
+fn a_long_outage_just_after_a_handover_keeps_the_shard_from_its_home_only_briefly() {
+    let mut group = with_a_new_home(Duration::ZERO);
+    write_for(&mut group, 500);
+    assert!(is_home(&group));
+    group.cut_off.extend([0, 1, 2]);
+    write_for(&mut group, 15_000);
+    group.cut_off.retain(|&node| node == 1);
+    write_for(&mut group, 2_000);
+    assert_eq!(group.serving().len(), 1);
+    group.cut_off.clear();
+    write_for(&mut group, 6_000);
+    assert!(is_home(&group));
+}
+
+#[test]
 fn with_over_three_voters_a_shard_stays_away_while_every_disk_is_slow() {
     let (mut group, flush) = (Group::new(), Duration::from_millis(250));
     group.set_target(&[0, 1, 2, 3], &[]);
