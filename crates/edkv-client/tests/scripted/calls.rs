@@ -271,3 +271,28 @@ async fn dropped_writes_of_both_kinds_keep_their_order() {
         }
     }
 }
+
+/// Each write is held for the one before it, so they take a round trip each: 10 s in all.
+#[tokio::test]
+#[should_panic(expected = "known issue: dropped writes of both kinds time out")]
+async fn dropped_writes_of_both_kinds_are_pipelined() {
+    let (mut fake, client) = Fake::with_client(Options { timeout: Duration::from_secs(2), ..patient() }).await;
+    // Behind this read, no durable write can be sent as a plain one.
+    let _read = client.get_durable(X);
+    for _ in 0..250 {
+        drop(client.put_with(X, "old", DURABLE));
+        drop(client.put(X, "old"));
+    }
+    let last = client.put(X, "new");
+    tokio::spawn(async move {
+        loop {
+            let asked = fake.next().await;
+            tokio::spawn(async {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                asked.succeed("0-1-1");
+            });
+        }
+    });
+    let outcome = last.await;
+    assert!(outcome.is_ok(), "known issue: dropped writes of both kinds time out: {outcome:?}");
+}
