@@ -22,6 +22,12 @@ could have confirmed puts. The group counts such a machine as a lost disk, and r
 
 The simulator now counts it so too, while such an admission is in any running replica's log, and from when one commits. No rule or deadline has changed, and both seeds pass.
 
+`raft` 777019349 then broke `progress` in the same way. The replacement's one response was still in flight when the old machine returned, so the admission began later. The simulator looked again only at that
+machine's next input, and emptied a second disk before then. It now looks just before each loss of data. A second loss that comes before the response arrives could still be blamed on the group. No seed has shown that.
+
+`raft` 28802 and 29429 showed one more gap. The simulator read only each log's latest membership. If that admitted the old machine again, it hid the replacement's admission before it, which then committed first.
+Any later admission now counts, as it does for the replica itself, which does not call itself verified meanwhile.
+
 ## The tests
 
 None of these changes shifts a draw, except in seeds with sorted sets of real sizes. So the seeds were replayed on the same system with the new checks, and all pass.

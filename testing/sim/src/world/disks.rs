@@ -35,8 +35,10 @@ impl<H: Host> World<H> {
     }
 
     fn may_lose_data(&self, id: NodeId) -> bool {
-        let others =
-            self.scenario.machines().zip(self.machines.iter()).filter(|(other, it)| *other != id && it.loss.is_some());
+        // A message that a replacement left in flight can get it admitted after the old machine has returned.
+        let is_replaced = |other| self.scenario.has(Fault::Replace) && self.is_replaced(other, true);
+        let is_lost = |other: NodeId| self.machines[other].loss.is_some() || is_replaced(other);
+        let others = self.scenario.machines().filter(|&other| other != id && is_lost(other));
         2 * (others.count() as u32 + 1) < self.scenario.fewest_voters && !self.had_disaster
     }
 

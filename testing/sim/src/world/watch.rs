@@ -192,14 +192,15 @@ impl<H: Host> World<H> {
     }
 
     /// Whether a machine has returned whose replacement was admitted, or `may_be` once an entry in some log commits.
-    fn is_replaced(&self, id: NodeId, may_be: bool) -> bool {
+    pub(super) fn is_replaced(&self, id: NodeId, may_be: bool) -> bool {
         self.shards.iter().enumerate().any(|(number, shard)| {
             let Some(own) = self.replica(id, number).map(Replica::disk_state) else { return false };
             let Status::Verified(verified_at) = own.status else { return false };
             let logs = self.scenario.machines().filter(|_| may_be).filter_map(|at| self.replica(at, number));
             let memberships = logs.map(Replica::membership).chain([shard.invariants.durable().membership()]);
             let mut admissions = memberships.filter_map(|membership| membership.member(id)?.admission);
-            admissions.any(|it| it.incarnation != own.incarnation && it.index > verified_at)
+            // A log that admits the machine again holds the replacement's admission too, which may commit first.
+            admissions.any(|it| (may_be || it.incarnation != own.incarnation) && it.index > verified_at)
         })
     }
 
