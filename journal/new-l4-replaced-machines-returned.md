@@ -31,6 +31,9 @@ A candidate that holds the last admission, but never heard that it committed, mi
 shards that had only one lost disk (`raft` 4157 and `node` 739, at that commit), where a replacement had come and gone before it was verified. The candidate cannot tell the two apart.
 `two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit` is expected to fail.
 
+A deposed leader that has not heard one of the replacements in its own term misses that loss too, and confirms puts until it steps down.
+`replaced_machines_that_return_confirm_no_deposed_leader_that_never_heard_one_replacement` is expected to fail.
+
 An old machine that has rebooted is an old disk, and a majority of those looks like a power cut.
 The simulator still returns only one machine at a time, and none after a move.
 

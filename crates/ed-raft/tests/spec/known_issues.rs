@@ -17,6 +17,20 @@ fn a_synced_put_survives_a_majority_of_old_disks() {
     assert_ne!(answer, "a reads nothing", "known issue: the old disks serve without the put");
 }
 
+/// In its last term, a has never heard the new machine of b. So it counts only the old machine of c as a loss.
+#[test]
+#[should_panic(expected = "known issue: the deposed leader confirms a second history")]
+fn replaced_machines_that_return_confirm_no_deposed_leader_that_never_heard_one_replacement() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, save b c, wipe b, start b, wait 250ms, wipe c, start c, wait 250ms");
+    assert_eq!(play(&mut group, "crash a b, start a, elect a"), "a leads term 2");
+    let sync = play(&mut group, "wait 50ms, partition a, start b, elect c, put x at c, sync at c from x");
+    assert_eq!(sync, "the sync at c succeeds");
+    let put = play(&mut group, "restore_machine b c, heal, start b c, wait 50ms, put y at a");
+    let is_confirmed = !put.contains("refuses") && play(&mut group, "sync at a from y") == "the sync at a succeeds";
+    assert!(!is_confirmed, "known issue: the deposed leader confirms a second history");
+}
+
 #[test]
 #[should_panic(expected = "known issue: the deposed leader answers")]
 fn a_leader_whose_clock_stopped_during_a_pause_shows_nothing_stale() {

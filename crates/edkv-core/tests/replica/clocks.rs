@@ -142,6 +142,26 @@ fn a_leader_that_hears_nobody_under_a_long_lease_shortens_no_life() {
     }
 }
 
+/// Only one clock is wrong at a time. But the only other clock that the leader knows was wrong when it was last heard.
+#[test]
+#[should_panic(expected = "known issue: a silent clock expires a key")]
+fn a_leader_that_hears_nobody_and_never_heard_one_voter_expires_nothing_early() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    (0..2).for_each(|_| group.wait());
+    group.set_lease(30_000);
+    assert_eq!(group.call(1, "SET before 1 EX 3600"), "OK");
+    group.skews.insert(0, TWO_HOURS);
+    group.pass(Duration::from_millis(100));
+    group.cut_off.insert(0);
+    group.skews.clear();
+    group.wait();
+    assert_eq!(group.call(1, "EXISTS before"), "1");
+    group.skews.insert(1, TWO_HOURS);
+    assert_eq!(group.call(1, "EXISTS before"), "1", "known issue: a silent clock expires a key");
+}
+
 #[test]
 fn a_leader_that_wakes_under_a_long_lease_shortens_no_life() {
     for skew in [TWO_HOURS, -TWO_HOURS] {
