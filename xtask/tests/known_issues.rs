@@ -31,7 +31,6 @@ fn listed(readme: &str) -> BTreeSet<String> {
 }
 
 #[test]
-#[ignore = "cargo xtask slow"]
 fn the_readme_lists_exactly_the_tests_that_are_expected_to_fail() {
     let root = Path::new(ROOT);
     let marked: BTreeSet<_> =

@@ -1,0 +1,21 @@
+# What the fixes cost at Kestrel's load
+
+2027-01-05
+
+Several fixes are on the path of a put or a sync: a connection compares wakers and collects its wakeups at every run, the leader computes its lease afresh at every
+answer, and each flush stamps the marker. They were timed together, as commit `a46d3cc5`, against `89a44e3`.
+
+    edkv bench --start --duration 10s --warm-up 3s [--driver plain --connections 768]
+
+The two builds ran in turn, four times each, on an otherwise idle virtual machine of 32 cores. Times are in ms. No request was missed, no answer was wrong, and there was no election.
+
+| | Put p99 | Sync p99 | Servers' cores |
+|---|---|---|---|
+| Our client, `89a44e3` | 0.42, 0.42, 0.39, 0.44 | 10.1, 9.8, 9.8, 10.6 | 8.6, 7.4, 6.7, 8.4 |
+| Our client, `a46d3cc5` | 0.42, 0.39, 0.42, 0.42 | 9.9, 9.7, 9.9, 10.0 | 8.4, 7.8, 8.4, 8.5 |
+| Plain connections, `89a44e3` | 0.41, 0.31, 0.30, 0.47 | 10.6, 9.5, 9.5, 12.4 | 11.9, 11.8, 11.6, 12.0 |
+| Plain connections, `a46d3cc5` | 0.38, 0.32, 0.43, 0.35 | 10.4, 9.8, 11.5, 9.9 | 11.9, 12.1, 12.0, 12.2 |
+
+These runs show no change in latency. The servers may use a little more processor time, but the runs of one build differ by more than the builds do.
+
+What each fix costs in availability, or in a change of format, is on its own page.
