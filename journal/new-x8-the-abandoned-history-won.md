@@ -20,7 +20,7 @@ need not know of each other. Where nothing is certain the command refuses, lists
 
 The first version of this rule knew a cancelled recovery only by a later term of the first history. If that history had had no leader since, the next
 recovery went on from the cancelled one, which may have begun from nothing. A lifted fence now counts as well, and the operator is asked
-(`a_cancelled_history_is_not_taken_for_the_latest`). A later fence hides the lifted one, which is a known issue:
+(`a_cancelled_history_is_not_taken_for_the_latest`). A later fence would hide the lifted one, so it counts too:
 `a_cancelled_history_is_not_taken_for_the_latest_after_an_interrupted_recovery`.
 
 ## The tests

@@ -230,8 +230,10 @@ fn has_replaced(new: &ReplicaStatus, old: &ReplicaStatus) -> bool {
         return false;
     };
     // The first history outlives a recovery only if that is cancelled before it has its voters. A lifted fence or a
-    // later term shows that.
-    let may_be_cancelled = old.last_term >= generation || (!old.fenced && old.fence_generation >= generation);
+    // later term shows that, and a later fence would hide it.
+    let may_be_cancelled = old.last_term >= generation
+        || old.fence_generation > generation
+        || (!old.fenced && old.fence_generation >= generation);
     let has_ended_first = old.recovery_generation.is_none() && !(new.recovering && may_be_cancelled);
     has_ended_first || (old.fenced && old.fence_generation == generation)
 }

@@ -257,7 +257,6 @@ fn a_cancelled_history_is_not_taken_for_the_latest() {
 
 /// As above, but the run with `--prefer` was interrupted after its fences, which hide that the earlier ones were lifted.
 #[test]
-#[should_panic(expected = "known issue: a repeated recovery goes on from the cancelled history")]
 fn a_cancelled_history_is_not_taken_for_the_latest_after_an_interrupted_recovery() {
     let cancelled = ReplicaStatus { recovering: true, ..replica(Some(7), 7) };
     let mut nodes = Nodes::new(
@@ -265,5 +264,5 @@ fn a_cancelled_history_is_not_taken_for_the_latest_after_an_interrupted_recovery
         [("a0", fenced(replica(None, 6), 8)), ("b0", fenced(cancelled, 8)), ("c0", fenced(empty(), 8))],
     );
     let source = nodes.source(Options { prefer: vec!["a0".into()], ..Options::default() }).unwrap();
-    assert_eq!(source, "a0", "known issue: a repeated recovery goes on from the cancelled history");
+    assert_eq!(source, "a0");
 }
