@@ -18,4 +18,16 @@ The two builds ran in turn, four times each, on an otherwise idle virtual machin
 
 These runs show no change in latency. The servers may use a little more processor time, but the runs of one build differ by more than the builds do.
 
+`8eb7ce61` adds a system call every 10 ms for each busy connection, and a few comparisons to the client's puts. It was timed in the same way, but the machine's host was busy,
+and stole up to three cores. The figure in brackets is the cores stolen in that run.
+
+| | Put p99 | Sync p99 | Servers' cores |
+|---|---|---|---|
+| Our client, `89a44e3` | 0.43 (0), 0.41 (0), 2.8 (2.3) | 10.2, 9.9, 23 | 8.5, 8.1, 8.4 |
+| Our client, `8eb7ce61` | **6.3** (1.1), **2.4** (2.1), 0.50 (0.1) | 32, 25, 13 | 8.7, 8.3, 8.5 |
+| Plain connections, `89a44e3` | 1.2 (0.8), 3.8 (2.7), 4.4 (2.5) | 15, 23, 28 | 12.1, 13.1, 12.8 |
+| Plain connections, `8eb7ce61` | **44** (1.0), 4.8 (2.9), 3.8 (1.2) | 46, 26, 23 | 12.4, 13.6, 13.2 |
+
+The later build had the worse runs, and used about 3% more processor time. Every run of either build that lost over half a core missed the budget, so these do not show whose fault that was.
+
 What each fix costs in availability, or in a change of format, is on its own page.
