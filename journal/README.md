@@ -170,3 +170,104 @@ These four are running records, and are long.
 - 023 [Independent checks](023-independent-checks.md): a second checker's verdict on each promise, and its review of every change to a fault test.
 - 022 [Torture at full load](022-torture-at-full-load.md): every run of every scenario, with those that failed.
 - 020 [On separate machines](020-on-separate-machines.md): loss of power, clocks that jump, speed, a thousand nodes, and repair on a hundred machines.
+
+## Bugs since 89a44e3
+
+One page for each: how it showed, its cause, the fix, the test and the cost. [The known issues](../README.md#known-issues) are those still open.
+
+### Lost data and wrong answers
+
+- 118 [The reply to `EXEC` lost an element](118-exec-lost-an-element.md)
+- 119 [A write overtook a refused one, after `ED.RESUME`](119-a-write-overtook-a-refused-one.md)
+- 121 [A lease outlived its granters](121-a-lease-outlived-its-granters.md)
+- 122 [A replica that was deleted and started again voted under an old membership](122-an-empty-replica-voted.md)
+- 123 [A replica was deleted before the leader had flushed its removal](123-deleted-before-the-leader-flushed.md)
+- 135 [A silent clock kept its vote](135-a-silent-clock-kept-its-vote.md)
+- 136 [`TIME` repeated a wrong clock](136-time-repeated-a-wrong-clock.md)
+- 139 [A freshness marker went back in time with its disk](139-a-marker-went-back-with-its-disk.md)
+- 140 [Damage to a log's end passed for a torn write](140-damage-passed-for-a-torn-write.md)
+- 141 [Old keys were saved with a gap](141-old-keys-saved-with-a-gap.md)
+- 143 [A cancelled recovery took effect](143-a-cancelled-recovery-took-effect.md)
+- 144 [A second recovery chose the abandoned history](144-the-abandoned-history-won.md)
+- 145 [A recovery fenced a shard's former nodes](145-a-recovery-fenced-the-former-nodes.md)
+- 146 [An init made an empty cluster over unmounted volumes](146-an-init-over-unmounted-volumes.md)
+- 151 [A watch missed a delete](151-a-watch-missed-a-delete.md)
+- 156 [A disk from the time of a recovery elected itself, and the replicas then differed in silence](156-a-disk-from-a-recovery-elected-itself.md)
+- 157 [Overlapping moves stacked a shard's voters in one zone](157-overlapping-moves-stacked-a-zone.md)
+- 158 [A recovered shard served with two voters, and one move gave a zone both of a quorum](158-a-recovered-shard-had-two-voters.md)
+- 166 [The lost seed that broke `history`](166-the-lost-seed.md)
+- 180 [An old disk brought back a deleted replica, which voted with the next old disk](180-an-old-disk-brought-back-a-deleted-replica.md)
+
+### Hangs, and shards that stopped
+
+- 117 [A connection was never answered again](117-a-connection-was-never-answered.md)
+- 120 [Heavy commands waited as long as the node had been frozen](120-heavy-commands-waited-out-a-freeze.md)
+- 132 [A snapshot that the quorum needed was begun again for ever](132-a-snapshot-was-begun-again-for-ever.md)
+- 133 [One sick follower took the snapshots that the majority needed](133-one-follower-took-every-snapshot.md)
+- 137 [Records of two histories were spliced](137-two-histories-were-spliced.md)
+- 138 [A node that started on a full disk exited](138-a-start-on-a-full-disk.md)
+- 142 [A shard with forgotten voters could not be recovered](142-forgotten-voters.md)
+- 149 [A placement was too large to store](149-a-placement-too-large-to-store.md)
+- 153 [A short lease could not be undone](153-a-short-lease-could-not-be-undone.md)
+- 176 [With a slow name server, no peer was dialled again](176-slow-names-were-never-dialled.md)
+- 177 [systemd gave up on a node whose address came late](177-systemd-gave-up.md)
+- 182 [Failed handovers kept a shard down](182-failed-handovers-had-no-backoff.md)
+- 183 [The lead went to a replica that had not applied its log](183-the-lead-went-to-an-unapplied-log.md)
+- 184 [One slow or hung follower stopped writers](184-a-slow-follower-stopped-writers.md)
+- 186 [The table of epochs outgrew a frame](186-the-table-of-epochs-outgrew-a-frame.md)
+
+### The clients and the import
+
+- 124 [A put that was given up landed later](124-a-put-that-was-given-up-landed-later.md)
+- 125 [Short deadlines kept an asyncio client with a dead leader](125-short-deadlines-kept-a-dead-leader.md)
+- 127 [An error told of a write that was lost](127-an-error-told-of-a-lost-write.md)
+- 128 [Reads outlived `durably`](128-reads-outlived-durably.md)
+- 129 [A snapshot ended inside an entry](129-a-snapshot-ended-inside-an-entry.md)
+- 130 [A sync hung after Ctrl-C](130-a-sync-hung-after-ctrl-c.md)
+- 131 [A sync missed a put that failed at once](131-a-sync-missed-a-put-that-failed-at-once.md)
+- 160 [redis-rs applied a pipeline twice](160-redis-rs-applied-a-pipeline-twice.md)
+- 169 [The import deleted keys on the wrong server's word](169-the-import-deleted-on-a-wrong-servers-word.md)
+- 170 [The import missed keys, and exited with 0](170-the-import-missed-keys.md)
+
+### Security
+
+- 126 [Python trusted the system's authorities](126-python-trusted-the-systems-authorities.md)
+- 171 [Why a member's key controls the cluster](171-a-members-key-controls-the-cluster.md)
+- 172 [A removed node's key gave an empty node a placement](172-a-removed-key-forged-a-placement.md)
+- 173 [A caller that was never added gave a node a placement](173-a-stranger-gave-a-placement.md)
+- 174 [A stranger answered a query at a member's address](174-a-stranger-answered-for-a-member.md)
+- 175 [Callers without a password used up a node's files](175-strangers-used-up-the-descriptors.md)
+- 187 [`recover` through a lone node's old disk began a second history](187-recover-through-a-lone-old-disk.md)
+
+### Lost puts, disk, memory and the rest
+
+- 116 [A closed consumer's connection was kept](116-a-closed-consumer-was-kept.md)
+- 147 [A recovery lowered the cluster version](147-a-recovery-lowered-the-cluster-version.md)
+- 148 [A removal was reported as done](148-a-removal-that-was-not-done.md)
+- 150 [A recovery from a backup passed `max_memory`](150-a-recovery-passed-max-memory.md)
+- 152 [A change of lease lost puts](152-a-change-of-lease-lost-puts.md)
+- 154 [A restored disk was full for ever](154-a-restored-disk-was-full-for-ever.md)
+- 161 [A restart hid a release](161-a-restart-hid-a-release.md)
+- 162 [A needless write passed the window](162-a-needless-write-passed-the-window.md)
+- 167 [A recovery from a backup failed on tight disks](167-a-restore-on-tight-disks.md)
+- 178 [A health probe that fitted in a burst](178-a-probe-that-fitted-in-a-burst.md)
+- 185 [A slow follower never took a checkpoint, and a move left one behind](185-a-slow-follower-never-checkpointed.md)
+
+### Limits, and whether they can be lifted
+
+- 159 [A cursor could fit another leader](159-a-cursor-could-fit-another-leader.md)
+- 163 [A majority of old disks](163-a-majority-of-old-disks.md)
+- 164 [When no majority of clocks is right](164-when-no-majority-of-clocks-is-right.md)
+- 165 [A clock that stops with its machine](165-a-clock-that-stops.md)
+- 168 [Machines that return as a quorum of their own](168-quorums-that-return.md)
+- 181 [Two replaced machines returned, and elected a lagging replica](181-replaced-machines-returned.md)
+
+### The tests and checks themselves
+
+- 115 [Four checks of the simulator that blamed a sound system](115-checks-that-blamed-a-sound-system.md)
+- 134 [A lease without clocks](134-a-lease-without-clocks.md)
+- 155 [Overload tests that passed by their seed](155-overloads-that-passed-by-their-seed.md)
+- 179 [The promises, checked from outside](179-the-promises-checked-from-outside.md)
+- 188 [A returned machine had caught up, and still counted as a lost disk](188-a-returned-machine-had-caught-up.md)
+- 189 [What the fixes cost at Kestrel's load](189-what-the-fixes-cost.md)
+- 190 [`greedy` failed again on a starved machine](190-greedy-failed-on-a-starved-machine.md)
