@@ -64,3 +64,41 @@ and failures lost 72,364 unsynced writes. **One scenario of the 30 broke a promi
 
 The five scenarios that had failed above passed. That says little of two. Random faults do not always start a node on a full disk. And the scenario with the shortened lease took 19 s to heal,
 as it did in the one run that `89a44e3` passed.
+
+## `9c702f64`, with seeds 7105, 7106 and 44827 to 44831
+
+A release build ran on four cores of a busy machine. No client stalled for over 0.05 s. In a whole run, with seed 44827, the clients made 11,897,869 calls,
+and failures lost 52,145 unsynced writes. **All 30 scenarios kept all 34 rules,** and each rule was put to the test.
+
+The five scenarios that aim at known bugs then ran with three more seeds each, on four other cores. All 15 runs were kept. The figures are from all four seeds.
+
+| Scenario | What the clients saw |
+|---|---|
+| An old disk meets former members | No synced write was lost. The cluster healed within 2.9 s. |
+| A lease is shortened, and its granters are wiped | One history. The cluster healed within 0.9 s, so no run passed by waiting out the long lease. |
+| A leader dies during slow snapshots | Durable writes resumed within 3.4 s. A snapshot takes 3 s. |
+| The home changes on slow disks | No shard went over 1.0 s without a durable write. |
+| 1,200 connections write to a stuttering leader | Every connection was answered. |
+
+One run of the last had a fifth of the usual calls, so it was repeated to keep its record. Its seed puts every shard on the stuttering node. No shard went over 0.5 s without a durable write.
+
+Two seeds that had failed above were kept too: 7105 for random faults during moves, and 7106 for the change of home.
+
+Three more scenarios, outside the 30, show limits that `89a44e3` admitted to. Each ran once, with seed 44831. **Two still break a promise,** and both are [known issues](../README.md#known-issues).
+
+| Scenario | What the clients saw |
+|---|---|
+| After a power cut, four machines of five return | **A shard confirmed no durable write for 8.5 s,** until the fifth was back. |
+| One follower's disk is full | **A shard confirmed no durable write for 15 s,** which is as long as it was watched. |
+| A disk goes back in time with its freshness marker | Kept. At `89a44e3` it lost synced writes. It copies the files back, so it says nothing of a machine that is restored with its memory and clocks. |
+
+### The documents
+
+The five promises are worded as they were. But the documents now have limits that the fixed list lacks, and by its rule each is a broken promise. No scenario reaches these:
+
+- A node that was away while every member that it knew was replaced needs an operator. It used to rejoin alone.
+- After failed handovers, a shard can stay away from a healthy home for 17 minutes. With five replicas, it stays away for as long as the home's flushes take over half a lease.
+- A receipt that is over 131,072 epochs old may get an error in place of its fate.
+- A scan's cursor must not be kept through a recovery or a restore.
+
+The first three are the costs of fixes. Many known issues also contradict the list, and lie outside what the scenarios do. So a run that is kept does not show that the list holds.
