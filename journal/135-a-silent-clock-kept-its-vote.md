@@ -35,11 +35,9 @@ the votes from before the pause, and a report that had waited out the pause pass
 checks, and the second of silence counts from the time that the report echoes. The tests are `a_leader_that_wakes_under_a_long_lease_shortens_no_life`
 and `a_report_that_waited_out_a_pause_under_a_long_lease_shortens_no_life`.
 
-## What remains
-
-A leader that hears no majority, but still has a long lease, goes by the clocks that it last heard. Each of those may have been wrong then, one at a time. If its own clock then
-goes wrong the same way, they all agree, and keys expire early. One such clock is enough if the leader has never heard the third voter.
-`a_leader_that_hears_nobody_and_never_heard_one_voter_expires_nothing_early` is expected to fail.
+A leader that hears no majority, but still has a long lease, goes by the clocks that it last heard. One of those may have been wrong then. If its own clock then
+went wrong the same way, they agreed, and keys expired early. Now its own clock, as it stood when it last heard a majority, must agree too.
+The test is `a_leader_that_hears_nobody_and_never_heard_one_voter_expires_nothing_early`.
 
 ## What it costs
 

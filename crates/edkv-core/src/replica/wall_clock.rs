@@ -50,6 +50,8 @@ pub(super) struct MajorityClock {
     at_ms: u64,
     /// When the first of the clocks loses its vote.
     good_until: Time,
+    /// This node's clocks when it last heard a majority.
+    own_when_heard: Option<Now>,
 }
 
 /// A lease assumes that clock rates differ by under a tenth, so each clock is within a sixteenth of the true rate.
@@ -101,6 +103,7 @@ impl MajorityClock {
         has_majority: false,
         at_ms: 0,
         good_until: Time::NEVER,
+        own_when_heard: None,
     };
 
     /// Combines voters' clocks, of which `votes` must agree on each end of the range. `own` says whether this
@@ -197,11 +200,20 @@ impl Shard {
         let good_until = heard.clone().map(|clock| votes_until(&clock)).min().unwrap_or(Time::NEVER);
         let mut clock = MajorityClock::of(own, heard.map(|it| it.bounds), majority);
         // A long lease outlasts the reports that came with it. Every clock must then agree, so each can only add life.
+        let mut own_when_heard = Some(self.reports.latest);
         if !clock.has_majority {
+            own_when_heard = self.reports.majority_clock.own_when_heard;
             let all = known.clone().count() + usize::from(own);
             clock = MajorityClock::of(own, known.map(|it| it.bounds), all.max(majority));
+            // The silent clocks may have been wrong when they were heard, and this one may have gone wrong since. But
+            // they were not all wrong at once, so this clock as it stood then must agree too.
+            if let Some(then) = own_when_heard.filter(|_| own)
+                && let Some(bounds) = ClockBounds::measure(then.unix_ms, then.monotonic_ms(), then, lease)
+            {
+                clock.earliest.high = clock.earliest.high.min(bounds.lasting(now - then.time, lease).high);
+            }
         }
-        MajorityClock { at_ms: self.reports.latest.monotonic_ms(), good_until, ..clock }
+        MajorityClock { at_ms: self.reports.latest.monotonic_ms(), good_until, own_when_heard, ..clock }
     }
 }
 

@@ -144,7 +144,6 @@ fn a_leader_that_hears_nobody_under_a_long_lease_shortens_no_life() {
 
 /// Only one clock is wrong at a time. But the only other clock that the leader knows was wrong when it was last heard.
 #[test]
-#[should_panic(expected = "known issue: a silent clock expires a key")]
 fn a_leader_that_hears_nobody_and_never_heard_one_voter_expires_nothing_early() {
     let mut group = Group::new();
     group.cut_off.insert(2);
@@ -159,7 +158,7 @@ fn a_leader_that_hears_nobody_and_never_heard_one_voter_expires_nothing_early() 
     group.wait();
     assert_eq!(group.call(1, "EXISTS before"), "1");
     group.skews.insert(1, TWO_HOURS);
-    assert_eq!(group.call(1, "EXISTS before"), "1", "known issue: a silent clock expires a key");
+    assert_eq!(group.call(1, "EXISTS before"), "1");
 }
 
 #[test]
