@@ -37,7 +37,8 @@ and `a_report_that_waited_out_a_pause_under_a_long_lease_shortens_no_life`.
 
 A leader that hears no majority, but still has a long lease, goes by the clocks that it last heard. One of those may have been wrong then. If its own clock then
 went wrong the same way, they agreed, and keys expired early. Now its own clock, as it stood when it last heard a majority, must agree too.
-The test is `a_leader_that_hears_nobody_and_never_heard_one_voter_expires_nothing_early`.
+The same holds for new deadlines, if the clocks were behind. The tests are `a_leader_that_hears_nobody_and_never_heard_one_voter_expires_nothing_early` and `…_sets_no_early_deadline`.
+So if the leader's clock was behind when it last heard a majority, and is then corrected, keys expire late until it hears one again.
 
 ## What it costs
 

@@ -210,7 +210,9 @@ impl Shard {
             if let Some(then) = own_when_heard.filter(|_| own)
                 && let Some(bounds) = ClockBounds::measure(then.unix_ms, then.monotonic_ms(), then, lease)
             {
-                clock.earliest.high = clock.earliest.high.min(bounds.lasting(now - then.time, lease).high);
+                let bounds = bounds.lasting(now - then.time, lease);
+                clock.earliest.high = clock.earliest.high.min(bounds.high);
+                clock.latest.low = clock.latest.low.max(bounds.low);
             }
         }
         MajorityClock { at_ms: self.reports.latest.monotonic_ms(), good_until, own_when_heard, ..clock }

@@ -396,3 +396,30 @@ fn a_wrong_clock_delays_no_expiry_while_a_replica_is_down() {
     group.pass(Duration::from_secs(4));
     assert_eq!(group.call(0, "EXISTS key"), "0", "known issue: the key outlives its deadline");
 }
+
+/// Node 1 leads under a long lease, and has never heard node 2.
+fn with_one_voter_never_heard() -> Group {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    (0..2).for_each(|_| group.wait());
+    group.set_lease(30_000);
+    group
+}
+
+/// Only one clock is wrong at a time, and each is behind.
+#[test]
+fn a_leader_that_hears_nobody_and_never_heard_one_voter_sets_no_early_deadline() {
+    let mut group = with_one_voter_never_heard();
+    group.skews.insert(0, -TWO_HOURS);
+    group.pass(Duration::from_millis(100));
+    group.cut_off.insert(0);
+    group.skews.clear();
+    group.wait();
+    group.skews.insert(1, -TWO_HOURS);
+    assert_eq!(group.call(1, "SET during 1 EX 3600"), "OK");
+    group.skews.clear();
+    group.cut_off.clear();
+    group.wait();
+    assert_eq!(group.call(1, "EXISTS during"), "1");
+}
