@@ -21,7 +21,8 @@ need not know of each other. Where nothing is certain the command refuses, lists
 The first version of this rule knew a cancelled recovery only by a later term of the first history. If that history had had no leader since, the next
 recovery went on from the cancelled one, which may have begun from nothing. A lifted fence now counts as well, and the operator is asked
 (`a_cancelled_history_is_not_taken_for_the_latest`). A later fence would hide the lifted one, so it counts too:
-`a_cancelled_history_is_not_taken_for_the_latest_after_an_interrupted_recovery`.
+`a_cancelled_history_is_not_taken_for_the_latest_after_an_interrupted_recovery`. With five replicas, the best replica of the first history may itself have missed the cancellation,
+so every replica is asked: `a_cancelled_history_is_not_taken_for_the_latest_when_a_replica_missed_the_cancellation`.
 
 ## The tests
 
@@ -31,5 +32,5 @@ that question when it is asked.
 
 ## The cost
 
-A shard with replicas of two recovered histories may need a decision, even where the higher generation would have been right. No
+A shard with replicas of two recovered histories may need a decision, even where the higher generation would have been right. So does a recovery that was interrupted twice. No
 format changed, and nothing was measured.

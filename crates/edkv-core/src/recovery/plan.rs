@@ -205,7 +205,9 @@ impl Options {
         bests: &[(u32, &'a ReplicaStatus)],
     ) -> Result<Option<(u32, &'a ReplicaStatus)>, Problem> {
         let mut rivals = bests.to_vec();
-        rivals.retain(|(_, old)| !bests.iter().any(|(_, new)| has_replaced(new, old)));
+        // The best replica of a history may have missed a cancellation, so every replica is asked.
+        let is_doubted = |new: &ReplicaStatus| view.replicas(group).any(|(_, it)| may_have_cancelled(it, new));
+        rivals.retain(|(_, old)| !bests.iter().any(|(_, new)| has_replaced(new, old) && !is_doubted(new)));
         let held_by = |id: &String| {
             let held = view.replica(group, view.placement.node_named(id)?.number)?;
             rivals.iter().copied().find(|(_, rival)| rival.history == held.history)
@@ -229,11 +231,16 @@ fn has_replaced(new: &ReplicaStatus, old: &ReplicaStatus) -> bool {
     let Some(generation) = new.recovery_generation.filter(|&it| Some(it) > old.recovery_generation) else {
         return false;
     };
-    // The first history outlives a recovery only if that is cancelled before it has its voters. A lifted fence or a
-    // later term shows that, and a later fence would hide it.
-    let may_be_cancelled = old.last_term >= generation
-        || old.fence_generation > generation
-        || (!old.fenced && old.fence_generation >= generation);
-    let has_ended_first = old.recovery_generation.is_none() && !(new.recovering && may_be_cancelled);
-    has_ended_first || (old.fenced && old.fence_generation == generation)
+    old.recovery_generation.is_none() || (old.fenced && old.fence_generation == generation)
+}
+
+/// Whether `other` suggests that the history of `new` was cancelled, which is possible until that has its voters. A
+/// lifted fence or a later term shows that, and a later fence would hide it.
+fn may_have_cancelled(other: &ReplicaStatus, new: &ReplicaStatus) -> bool {
+    let Some(generation) = new.recovery_generation.filter(|_| new.recovering && other.history != new.history) else {
+        return false;
+    };
+    other.last_term >= generation
+        || other.fence_generation > generation
+        || (!other.fenced && other.fence_generation == generation)
 }

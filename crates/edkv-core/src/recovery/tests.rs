@@ -266,3 +266,24 @@ fn a_cancelled_history_is_not_taken_for_the_latest_after_an_interrupted_recovery
     let source = nodes.source(Options { prefer: vec!["a0".into()], ..Options::default() }).unwrap();
     assert_eq!(source, "a0");
 }
+
+/// With five replicas, b0 began a history from nothing. It and e0 were down while that was cancelled.
+#[test]
+fn a_cancelled_history_is_not_taken_for_the_latest_when_a_replica_missed_the_cancellation() {
+    let ids = ["a0", "b0", "c0", "d0", "e0"];
+    let first = ReplicaStatus { voters: ids.map(str::to_owned).to_vec(), verified: true, ..replica(None, 6) };
+    let mut nodes = Nodes::new(
+        &ids[3..],
+        [("a0", fenced(first.clone(), 7)), ("c0", fenced(empty(), 7)), ("d0", fenced(empty(), 7))],
+    );
+    let node =
+        |id: &&str| format!("[[node]]\nid = '{id}'\nzone = '{}'\nclient = '{id}:1'\npeer = '{id}:2'\n", &id[..1]);
+    let file = format!("name = 'test'\nshards = 1\nreplicas = 5\n{}", ids.iter().map(node).collect::<String>());
+    nodes.placement = Placement::initial(&file.parse().unwrap());
+    assert_eq!(nodes.cancel(), Ok(()));
+    nodes.running.insert("b0", vec![ReplicaStatus { recovering: true, ..replica(Some(7), 7) }]);
+    let options = || Options { prefer: vec!["a0".into()], ..Options::default() };
+    assert_eq!(nodes.source(options()), Ok("a0".into()));
+    nodes.running.insert("e0", vec![fenced(ReplicaStatus { last_index: 11, ..first }, 7)]);
+    assert_eq!(nodes.source(options()), Ok("e0".into()));
+}
