@@ -137,9 +137,10 @@ impl Shard {
     }
 
     /// Whether to accept a snapshot of `bytes`. Any number may arrive that fit beside the old keys. A single one need
-    /// only fit once its old keys are gone, or a node that is just over its share could never catch up.
+    /// only fit once its old keys are gone, or a node that is just over its share could never catch up. A
+    /// checkpoint that is being written counts as another snapshot.
     pub(super) fn has_room_for_snapshot(&self, bytes: u64) -> bool {
-        let others = self.budget.incoming.saturating_sub(self.usage().incoming);
+        let others = self.budget.incoming.saturating_sub(self.usage().incoming) + self.checkpoint_bytes;
         // Two stores of the same keys differ a little in size.
         let replaced = if others == 0 { self.data_bytes() / 8 * 9 } else { 0 };
         bytes.saturating_add(others).saturating_sub(replaced) <= self.budget.free_for_snapshots

@@ -31,7 +31,7 @@ impl Shard {
         if self.incoming.is_some() || self.is_halted() || !self.is_store_current() {
             return None;
         }
-        self.awaits_checkpoint_until = Time::ZERO;
+        (self.awaits_checkpoint_until, self.checkpoint_bytes) = (Time::ZERO, self.store.memory() as u64);
         self.gather_writes();
         let id = self.rng.u64(..);
         self.output.log.push(LogEntry::BeginCheckpoint { id });
@@ -45,6 +45,7 @@ impl Shard {
     /// then [discard](Checkpoint::discard) the checkpoint.
     pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
         let Checkpoint { id, size, instance, .. } = *checkpoint;
+        self.checkpoint_bytes = 0;
         let is_wanted = instance == self.instance && !self.moving.is_deleted;
         if is_wanted {
             self.output

@@ -201,6 +201,8 @@ pub struct Shard {
     postponed: Option<Postponed>,
     /// See [`Shard::await_checkpoint`].
     awaits_checkpoint_until: Time,
+    /// The size of the keys that a checkpoint keeps alive while it is written, whatever becomes of the store.
+    checkpoint_bytes: u64,
     chunk_counts: ChunkCounts,
     /// The blocked clients.
     waiters: Vec<Waiter>,

@@ -256,6 +256,7 @@ impl Shard {
             incoming: None,
             postponed: None,
             awaits_checkpoint_until: Default::default(),
+            checkpoint_bytes: 0,
             chunk_counts: Default::default(),
             waiters: Vec::new(),
             cancelled: Default::default(),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use edkv_core::replica::Budget;
 use edkv_log::{Batch, Disk, FreshnessMarker, Log, MemDisk, Options, Owner};
 
 use crate::group::Group;
@@ -58,4 +59,29 @@ fn a_replica_that_moves_away_during_a_checkpoint_leaves_no_file() {
         checkpoint.discard(&log.checkpoints());
     }
     assert_eq!(files(), 0);
+}
+
+/// The checkpoint keeps its own copy of the keys alive, so the snapshot would be a third.
+#[test]
+fn a_follower_that_is_short_of_memory_takes_no_snapshot_during_a_checkpoint() {
+    let mut group = Group::new();
+    group.fill(4);
+    group.wait();
+    let checkpoint = group.shards[2].begin_checkpoint().unwrap();
+    let free_for_snapshots = group.shards[2].usage().keys / 2;
+    group.shards[2].set_budget(Budget { free_for_snapshots, ..Budget::default() });
+    group.cut_off.insert(2);
+    group.fill(4);
+    group.wait();
+    group.shards[0].set_budget(Budget { retained: Some(0), ..Budget::default() });
+    group.cut_off.clear();
+    let receives = |group: &mut Group| {
+        (0..1000).any(|_| {
+            group.tick();
+            group.shards[2].state_size().is_receiving
+        })
+    };
+    assert!(!receives(&mut group));
+    group.shards[2].finish_checkpoint(&checkpoint);
+    assert!(receives(&mut group));
 }
