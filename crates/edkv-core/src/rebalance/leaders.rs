@@ -61,9 +61,10 @@ impl Leaders {
     pub fn learn(&self, leader_info: LeaderInfo) {
         let table = &mut *self.table.write();
         let known = table.leader_infos.get_mut(leader_info.shard as usize);
-        let is_older = |(old, _): (LeaderInfo, u64)| {
-            (old.epoch, old.finished_move) < (leader_info.epoch, leader_info.finished_move)
-        };
+        // Two histories of a group may have the same epoch. Every node must then keep the same leader: if that is the
+        // wrong one, the right one hears of it, and makes way for a later epoch.
+        let rank = |it: LeaderInfo| (it.epoch, it.leader, it.finished_move);
+        let is_older = |(old, _): (LeaderInfo, u64)| rank(old) < rank(leader_info);
         if let Some(outdated) = known.filter(|known| known.is_none_or(is_older)) {
             table.version += 1;
             *outdated = Some((leader_info, table.version));
@@ -82,5 +83,22 @@ impl Leaders {
             .filter(|(_, learnt)| *learnt > seen)
             .map(|(leader_info, _)| *leader_info)
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_agree_on_one_of_two_leaders_of_an_epoch_whichever_they_heard_of_first() {
+        let keeps = |leaders: [u32; 2]| {
+            let table = Leaders::new(1);
+            for leader in leaders.map(NodeId) {
+                table.learn(LeaderInfo { shard: 0, epoch: Term(11), leader, finished_move: None });
+            }
+            table.of(0)
+        };
+        assert_eq!(keeps([0, 1]), keeps([1, 0]));
     }
 }
