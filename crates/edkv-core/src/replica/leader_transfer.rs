@@ -36,7 +36,8 @@ pub(super) struct LeaderTransfer {
     home: Option<NodeId>,
     /// Until when heavy writers may wait for a new home: `NEVER` from the change of home until they begin to wait.
     drain_until: Time,
-    next_handover: Time,
+    /// When this replica last began a handover. The pause after it is measured in the present lease.
+    last_handover: Option<Time>,
     homecoming: Homecoming,
     /// The successor in this replica's latest handover.
     successor: Option<NodeId>,
@@ -204,8 +205,7 @@ impl Shard {
             if let Some(successor) = self.successor(now) {
                 if self.replica.hand_over(now.time, successor).is_ok() {
                     self.leader_transfer.successor = Some(successor);
-                    self.leader_transfer.next_handover =
-                        now.time + self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
+                    self.leader_transfer.last_handover = Some(now.time);
                 }
             } else if self.is_closing() && self.replica.is_all_committed() {
                 self.replica.step_down(now.time);
@@ -247,11 +247,13 @@ impl Shard {
     }
 
     fn should_give_up_the_lead(&mut self, now: Now) -> bool {
-        let LeaderTransfer { home, next_handover, stage, blocks_move_since, .. } = self.leader_transfer;
+        let LeaderTransfer { home, last_handover, stage, blocks_move_since, .. } = self.leader_transfer;
         if stage != Stage::Running || self.is_closing() {
             return true;
         }
-        let elsewhere = home.filter(|&home| home != self.replica.id() && now.time >= next_handover);
+        let pause = self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
+        let may_try = last_handover.is_none_or(|last| now.time >= last + pause);
+        let elsewhere = home.filter(|&home| home != self.replica.id() && may_try);
         elsewhere.is_some_and(|home| {
             blocks_move_since.is_some()
                 || (!self.is_catching_up(now, home)

@@ -79,6 +79,20 @@ fn a_home_that_is_catching_up_on_other_shards_is_left_until_it_has() {
     assert!(is_home(&group));
 }
 
+#[test]
+fn a_handover_under_a_long_lease_delays_none_once_the_lease_is_short_again() {
+    let mut group = Group::new();
+    let usual = group.shards[0].replica().config().clone();
+    let long = ed_raft::Config { lease: Duration::from_secs(30), ..usual.clone() };
+    for (config, home) in [(&long, 1), (&usual, 0), (&usual, 1)] {
+        group.shards.iter_mut().for_each(|shard| shard.configure(config.clone()));
+        write_for(&mut group, 1_000);
+        group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(home)));
+        write_for(&mut group, 2_000);
+        assert_eq!(group.serving(), [home]);
+    }
+}
+
 /// Node 1 becomes the home, and is cut off for three leases whenever it begins to take over.
 #[test]
 fn a_handover_that_fails_is_tried_later_and_later_by_whichever_replica_leads() {
