@@ -127,6 +127,8 @@ fn simulate(from: u64) -> Result<()> {
         ("feed", 10_000),
         ("cluster", 5_000),
         ("rewind", 5_000),
+        ("relapse", 5_000),
+        ("long-faults", 10_000),
     ]
     .iter()
     .try_for_each(|(target, seeds)| {

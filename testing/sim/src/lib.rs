@@ -60,6 +60,10 @@ pub enum Target {
     Cluster,
     /// Like `cluster`, with moves back and forth, and power cuts after which an old disk and its voters start first.
     Rewind,
+    /// Like `cluster`, with long absences, and recoveries that are repeated, given up and cancelled.
+    Relapse,
+    /// `raft`, or `node` on every fourth seed, with faults and changed leases that last for dozens of leases.
+    LongFaults,
 }
 
 /// The result of one seed.
@@ -92,6 +96,11 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::Feed => World::<Node>::new(seed, trace, |it| it.with_feed(seed)).run(),
         Target::Cluster => cluster::run(seed, trace),
         Target::Rewind => cluster::run_rewinds(seed, trace),
+        Target::Relapse => cluster::run_relapses(seed, trace),
+        Target::LongFaults if seed % 4 == 3 => {
+            World::<Node>::new(seed, trace, |it| it.with_long_faults(seed, true)).run()
+        }
+        Target::LongFaults => World::<Bare>::new(seed, trace, |it| it.with_long_faults(seed, false)).run(),
     };
     Report { target, seed, violations, stats }
 }

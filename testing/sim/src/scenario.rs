@@ -17,6 +17,9 @@ use crate::world::{Fault, Moment, Trial};
 /// much work would look like an outage.
 pub(crate) const LARGEST_SORTED_SET: u32 = 512 << 10;
 
+/// See [`Scenario::has_long_faults`].
+pub(crate) const LONG: u32 = 8;
+
 #[derive(Debug)]
 pub(crate) struct Scenario {
     /// Whether a node's last keys are sorted sets, and not hashes.
@@ -70,6 +73,8 @@ pub(crate) struct Scenario {
     pub(crate) request_gap: Duration,
     /// The longest gap between randomly timed faults.
     pub(crate) fault_gap: Duration,
+    /// Whether some faults, and some changed leases, are [`LONG`] times as long as usual.
+    pub(crate) has_long_faults: bool,
     /// The weight of each fault.
     pub(crate) faults: Vec<(Fault, u32)>,
     /// For each kind of [`Moment`], the percentage chance that the moment triggers faults.
@@ -137,6 +142,7 @@ impl Scenario {
             puts_find_the_leader: rng.percent(30),
             request_gap: rng.scaled(lease / 2, 3),
             fault_gap: rng.scaled(lease * 8, 3),
+            has_long_faults: false,
             faults,
             targeted_faults: std::array::from_fn(|_| rng.pick(&[0, 0, 0, 10, 50])),
             config,
@@ -202,6 +208,32 @@ impl Scenario {
             targeted_faults: [0; Moment::COUNT],
             fault_gap: lease * 32,
             request_gap: self.request_gap.min(lease / 16),
+            ..self
+        }
+    }
+
+    /// Leases and members change in every seed, so that a fault or a lease can outlast the members that saw it begin.
+    pub(crate) fn with_long_faults(mut self, seed: u64, is_node: bool) -> Self {
+        use Fault::{ChangeLease, ChangeMembers, EmptyDisk, Isolate, SlowDisk};
+        if seed & 4 != 0 {
+            // Without the other faults, one leader lasts through many changes.
+            (self.faults, self.targeted_faults) = (Vec::new(), [0; Moment::COUNT]);
+        }
+        self.faults.extend([(ChangeLease, 6), (ChangeMembers, 9), (EmptyDisk, 3), (Isolate, 3), (SlowDisk, 3)]);
+        let (lease, voters) = (self.config.lease, self.initial_voters.max(3));
+        Self {
+            has_long_faults: true,
+            initial_voters: voters,
+            fewest_voters: voters,
+            machines: voters + 2,
+            moves: is_node,
+            wild_clocks: false,
+            wrong_wall_clocks: Vec::new(),
+            has_small_clock_errors: false,
+            trial: None,
+            length: lease * 15 * LONG,
+            request_gap: self.request_gap * 4,
+            fault_gap: self.fault_gap.max(lease * 4),
             ..self
         }
     }

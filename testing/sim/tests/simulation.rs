@@ -59,6 +59,8 @@ fn must_reach(target: Target, count: Count) -> bool {
         Target::Recovery => is_of_recovery || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
         Target::SortedSets => matches!(count, LateExpiries | Moves) || must_reach(Target::Recovery, count),
         Target::Rewind => matches!(count, Moves | Syncs | OldDisks | Recoveries),
+        Target::Relapse => matches!(count, Moves | Syncs | Recoveries | KilledCommands | Cancellations),
+        Target::LongFaults => matches!(count, Moves | Deletions | Syncs | PutsLost | EmptyDisks),
         Target::Cluster => {
             is_of_cluster
                 || is_of_recovery

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ed_raft::{CommittedMeta, NodeId, Replica, Term};
+use ed_raft::{CommittedMeta, Index, Membership, NodeId, Replica, Term};
 
 use super::{Rule, Violations};
 use crate::world::Traced;
@@ -13,6 +13,8 @@ pub(crate) struct Invariants {
     /// The furthest committed state of any replica.
     durable: CommittedMeta,
     latest_served: Term,
+    /// For each former voter, the last committed state that was seen to list it as one.
+    last_votes: BTreeMap<NodeId, (Index, Membership)>,
 }
 
 impl Invariants {
@@ -54,8 +56,20 @@ impl Invariants {
             format!("n{} committed {ours}, in a log that parts from the one committed to {theirs}", replica.id())
         });
         if is_ahead {
+            let (index, before) = (self.durable.last().index, self.durable.membership());
+            let gone = before.voters().filter(|voter| !committed_meta.membership().is_voter(voter.id));
+            self.last_votes.extend(gone.map(|voter| (voter.id, (index, before.clone()))));
             self.durable.clone_from(committed_meta);
         }
+    }
+
+    /// Whether `replica` has been a voter since `former` was one, and still has only that time on its disk.
+    pub(crate) fn has_missed_removal(&self, replica: &Replica, former: NodeId) -> bool {
+        let Some((index, then)) = self.last_votes.get(&former) else { return false };
+        let member = self.durable.membership().member(replica.id());
+        member.is_some_and(|member| member.voter && member.is_verified_by(replica.disk_state()))
+            && member == then.member(replica.id())
+            && replica.last_flushed() <= *index
     }
 
     /// Whether `epoch` is later than every epoch that has been able to serve.

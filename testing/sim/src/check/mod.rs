@@ -33,7 +33,7 @@ pub enum Rule {
     OneEpoch,
     /// A durable entry is never replaced.
     Durable,
-    /// A replica is never deleted while it is a voter.
+    /// A replica is never deleted while it is a voter, or before the voters have flushed its removal.
     Deletion,
     /// All nodes agree on each version of the placement, and a group's replicas are in different zones.
     Placement,

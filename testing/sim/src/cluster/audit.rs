@@ -46,6 +46,9 @@ pub(super) struct Group {
     /// The histories that any replica has held. `cancelled` lists those that a cancellation reported will never serve.
     begun: BTreeSet<u64>,
     cancelled: BTreeSet<u64>,
+    /// The generations whose fences a successful cancellation met, each with the histories that could be of that
+    /// generation. Such a history may have served before, and must not serve again.
+    lifted: BTreeSet<(u64, u64)>,
     /// The keys that the last history to serve must hold.
     pub(super) keys: Vec<u64>,
     /// Every key that was ever synced, with its receipt.
@@ -204,6 +207,13 @@ impl Cluster {
         shards.iter().filter(|(_, shard)| !shard.is_recovering()).filter_map(held).collect()
     }
 
+    pub(super) fn fences(&self, id: MachineId) -> Vec<(u32, u64)> {
+        let Some(node) = self.node(id) else { return Vec::new() };
+        let shards = node.shards.borrow();
+        let fenced = shards.iter().filter(|(_, shard)| shard.is_fenced());
+        fenced.map(|(&group, shard)| (group, shard.status(node.now(), |_| None).fence_generation)).collect()
+    }
+
     /// Call when the operator has approved a plan. The plan must not skip a better replica of the history that served
     /// last.
     pub(super) fn note_plan(&mut self, shared: &Rc<RefCell<RunState>>) {
@@ -225,6 +235,23 @@ impl Cluster {
                 format!("the plan for group {group} shows {shown:x?}, and passes over {:?}", better.map(|it| it.last))
             });
         }
+        let is_own_choice = |it: &&Planned| it.source == Source::Replica && it.group != placement.meta_group_number();
+        for Planned { group, best, .. } in plan.iter().filter(is_own_choice) {
+            let served = &audit.groups[*group as usize].served;
+            let shown = best.as_ref().and_then(|(_, replica)| audit.place_in_service(*group, replica));
+            let later = shown.map_or(&[][..], |place| &served[place + 1..]);
+            let skipped = record.seen.iter().find(|held| held.group == *group && later.contains(&held.history));
+            self.violations.require(
+                skipped.is_none() || record.has_preference || !self.is_orderly,
+                Rule::Consent,
+                || {
+                    format!(
+                        "the plan for group {group} passes over a later history, {:x?}",
+                        skipped.map(|it| it.history)
+                    )
+                },
+            );
+        }
         // A recovery empties every replica but one, so any loss before those have caught up counts as a second loss.
         self.machines.iter_mut().for_each(|machine| machine.loss = machine.loss.max(Some(Loss::Evident)));
     }
@@ -243,7 +270,9 @@ impl Cluster {
                 is_pending = !pending.is_empty();
                 record.borrow_mut().may_affect = Some(recovered.into_keys().chain(pending).collect());
             }
-            Some(Ending::Cancel(Ok(groups))) => groups.into_iter().for_each(|group| self.note_cancellation(group)),
+            Some(Ending::Cancel(Ok(groups))) => {
+                groups.into_iter().for_each(|group| self.note_cancellation(group, &record.borrow().fences))
+            }
             Some(Ending::Init(Some(Outcome::TooOld(node, _)))) => panic!("{node} runs the same build as the others"),
             Some(Ending::Init(Some(Outcome::Unidentified(node)))) => panic!("{node} has lost its identity"),
             _ => {}
@@ -255,14 +284,18 @@ impl Cluster {
     }
 
     /// After a cancellation, no finished recovery command whose history still lacked voters may take effect.
-    fn note_cancellation(&mut self, group: u32) {
+    fn note_cancellation(&mut self, group: u32, fences: &BTreeSet<(u32, u64)>) {
         let statuses = self.statuses(group);
         let complete = statuses.iter().filter(|(_, it)| it.history.is_some() && !it.recovering);
         let complete: BTreeSet<u64> = complete.map(|(_, replica)| shown_log(replica).0).collect();
         let Some(audit) = self.audit.as_mut().filter(|audit| (group as usize) < audit.groups.len()) else { return };
         let ended = audit.recoveries.iter().filter(|it| self.runs.iter().all(|run| !Rc::ptr_eq(it, &run.record)));
         let histories = ended.flat_map(|record| record.borrow().histories.clone());
-        audit.groups[group as usize].cancelled.extend(histories.filter(|history| !complete.contains(history)));
+        let Group { cancelled, lifted, .. } = &mut audit.groups[group as usize];
+        for &(_, generation) in fences.iter().filter(|&&(of, _)| of == group && self.is_orderly) {
+            lifted.extend(histories.clone().map(|history| (generation, history)));
+        }
+        cancelled.extend(histories.filter(|history| !complete.contains(history)));
         self.stats.count(Count::Cancellations);
     }
 
@@ -322,9 +355,13 @@ impl Cluster {
     }
 
     fn note_serving(&mut self, id: MachineId, group: u32, history: u64) {
+        let generation_of = |shard: &mut Shard| shard.replica().committed_meta().recovery_generation();
+        let generation = self.node(id).and_then(|node| node.with_shard(group, generation_of)?);
         let Some(audit) = &mut self.audit else { return };
-        let (name, Group { served, cancelled, .. }) = (&self.machines[id].name, &audit.groups[group as usize]);
+        let (name, Group { served, cancelled, lifted, .. }) = (&self.machines[id].name, &audit.groups[group as usize]);
         let says = |why: &str| format!("{name} serves history {history:x} of group {group}, but {why}");
+        let is_lifted = generation.is_some_and(|generation| lifted.contains(&(generation.0, history)));
+        self.violations.require(!is_lifted, Rule::Failure, || says("its fences were lifted by a cancellation"));
         if served.contains(&history) {
             let is_last = served.last() == Some(&history);
             return self.violations.require(is_last, Rule::Superseded, || says("a later one has served"));

@@ -65,6 +65,10 @@ pub(super) struct RunState {
     pub(super) backup: Backup,
     /// The real log ends of the nodes that answered in this round.
     pub(super) seen: Vec<LogEnd>,
+    /// Whether the operator has said which history is the latest.
+    pub(super) has_preference: bool,
+    /// The group and the generation of each fence that was in force on a node that answered, in any round.
+    pub(super) fences: BTreeSet<(u32, u64)>,
     /// The plan that the operator approved, with the placement that it was based on. `is_plan_new` is set until the
     /// audit has seen the plan.
     pub(super) plan: Option<(Placement, Vec<Planned>)>,
@@ -220,7 +224,9 @@ impl Cluster {
     /// Starts `edkv recover`, or with no `options`, `edkv recover --cancel`.
     pub(super) fn start_recover(&mut self, placement: Placement, options: Option<Options>) {
         self.trace(format_args!("COMMAND recover {options:?}"));
-        let record = RunState { backup: self.backup.clone().unwrap_or_default(), ..RunState::default() };
+        let has_preference = options.as_ref().is_some_and(|options| !options.prefer.is_empty());
+        let record =
+            RunState { backup: self.backup.clone().unwrap_or_default(), has_preference, ..RunState::default() };
         self.spawn(record, async |environment| {
             let command = |options| Command::new(environment, placement, options, PATIENCE, WAIT);
             match options {
@@ -314,6 +320,7 @@ impl Cluster {
         if let Some(slot) = record.replies.get_mut(place).filter(|_| record.round == round && !is_lost) {
             if let Some(Reply::Recover(_)) = reply {
                 record.seen.extend(self.log_ends(to));
+                record.fences.extend(self.fences(to));
             }
             *slot = Some(reply);
         }

@@ -73,6 +73,10 @@ impl Cluster {
             return self.start_recover_and_decline(Placement::clone(&placement));
         }
         self.follow_advice(&placement);
+        // Empty nodes join by themselves only on the word of a majority. Otherwise `edkv recover` admits them.
+        if self.is_orderly && self.runs.is_empty() && 2 * self.members().count() <= placement.nodes.len() {
+            self.start_recover(Placement::clone(&placement), Some(Default::default()));
+        }
     }
 
     /// Whether this node lacks the `latest` placement, no member that it knows has a later one than its own, and it

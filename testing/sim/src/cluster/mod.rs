@@ -7,7 +7,8 @@
 //!
 //! `operator` submits admin operations and starts the `commands`, and `faults` injects faults. `clients` write and
 //! read, `audit` knows what the clients must find, and `healing` waits for the cluster to converge. In half of the
-//! seeds automatic repair is on, and `repair` then runs a trial of it. `rewind` is another way to play the same cluster.
+//! seeds automatic repair is on, and `repair` then runs a trial of it. `rewind` and `relapse` are other ways to play the
+//! same cluster.
 
 mod audit;
 mod clients;
@@ -18,6 +19,7 @@ mod machine;
 mod network;
 mod operator;
 mod process;
+mod relapse;
 mod repair;
 mod rewind;
 
@@ -75,6 +77,8 @@ struct Cluster {
     backup: Option<Backup>,
     /// The audit of the cluster that the operator created last, unless the operator has abandoned that cluster.
     audit: Option<Audit>,
+    /// Whether no disk is ever an old copy, and commands never overlap. More is then asked of plans and cancellations.
+    is_orderly: bool,
     is_healed: bool,
     violations: Violations,
     stats: Stats,
@@ -90,6 +94,10 @@ pub(crate) fn run(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
 
 pub(crate) fn run_rewinds(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
     judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_rewinds)
+}
+
+pub(crate) fn run_relapses(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_relapses)
 }
 
 fn judge(mut cluster: Cluster, play: fn(&mut Cluster)) -> (Vec<Violation>, Stats) {
@@ -139,10 +147,19 @@ impl Cluster {
             claims: BTreeMap::new(),
             backup: None,
             audit: None,
+            is_orderly: false,
             is_healed: false,
             violations: Violations::default(),
             stats: Stats::default(),
         }
+    }
+
+    /// Replaces the cluster that the seed drew by one with a zone for each replica. A zone's machines are adjacent.
+    fn lay_out(&mut self, replicas: usize, shards: u32, nodes_in_a_zone: usize) {
+        (self.file.replicas, self.file.shards) = (replicas, shards);
+        let places = operator::ZONES[..replicas].iter().flat_map(|zone| vec![zone; nodes_in_a_zone]);
+        self.file.nodes = places.enumerate().map(|(serial, zone)| entry(zone, serial)).collect();
+        self.machines = self.file.nodes.iter().map(|node| Machine::new(&node.id)).collect();
     }
 
     fn play(&mut self) {

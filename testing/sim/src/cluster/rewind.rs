@@ -12,9 +12,7 @@ use edkv_core::replica::Shard;
 use edkv_log::MemDisk;
 
 use super::faults::{Fault, Loss};
-use super::machine::Machine;
-use super::operator::ZONES;
-use super::{Cluster, FAULT_TICKS, MachineId, entry};
+use super::{Cluster, FAULT_TICKS, MachineId};
 use crate::Count;
 use crate::rng::RngExt;
 
@@ -31,10 +29,8 @@ struct OldDisk {
 
 impl Cluster {
     pub(super) fn play_rewinds(&mut self) {
-        (self.file.replicas, self.file.shards) = (self.rng.pick(&[3, 3, 5]), self.rng.u32(1..=2));
-        let places = ZONES[..self.file.replicas].iter().flat_map(|zone| [zone; 2]);
-        self.file.nodes = places.enumerate().map(|(serial, zone)| entry(zone, serial)).collect();
-        self.machines = self.file.nodes.iter().map(|node| Machine::new(&node.id)).collect();
+        let (replicas, shards) = (self.rng.pick(&[3, 3, 5]), self.rng.u32(1..=2));
+        self.lay_out(replicas, shards, 2);
         self.faults = vec![(Fault::Absence, 6), (Fault::Crash, 1), (Fault::Disaster, self.rng.pick(&[0, 0, 3]))];
 
         let mut copies = Vec::new();
@@ -75,7 +71,7 @@ impl Cluster {
     }
 
     /// Drains a node, once the other node of its zone can take its replicas.
-    fn draw_move(&mut self, placement: &Placement) -> AdminOp {
+    pub(super) fn draw_move(&mut self, placement: &Placement) -> AdminOp {
         let number = self.rng.u32(..placement.nodes.len() as u32) as usize;
         let (node, other) = (&placement.nodes[number], &placement.nodes[number ^ 1]);
         if other.state == NodeState::Active {

@@ -15,6 +15,7 @@ use super::{Event, World, trace};
 use crate::Count;
 use crate::host::{Disk, Host};
 use crate::rng::RngExt;
+use crate::scenario::LONG;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -81,7 +82,11 @@ impl<H: Host> World<H> {
         let shard = self.any_shard();
         let leader = self.any_leader(shard).filter(|_| self.io.rng.percent(40));
         let id = victim.or(leader).unwrap_or_else(|| self.any_machine());
-        let span = self.io.rng.scaled(self.scenario.config.lease * 6, 4);
+        self.inject(fault, id, shard);
+    }
+
+    pub(super) fn inject(&mut self, fault: Fault, id: NodeId, shard: usize) {
+        let span = self.io.rng.scaled(self.scenario.config.lease * 6, 4) * self.draw_stretch();
         let until = self.event_queue.now + span;
         trace!(self, "FAULT {fault:?} at n{id}, for {span:.1?}");
         match fault {
@@ -147,6 +152,11 @@ impl<H: Host> World<H> {
         }
     }
 
+    /// By how much the next fault, or lease, is longer than usual.
+    fn draw_stretch(&mut self) -> u32 {
+        if self.scenario.has_long_faults && self.io.rng.percent(30) { LONG } else { 1 }
+    }
+
     fn partition(&mut self, fault: Fault, victim: NodeId, until: Time) {
         self.io.stats.count(Count::Partitions);
         // A bit for each machine. In a split, each joins the victim with a chance of one in four.
@@ -171,16 +181,34 @@ impl<H: Host> World<H> {
     }
 
     fn change_lease(&mut self, victim: NodeId) {
+        let stretch = self.draw_stretch();
         let (usual, reaches_all) = (&self.scenario.config, self.io.rng.bool());
-        let lease = usual.lease * self.io.rng.pick(&[1, 2, 4, 12]) / 2;
+        let lease = usual.lease * self.io.rng.pick(&[1, 2, 4, 12]) * stretch / 2;
         let config = Config { lease, heartbeat: usual.heartbeat.min(lease / 3), ..usual.clone() };
         for id in self.scenario.machines().filter(|&id| reaches_all || id == victim) {
             self.feed(id, Input::Configure(config.clone()));
         }
-        if self.io.rng.percent(30) {
+        if stretch > 1 {
+            self.outlive_granters();
+        } else if self.io.rng.percent(30) {
             let soon = self.event_queue.now + self.io.rng.up_to(config.lease);
             self.event_queue.plan(soon, Event::RestartFollowers(config.lease));
         }
+    }
+
+    /// Undoes a long lease, whose grants last. Then empties the disks of a leader's followers in turn, and partitions
+    /// that leader.
+    fn outlive_granters(&mut self) {
+        let (usual, shard) = (self.scenario.config.clone(), self.any_shard());
+        let mut at = self.event_queue.now + self.io.rng.up_to(usual.lease * 4);
+        self.scenario.machines().for_each(|id| self.plan_input(at, id, Input::Configure(usual.clone())));
+        let Some(leader) = self.any_leader(shard).filter(|_| self.io.rng.bool()) else { return };
+        let voters = Vec::from_iter(self.shards[shard].invariants.durable().membership().voters().map(|it| it.id));
+        for id in voters.into_iter().filter(|&id| id != leader) {
+            self.event_queue.plan(at, Event::Inject(Fault::EmptyDisk, id, shard));
+            at = at + self.io.rng.scaled(usual.lease * 4, 1);
+        }
+        self.event_queue.plan(at, Event::Inject(Fault::Isolate, leader, shard));
     }
 
     /// Partitions a leader for `span`, and restarts all the followers that granted its lease.

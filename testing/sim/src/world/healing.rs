@@ -13,6 +13,7 @@ use crate::check::Rule;
 use crate::host::Host;
 use crate::model::{KEYS, Reply, Request, Step};
 use crate::rng::RngExt;
+use crate::scenario::LONG;
 
 /// How many leases recovery may take.
 const PATIENCE: u32 = 100;
@@ -33,6 +34,9 @@ impl<H: Host> World<H> {
 
     pub(super) fn heal(&mut self) {
         self.end_faults();
+        if self.scenario.has_long_faults {
+            self.run_for(self.scenario.config.lease * LONGEST_FAULT * LONG);
+        }
         self.wait_for_stops();
         for shard in 0..self.scenario.shards {
             self.require_progress(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));

@@ -113,6 +113,8 @@ enum Event<P> {
     FreeDisk(NodeId),
     /// A fault, optionally with its victim.
     Fault(Option<NodeId>),
+    /// One fault of a series, with its victim and its shard.
+    Inject(Fault, NodeId, usize),
     /// A randomly timed fault, which also schedules the next.
     RandomFault,
 }
@@ -213,7 +215,8 @@ impl<H: Host> World<H> {
             Event::Stop(id) => self.crash(id),
             Event::Client => self.on_client(),
             Event::Fault(_) | Event::RandomFault | Event::ChangeMembers(_) | Event::Disaster(_) if self.is_healed => {}
-            Event::RestartFollowers(_) if self.is_healed => {}
+            Event::RestartFollowers(_) | Event::Inject(..) if self.is_healed => {}
+            Event::Inject(fault, id, shard) => self.inject(fault, id, shard),
             Event::RestartFollowers(span) => self.restart_followers(span),
             Event::Disaster(shard) => self.disaster(shard),
             Event::ReviewMoves => self.review_moves(),

@@ -3,7 +3,7 @@
 //! The replacement is harsher than the real thing. Any member may be swapped for any other machine at any moment, so
 //! moves pile up and reverse. A machine learns of moves late, skips some, and forgets them when its disk is lost.
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Replica};
 use edkv_core::replica::Target;
 
 use super::inputs::Input;
@@ -105,7 +105,8 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Checks that no replica is deleted while the shard counts the replica as a voter.
+    /// Checks that no replica is deleted while the shard, or the disk of one of its voters, counts the replica as a
+    /// voter.
     pub(super) fn on_deleted(&mut self, id: NodeId, shard: usize) {
         let Some(replica) = self.replica(id, shard) else { return };
         let (disk_state, had_data) = (replica.disk_state(), replica.committed_meta().history().is_some());
@@ -115,6 +116,12 @@ impl<H: Host> World<H> {
         if had_data {
             trace!(self, "n{id} deletes shard {shard}");
             self.io.stats.count(Count::Deletions);
+            let whole = self.scenario.machines().filter(|&other| self.machines[other].loss.is_none());
+            let mut replicas = whole.filter_map(|other| self.replica(other, shard));
+            let behind = replicas.find(|it| self.shards[shard].invariants.has_missed_removal(it, id)).map(Replica::id);
+            self.violations.require(behind.is_none(), Rule::Deletion, || {
+                format!("n{id} deletes shard {shard}, and is a voter on the disk of n{}", behind.unwrap_or_default())
+            });
         }
     }
 

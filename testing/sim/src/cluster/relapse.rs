@@ -1,0 +1,145 @@
+//! Runs that recover one cluster again and again.
+//!
+//! A run is a series of *stages*, each of some seconds. Some machines are *away*, down or cut off together, for any
+//! number of stages, while the rest move shards and change leaders. Then comes a *swap*: the absent machines return with
+//! what they knew, and the others go away or lose their disks. The operator often reaches only the machines that are
+//! present, and recovers, gives up and cancels by what those show.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ed_raft::Time;
+use edkv_cluster::{AdminOp, Placement};
+use edkv_core::rebalance::Host;
+use edkv_core::recovery::{Options, QuorumStatus, Source, is_pending};
+
+use super::commands::Run;
+use super::operator::ZONES;
+use super::{Cluster, MachineId};
+use crate::Count;
+use crate::rng::RngExt;
+
+const STAGES: u32 = 10;
+const LONGEST_STAGE: Duration = Duration::from_secs(5);
+
+impl Cluster {
+    pub(super) fn play_relapses(&mut self) {
+        let (replicas, nodes_in_a_zone) = (self.rng.pick(&[3, 3, 5]), self.rng.pick(&[1, 2]));
+        self.lay_out(replicas, 1, nodes_in_a_zone);
+        (self.is_orderly, self.needless_command_rate) = (true, 0);
+        while !self.audit.as_ref().is_some_and(|audit| audit.has_served()) && self.now < Time::ZERO + LONGEST_STAGE {
+            if self.placement().is_none() {
+                self.operate();
+            }
+            self.tick();
+        }
+        let mut away = BTreeSet::new();
+        for _ in 0..STAGES {
+            away = self.draw_absentees(&away, nodes_in_a_zone);
+            self.play_stage(&away, nodes_in_a_zone > 1);
+        }
+        self.heal();
+    }
+
+    /// Chooses the machines that are away in the next stage, and empties the disks that are lost.
+    fn draw_absentees(&mut self, away: &BTreeSet<MachineId>, nodes_in_a_zone: usize) -> BTreeSet<MachineId> {
+        let (everyone, id) = (0..self.machines.len(), self.any_machine());
+        match self.rng.u32(..12) {
+            _ if away.is_empty() => {
+                BTreeSet::from_iter([id, self.any_machine()].into_iter().take(self.file.replicas / 2))
+            }
+            0 | 5 => BTreeSet::new(),
+            1 | 2 => away ^ &BTreeSet::from([id]),
+            3 | 4 => {
+                self.stats.count(Count::Disasters);
+                everyone.filter(|id| !away.contains(id)).for_each(|id| self.lose_disk(id, 80));
+                away.clone()
+            }
+            _ => {
+                // Zones stay only until a bare majority of them is present, which is just enough to fence.
+                let returning = BTreeSet::from_iter(away.iter().map(|id| id / nodes_in_a_zone));
+                let mut staying = Vec::from_iter((0..self.file.replicas).filter(|zone| !returning.contains(zone)));
+                self.rng.shuffle(&mut staying);
+                staying.truncate((self.file.replicas / 2 + 1).saturating_sub(returning.len()));
+                let (stayers, others): (BTreeSet<_>, _) =
+                    everyone.filter(|id| !away.contains(id)).partition(|id| staying.contains(&(id / nodes_in_a_zone)));
+                let chance = self.rng.pick(&[0, 50, 100, 100]);
+                stayers.into_iter().for_each(|id| self.lose_disk(id, chance));
+                others
+            }
+        }
+    }
+
+    /// Empties a machine's disk, with a probability of `chance` percent.
+    fn lose_disk(&mut self, id: MachineId, chance: u32) {
+        if self.rng.percent(chance) {
+            self.trace(format_args!("FAULT EmptyDisk of {}", self.machines[id].name));
+            self.stats.count(Count::EmptyDisks);
+            self.wipe(id);
+        }
+    }
+
+    fn play_stage(&mut self, away: &BTreeSet<MachineId>, has_spares: bool) {
+        let (until, are_running) = (self.now + self.rng.scaled(LONGEST_STAGE, 1), self.rng.percent(70));
+        let names = Vec::from_iter(away.iter().map(|&id| &self.machines[id].name));
+        self.trace(format_args!("FAULT absence of {names:?} for {:?}, running {are_running}", until - self.now));
+        self.audit.iter_mut().for_each(|audit| audit.may_need_operator = true);
+        let hidden = if are_running && self.rng.percent(35) { &BTreeSet::new() } else { away };
+        hidden.iter().for_each(|&id| self.machines[id].hidden_until = until);
+        for &id in away {
+            self.hang_up(id);
+            self.machines[id].side = (1, until);
+            if !are_running {
+                self.kill(id).idle_until = until;
+            }
+        }
+        let (cancels, impatience) = (self.rng.pick(&[0, 50, 100]), self.rng.pick(&[0, 0, 1, 5]));
+        while self.now < until {
+            let id = self.any_machine();
+            if self.runs.iter().any(Run::is_changing_things) && self.rng.percent(impatience) {
+                self.kill_a_command();
+            } else if let Some(known) = self.node(id).map(Host::placement).filter(|_| !hidden.contains(&id)) {
+                if self.runs.is_empty() && self.rng.percent(10) {
+                    self.recover_or_cancel(&known, hidden, cancels);
+                } else if self.rng.percent(5) {
+                    self.op = Some(self.draw_change(&known, has_spares));
+                    self.trace(format_args!("ADMIN {:?}", self.op));
+                }
+            }
+            self.give_admin_op();
+            self.tick();
+        }
+    }
+
+    /// A move, or a change of home, which begins a term.
+    fn draw_change(&mut self, placement: &Placement, has_spares: bool) -> AdminOp {
+        if has_spares && self.rng.percent(70) {
+            return self.draw_move(placement);
+        }
+        AdminOp::Home { shards: vec![0], zone: self.rng.pick(&ZONES[..self.file.replicas]).to_owned() }
+    }
+
+    /// Acts on the status of the machines that are not `hidden`. A pending recovery is cancelled with a chance of `cancels`
+    /// percent.
+    fn recover_or_cancel(&mut self, placement: &Placement, hidden: &BTreeSet<MachineId>, cancels: u32) {
+        let (mut has_pending, mut is_stuck, mut source) = (false, false, Source::Replica);
+        for (group, _) in placement.groups() {
+            let mut statuses = self.statuses(group);
+            statuses.retain(|&(name, _)| hidden.iter().all(|&id| self.machines[id].name != name));
+            has_pending |= statuses.iter().any(|(_, it)| is_pending(it));
+            is_stuck |= QuorumStatus::of(&Vec::from_iter(statuses.iter().map(|(name, it)| (*name, it)))).is_stuck();
+            if group != placement.meta_group_number() && statuses.iter().all(|(_, it)| it.history.is_none()) {
+                source = Source::Empty;
+            }
+        }
+        if has_pending && self.rng.percent(cancels) {
+            self.start_recover(placement.clone(), None);
+        } else if is_stuck {
+            // Named shards take the source even if a copy is left.
+            let (shards, source) = if self.rng.percent(30) { ([0].into(), Source::Empty) } else { ([].into(), source) };
+            // A preference answers one refusal, and may be wrong by the next.
+            let established = std::mem::take(&mut self.established);
+            self.start_recover(placement.clone(), Some(Options { shards, source, ..established }));
+        }
+    }
+}
