@@ -65,6 +65,22 @@ impl Placement {
         Some(next)
     }
 
+    /// What a meta group that was recovered in `generation` must store before it goes on from this placement, which is
+    /// the latest that it knows. `None` if this is one of its own versions.
+    ///
+    /// A node may return with a version from a recovery that this one never heard of. Counting on from there would
+    /// undo the changes in `stored`, and give two placements the same version. So `stored` outranks it instead.
+    pub fn reclaimed(&self, stored: Option<&Self>, generation: u64, random: u64) -> Option<Self> {
+        let is_own = |placement: &Self| {
+            placement.generation() >= generation
+                && (placement.version >> CHANGE_BITS) % (1 << RANDOM_BITS) == random % (1 << RANDOM_BITS)
+        };
+        if generation == 0 || is_own(self) {
+            return None;
+        }
+        stored.filter(|it| is_own(it)).unwrap_or(self).recovered_in(generation.max(self.generation() + 1), random)
+    }
+
     /// Returns `later` if it is newer, valid and of this cluster.
     pub fn replaced_by(&self, later: Self) -> Option<Self> {
         let is_ours = later.cluster_id == self.cluster_id && later.shards.len() == self.shards.len();

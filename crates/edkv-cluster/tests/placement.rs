@@ -260,3 +260,18 @@ fn an_update_that_would_leave_a_shard_on_an_unknown_node_is_refused() {
     (impossible.shards[0].replicas, impossible.shards[0].revision) = (vec![7], 1);
     assert_eq!(known.updated(impossible.since(0).unwrap()), None);
 }
+
+#[test]
+fn a_recovered_meta_group_never_goes_on_from_the_placement_of_a_recovery_that_it_missed() {
+    let first = Placement::initial(&cluster(4, 3, &[1, 1, 1], &[]));
+    assert_eq!(first.reclaimed(None, 0, 7), None);
+    let stored = first.reclaimed(None, 4, 7).unwrap().apply(&AdminOp::Add(newcomer("a", 0))).unwrap().unwrap();
+    assert_eq!(stored.reclaimed(Some(&stored), 4, 7), None);
+
+    for abandoned in [4, 9].map(|generation| first.recovered_in(generation, 8).unwrap()) {
+        assert!(abandoned.version > stored.version);
+        let next = abandoned.reclaimed(Some(&stored), 4, 7).unwrap();
+        assert!(next.generation() > abandoned.generation() && next.node_named("new0").is_some());
+        assert_eq!(next.reclaimed(Some(&next), 4, 7), None);
+    }
+}

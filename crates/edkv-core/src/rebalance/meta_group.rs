@@ -135,8 +135,8 @@ fn read(host: &impl Host) -> Result<Reading, Refusal> {
     let stored = Reply::parse(reply.as_bytes()).ok().flatten().and_then(|(reply, _)| reply.as_bytes().map(decode));
     // The meta group starts empty, and a forced recovery may have rolled it back.
     let known = host.placement();
-    let placement = stored.filter(|stored| stored.version > known.version).unwrap_or_else(|| Placement::clone(&known));
-    if let Some(recovered) = placement.recovered_in(generation.0, mark.history) {
+    let placement = stored.as_ref().filter(|stored| stored.version > known.version).unwrap_or(&known).clone();
+    if let Some(recovered) = placement.reclaimed(stored.as_ref(), generation.0, mark.history) {
         return write(host, mark, &recovered).and(Err(Refusal::Settling));
     }
     Ok(Reading { placement, is_durable, mark })

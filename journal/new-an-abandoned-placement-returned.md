@@ -1,0 +1,29 @@
+# An abandoned placement replaced the meta group's own
+
+2027-01-05
+
+## How it showed
+
+Seed 1202000098 of the simulator's `relapse` target had two placements with one version. The meta group was recovered on a0 and b1. Then b1 was cut off, a0 lost its disk, and a second
+recovery, on a0 and c2, knew nothing of the first. When b1 returned, its placement had the higher version, and every node took it.
+
+## The cause
+
+The meta group's leader went on from the latest placement that it knew, and began new versions only if its own generation was the higher. So it dropped every admin operation
+since the second recovery, and counted on among the first one's versions.
+
+## The fix
+
+A version's middle bits name the history that made it. A recovered meta group that meets a higher version from another history stores its own placement again, one generation above.
+
+## The test
+
+`a_recovered_meta_group_never_goes_on_from_the_placement_of_a_recovery_that_it_missed`. The seed fails without the fix, and passes with it.
+
+## What remains
+
+Nodes hold the abandoned placement until the leader has answered it, and one that it lists as removed exits. One pair of recoveries in 4,096 has the same middle bits.
+
+## The cost
+
+One more version of the placement, sent in full. No format changed.
