@@ -1,16 +1,14 @@
 //! The roll call, which keeps a membership that has been replaced from electing a leader.
 //!
 //! A unanimous election is safe because some voter's disk shows that the group has moved on. A replica that a
-//! [move](super::moving) deleted has lost that evidence without any fault. If a later move starts it again, empty, then
-//! one old disk and one removed member could elect a leader with its vote.
+//! [move](super::moving) deleted has lost that evidence without any fault, and an old disk may since have brought back
+//! an earlier copy. Its node is ready without the replica, so another disk may be lost next. That disk and one removed
+//! member could then elect a leader with its vote. A disk cannot show whether any of this has happened, so the rule
+//! covers every unverified replica that its target has at either end of a move, or does not list.
 //!
 //! A [new history](super::new_history) begins with fewer voters than it should have. An old disk from that time has
 //! nobody to refuse it, or only a voter that missed the rest. So an unverified replica with such a membership is in the
 //! same position, unless its own process began the history.
-//!
-//! So is an unverified replica that its target does not list. An old disk may have brought it back, and its node is
-//! ready without it, so another disk may be lost next. That stays so if a move then names the replica again. After a
-//! restart, the only sign is a voter in its membership that its target does not list.
 //!
 //! Such a replica asks every other node in its target how far that node has committed. Until all have answered, the
 //! replica counts in no quorum. Afterwards it refuses any log that ends before the furthest answer. Nothing is stored,
@@ -19,7 +17,7 @@
 
 use std::collections::BTreeMap;
 
-use ed_raft::{HistoryId, Member, NodeId, Position, Status, Time};
+use ed_raft::{HistoryId, NodeId, Position, Status, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Now, PeerMessage, Shard};
@@ -45,8 +43,6 @@ pub struct CommitInfo {
 pub(super) struct RollCall {
     /// The history that this process began, if any. No later membership of it can exist unknown to this replica.
     pub(super) begun: Option<HistoryId>,
-    /// Whether the target has excluded this replica while it was unverified, and it has not been verified since.
-    was_unwanted: bool,
     next_query: Time,
     /// Each node's latest answer. Only the target's nodes are kept.
     answers: BTreeMap<NodeId, CommitInfo>,
@@ -63,25 +59,17 @@ impl Shard {
         self.other_holders().filter(|&id| self.needs_roll_call() && self.answer_of(id).is_none())
     }
 
-    /// Whether an old disk may have brought this replica back after its deletion.
-    fn may_have_been_deleted(&self) -> bool {
-        let is_unlisted = |voter: &Member| self.holders().all(|id| id != voter.id);
-        self.roll_call.was_unwanted || self.replica.membership().voters().any(is_unlisted)
-    }
-
     fn needs_roll_call(&self) -> bool {
         match self.replica.disk_state().status {
             Status::Verified(_) => false,
             _ if self.roll_call.begun.is_some_and(|it| Some(it) == self.replica.committed_meta().history()) => false,
-            _ if self.is_unwanted() => true,
-            status if self.is_coming_or_going() && (status.has_lost_data() || self.may_have_been_deleted()) => true,
+            _ if self.is_coming_or_going() => true,
             _ => self.lacks_zones(self.replica.membership()),
         }
     }
 
     /// Tells the protocol what the answers so far allow.
     pub(super) fn review_roll_call(&mut self) {
-        self.roll_call.was_unwanted = self.needs_roll_call() && (self.roll_call.was_unwanted || self.is_unwanted());
         let committed = if self.needs_roll_call() { self.committed_elsewhere() } else { Some(Position::default()) };
         self.replica.set_committed_elsewhere(committed);
     }

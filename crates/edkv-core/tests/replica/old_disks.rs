@@ -210,11 +210,10 @@ fn a_replica_that_an_old_disk_brought_back_elects_nobody_after_a_move_and_a_rest
 
 /// The target lists every voter of the old membership, so node 1 looks like a new voter that has merely rebooted.
 #[test]
-#[should_panic(expected = "known issue: an old membership serves")]
 fn a_replica_that_an_old_disk_brought_back_elects_nobody_after_a_move_to_all_its_old_peers_and_a_restart() {
     let mut group = Group::move_back_to_an_old_disk(moving(&[0, 1, 2], &[1, 2], &[3, 4]));
     group.start(1, Some(&first_log(HistoryId(0), &[0, 1, 2])));
-    assert!(!group.elects_with_another_old_disk(), "known issue: an old membership serves");
+    assert!(!group.elects_with_another_old_disk(), "an old membership serves");
 }
 
 /// Node 3 dies before the move to it has got anywhere. Node 2 then loses its disk, and node 0 reboots.
