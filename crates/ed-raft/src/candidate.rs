@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::raft_core::RaftCore;
-use crate::{Body, DiskState, Header, Member, NodeId, Release, RequestVote, Time, WriteId};
+use crate::{Body, DiskState, Header, NodeId, Release, RequestVote, Time, WriteId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
@@ -63,9 +63,7 @@ impl Candidate {
 
         // A unanimous vote is safe because any holder of a durable entry could have refused. If half of the disks have
         // lost data, no holder may be left.
-        let committed = core.log.committed_meta().membership();
-        let is_loss = |voter: &&Member| vote_of(voter.id).is_some_and(|it| committed.is_loss(voter.id, it));
-        core.election.data_lost = 2 * membership.voters().filter(is_loss).count() >= membership.voters().count();
+        core.election.data_lost = membership.has_lost_half(vote_of);
         !core.election.data_lost
     }
 }

@@ -75,10 +75,13 @@ impl Member {
         })
     }
 
-    /// Whether `disk_state` is of a machine that was replaced and has returned. It lacks what its replacement stored.
-    fn has_replaced(&self, disk_state: DiskState) -> bool {
-        let Status::Verified(verified_at) = disk_state.status else { return false };
-        self.admission.is_some_and(|it| it.incarnation != disk_state.incarnation && it.index > verified_at)
+    /// Whether this member, in `disk_state`, may lack data that it once stored. That includes a replaced machine that has
+    /// returned, and claims an earlier admission. The later admission may have committed, although it seems not to have.
+    fn is_loss(&self, disk_state: DiskState) -> bool {
+        match disk_state.status {
+            Status::Verified(at) => self.admission.is_some_and(|latest| latest.index > at),
+            status => status.has_lost_data(),
+        }
     }
 
     /// The index of the admission of `incarnation`, if that is this member's latest admission.
@@ -131,10 +134,11 @@ impl Membership {
         by_majority.max(by_all)
     }
 
-    /// Whether the member `id`, in `disk_state`, lacks data that it once stored. Ask the committed membership: a
-    /// replacement whose admission never committed has taken nothing with it.
-    pub(crate) fn is_loss(&self, id: NodeId, disk_state: DiskState) -> bool {
-        disk_state.status.has_lost_data() || self.member(id).is_some_and(|member| member.has_replaced(disk_state))
+    /// Whether half or more of the voters are `reported` to have lost data. No voter may then be left that holds a
+    /// durable entry or knows of a later term, so even every voter is no quorum.
+    pub(crate) fn has_lost_half(&self, reported: impl Fn(NodeId) -> Option<DiskState>) -> bool {
+        let losses = self.voters().filter(|voter| reported(voter.id).is_some_and(|it| voter.is_loss(it)));
+        2 * losses.count() >= self.voters().count()
     }
 
     /// This membership with `member` added, replacing any member with the same id.

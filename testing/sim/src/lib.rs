@@ -48,6 +48,8 @@ pub enum Target {
     Raft,
     /// Like `raft`, with one fault: a leader is partitioned, and its clock all but stops.
     WildClocks,
+    /// Like `raft`, with machines that are replaced in turn, and then return together.
+    Returns,
     /// The node's shards, store, log and freshness marker, on in-memory disks.
     Node,
     /// Like `node`, with an operator who backs up, restores and recovers a shard.
@@ -84,6 +86,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
     let (violations, stats) = match target {
         Target::Raft => World::<Bare>::new(seed, trace, identity).run(),
         Target::WildClocks => World::<Bare>::new(seed, trace, Scenario::with_wild_clocks).run(),
+        Target::Returns => World::<Bare>::new(seed, trace, Scenario::with_returns).run(),
         Target::Node => World::<Node>::new(seed, trace, identity).run(),
         Target::Recovery => World::<Node>::new(seed, trace, Scenario::for_recovery).run_recovery(),
         Target::SortedSets if seed.is_multiple_of(2) => {

@@ -238,6 +238,16 @@ impl Scenario {
         }
     }
 
+    /// Machines are replaced often, and any number of the old ones return. No disk can pass an old copy off as a reboot.
+    pub(crate) fn with_returns(self) -> Self {
+        use Fault::{Crash, Depose, EmptyDisk, HandOver, Isolate, PartialPartition, ReturnAll, SetAside, Split};
+        let mut faults = vec![(SetAside, 9), (ReturnAll, 2), (Isolate, 4), (Split, 1), (PartialPartition, 1)];
+        faults.extend([(Crash, 1), (EmptyDisk, 1), (HandOver, 1)]);
+        faults.extend(self.wild_clocks.then_some((Depose, 2)));
+        let (machines, length) = (self.initial_voters, self.config.lease * 60);
+        Self { faults, machines, fewest_voters: machines, length, trial: None, ..self }
+    }
+
     pub(crate) fn with_sorted_sets(self) -> Self {
         let most = if self.trial.is_some() { LARGEST_SORTED_SET } else { u32::MAX };
         let cap = |it: Hardware| Hardware { largest_value: it.largest_value.min(most), ..it };

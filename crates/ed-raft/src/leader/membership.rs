@@ -42,10 +42,10 @@ pub enum ChangeError {
 
 impl Leader {
     /// Appends an admission for `incarnation`, unless there is one. The member's earlier incarnation then stops
-    /// counting.
+    /// counting. While half of the disks are lost, nothing can commit, and an admission would only keep the right disk out.
     pub(super) fn admit(&mut self, core: &mut RaftCore, id: NodeId, incarnation: Incarnation) {
         let Some(&member) = core.log.membership().member(id) else { return };
-        if member.admitted_at(incarnation).is_none() && self.handover.is_none() {
+        if member.admitted_at(incarnation).is_none() && self.handover.is_none() && !self.has_lost_half(core) {
             let admission = Some(Admission { incarnation, index: core.log.last().index + 1 });
             self.adopt(core, core.log.membership().with(Member { admission, ..member }));
         }

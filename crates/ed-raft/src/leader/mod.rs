@@ -239,17 +239,9 @@ impl Leader {
         self.heartbeat_at
     }
 
-    /// The number of voters that report lost data, or are replaced machines that have returned.
-    fn losses(&self, core: &RaftCore) -> usize {
+    fn has_lost_half(&self, core: &RaftCore) -> bool {
         let disk_state = |id| self.followers.get(&id).map_or(Some(core.disk_state()), |progress| progress.disk_state);
-        // A replacement that came and went before it was verified has taken nothing with it.
-        let may_have_returned = |id| self.followers.get(&id).is_some_and(|progress| progress.follows_verified);
-        let committed = core.log.committed_meta().membership();
-        let is_loss = |id| {
-            disk_state(id)
-                .is_some_and(|it| it.status.has_lost_data() || (may_have_returned(id) && committed.is_loss(id, it)))
-        };
-        core.log.membership().voters().filter(|member| is_loss(member.id)).count()
+        core.log.membership().has_lost_half(disk_state)
     }
 
     /// The highest value that a quorum has reached, given the leader's `own` value and a way to read each follower's.
@@ -260,7 +252,7 @@ impl Leader {
         theirs: impl Fn(&Progress) -> Option<T>,
     ) -> Option<T> {
         // With half of the disks lost, every replica that knew of a later term may have forgotten that term.
-        if 2 * self.losses(core) >= core.log.membership().voters().count() {
+        if self.has_lost_half(core) {
             return None;
         }
         let reported = |id| -> Option<(DiskState, T)> {

@@ -38,8 +38,6 @@ pub struct FollowerState {
 pub(super) struct Progress {
     /// The follower's last reported disk state. Every other field is about that incarnation.
     pub(super) disk_state: Option<DiskState>,
-    /// Whether the incarnation before this one was heard as verified, and so may have counted in a majority.
-    pub(super) follows_verified: bool,
     /// The latest round that the follower responded to.
     pub(super) answered: Option<RoundId>,
     /// Like `answered`, but ignoring lease probes. It falls behind when the connection for entries is slow.
@@ -89,7 +87,6 @@ impl Progress {
     pub(super) fn new(sent: Index, first_seen_in_round: u64) -> Self {
         Self {
             disk_state: None,
-            follows_verified: false,
             answered: None,
             answered_append: RoundId::default(),
             append_answered_at: None,

@@ -7,8 +7,7 @@ use super::progress::{FollowerState, Progress, Transfer};
 use crate::log::trim;
 use crate::raft_core::RaftCore;
 use crate::{
-    AppendEntries, AppendResponse, Body, Entry, Header, Index, Message, NodeId, Outcome, RoundId, SnapshotMeta, Status,
-    Time,
+    AppendEntries, AppendResponse, Body, Entry, Header, Index, Message, NodeId, Outcome, RoundId, SnapshotMeta, Time,
 };
 
 impl Leader {
@@ -112,9 +111,8 @@ impl Leader {
                 return;
             }
             // Progress of another incarnation does not apply to this one.
-            if let Some(earlier) = progress.disk_state {
+            if progress.disk_state.is_some() {
                 *progress = Progress::new(core.log.last().index, self.round);
-                progress.follows_verified = matches!(earlier.status, Status::Verified(_));
             }
             progress.first_seen_in_round = self.round;
         }

@@ -1,4 +1,4 @@
-//! Promises that the protocol cannot keep, as tests that are expected to fail.
+//! Promises that the protocol cannot keep, as tests that are expected to fail, and tests of those that it keeps by now.
 
 use crate::group::Group;
 
@@ -17,9 +17,8 @@ fn a_synced_put_survives_a_majority_of_old_disks() {
     assert_ne!(answer, "a reads nothing", "known issue: the old disks serve without the put");
 }
 
-/// In its last term, a has never heard the new machine of b. So it counts only the old machine of c as a loss.
+/// In its last term, a has never heard the new machine of b. Only its log shows that b was replaced.
 #[test]
-#[should_panic(expected = "known issue: the deposed leader confirms a second history")]
 fn replaced_machines_that_return_confirm_no_deposed_leader_that_never_heard_one_replacement() {
     let mut group = Group::default();
     play(&mut group, "group a b c, save b c, wipe b, start b, wait 250ms, wipe c, start c, wait 250ms");
@@ -28,7 +27,16 @@ fn replaced_machines_that_return_confirm_no_deposed_leader_that_never_heard_one_
     assert_eq!(sync, "the sync at c succeeds");
     let put = play(&mut group, "restore_machine b c, heal, start b c, wait 50ms, put y at a");
     let is_confirmed = !put.contains("refuses") && play(&mut group, "sync at a from y") == "the sync at a succeeds";
-    assert!(!is_confirmed, "known issue: the deposed leader confirms a second history");
+    assert!(!is_confirmed, "the deposed leader confirms a second history");
+}
+
+/// The new machine of b has stored nothing that a lacks, but a cannot know that.
+#[test]
+#[should_panic(expected = "known issue: the group stays down")]
+fn a_group_serves_with_one_empty_disk_and_one_replaced_machine_that_has_returned() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, save b, wipe b, start b, wait 250ms, crash a, restore_machine b, wipe c");
+    assert_ne!(play(&mut group, "start a b c, elect a"), "a cannot win", "known issue: the group stays down");
 }
 
 #[test]

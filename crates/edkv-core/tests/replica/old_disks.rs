@@ -144,7 +144,6 @@ fn a_replica_that_an_old_disk_brought_back_elects_nobody_with_the_next_old_disk(
 
 /// Nodes 1 and 2 get new machines in turn. Node 0 stores the second admission, and hears no more.
 #[test]
-#[should_panic(expected = "known issue: the synced put is gone")]
 fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit() {
     let (mut group, mut old) = (Group::new(), Group::new());
     let mut swap = |group: &mut Group, node: usize| std::mem::swap(&mut group.shards[node], &mut old.shards[node]);
@@ -167,7 +166,7 @@ fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit
     (1..3).for_each(|node| swap(&mut group, node));
     group.cut_off.clear();
     (0..5).for_each(|_| group.wait());
-    assert!(group.shards.iter_mut().all(|it| it.count(group.now) != Ok(0)), "known issue: the synced put is gone");
+    assert!(group.shards.iter_mut().all(|it| it.count(group.now) != Ok(0)), "the synced put is gone");
 }
 
 impl Group {

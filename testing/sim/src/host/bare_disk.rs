@@ -1,6 +1,6 @@
 //! The bare host's disk and freshness marker: the guarantees of `edkv-log`, without its files.
 
-use ed_raft::{Boot, Entry, Stored, Write};
+use ed_raft::{Boot, Entry, Status, Stored, Write};
 use fastrand::Rng;
 
 use super::Disk;
@@ -104,6 +104,14 @@ impl Disk for BareDisk {
             hard.term = stored.entries.last().map_or(stored.committed_meta.last().term, |entry| entry.term);
             hard.vote = None;
         }
+    }
+
+    fn starts_verified(&self) -> bool {
+        self.contents.as_ref().zip(self.marker).is_some_and(|(Contents { stored, boot, .. }, _)| {
+            stored.hard.is_some_and(|hard| {
+                hard.disk_incarnation == boot.disk_incarnation && matches!(hard.disk_state.status, Status::Verified(_))
+            })
+        })
     }
 
     fn lose_power(&mut self, _: &mut Rng) {

@@ -125,6 +125,10 @@ pub(crate) trait Disk: Default {
     fn damage(&mut self, must_show: bool, rng: &mut Rng);
     /// Loses the freshness marker, and all unflushed writes.
     fn lose_power(&mut self, rng: &mut Rng);
+    /// Whether a start on this disk and its freshness marker is known to find every replica verified.
+    fn starts_verified(&self) -> bool {
+        false
+    }
     /// Sets the disk's free space. `None` means unlimited.
     fn set_free_space(&mut self, _bytes: Option<u64>) {}
     /// Takes away the space that the log's reserve holds, as a copy-on-write file system may.

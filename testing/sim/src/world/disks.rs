@@ -35,11 +35,15 @@ impl<H: Host> World<H> {
     }
 
     fn may_lose_data(&self, id: NodeId) -> bool {
-        // A message that a replacement left in flight can get it admitted after the old machine has returned.
-        let is_replaced = |other| self.scenario.has(Fault::Replace) && self.is_replaced(other, true);
-        let is_lost = |other: NodeId| self.machines[other].loss.is_some() || is_replaced(other);
-        let others = self.scenario.machines().filter(|&other| other != id && is_lost(other));
+        let others = self.scenario.machines().filter(|&other| other != id && self.machines[other].loss.is_some());
         2 * (others.count() as u32 + 1) < self.scenario.fewest_voters && !self.had_disaster
+    }
+
+    /// Whether half of `voters` have lost data, or are machines whose replacement some log admits. A replacement's last
+    /// message can get it admitted after the old machine is back, so no limit on the faults can rule this out.
+    pub(super) fn are_half_lost(&self, voters: &[NodeId]) -> bool {
+        let is_lost = |&&id: &&NodeId| self.machines[id].loss.is_some() || self.is_replaced(id, true);
+        2 * voters.iter().filter(is_lost).count() >= voters.len()
     }
 
     pub(super) fn corrupt_disk(&mut self, fault: Fault, id: NodeId) {
@@ -102,32 +106,48 @@ impl<H: Host> World<H> {
     }
 
     /// Replaces a machine, or brings the replaced machine back. Only one replaced machine is kept, and only while the
-    /// membership is unchanged. Two returning machines may rightly stop the group.
+    /// membership is unchanged.
     pub(super) fn replace(&mut self, victim: NodeId) {
-        let id = self.replaced.as_ref().map_or(victim, |&(id, _)| id);
+        let id = self.replaced.keys().next().copied().unwrap_or(victim);
         if !self.may_lose_data(id) || self.has_returned_machine() {
             return;
         }
+        let returning = self.replaced.remove(&id);
+        let may_return = returning.is_none() && !self.scenario.moves;
+        let leaving = self.swap_machine(id, returning);
+        self.replaced.extend(may_return.then_some((id, leaving)));
+    }
+
+    pub(super) fn set_aside(&mut self, id: NodeId) {
+        if self.may_lose_data(id) {
+            let leaving = self.swap_machine(id, None);
+            self.replaced.extend(leaving.starts_verified().then_some((id, leaving)));
+        }
+    }
+
+    pub(super) fn return_all(&mut self) {
+        for (id, disk) in std::mem::take(&mut self.replaced) {
+            self.swap_machine(id, Some(disk));
+        }
+        self.heal_partitions();
+    }
+
+    /// Puts the `returning` machine, or else a new one, in the place of `id`. Returns the disk of the one that leaves.
+    fn swap_machine(&mut self, id: NodeId, returning: Option<H::Disk>) -> H::Disk {
         self.crash(id);
         self.reset_clock(id);
         self.forget_moves(id);
-        let returning = self.replaced.take().map(|(_, disk)| disk);
-        let (count, loss) = match returning {
-            Some(_) => (Count::Returns, DataLoss::Returned),
-            None => (Count::EmptyDisks, DataLoss::Evident),
+        let (count, loss, words) = match returning {
+            Some(_) => (Count::Returns, DataLoss::Returned, "the old machine again"),
+            None => (Count::EmptyDisks, DataLoss::Evident, "a new machine"),
         };
-        trace!(
-            self,
-            "  n{id} is {}",
-            if loss == DataLoss::Returned { "the old machine again" } else { "a new machine" }
-        );
+        trace!(self, "  n{id} is {words}");
         self.io.stats.count(count);
         let machine = &mut self.machines[id];
         machine.loss = Some(loss);
         // The event that ends a full disk would apply only to the new machine.
         machine.disk.set_free_space(None);
-        let leaving = std::mem::replace(&mut machine.disk, returning.unwrap_or_default());
-        self.replaced = (loss == DataLoss::Evident && !self.scenario.moves).then_some((id, leaving));
+        std::mem::replace(&mut machine.disk, returning.unwrap_or_default())
     }
 
     /// Schedules a disaster if a leader has not noticed its successor. That is the worst moment, because every replica
@@ -166,7 +186,11 @@ impl<H: Host> World<H> {
             let fault = self.io.rng.pick(&[Fault::EmptyDisk, Fault::DamagedDisk]);
             self.lose_data(fault, id, true);
         }
-        // Heal all partitions, so that any partitioned replica now meets the damaged ones.
+        self.heal_partitions();
+    }
+
+    /// Lets any partitioned replica meet the ones that have just lost data.
+    fn heal_partitions(&mut self) {
         self.links.iter_mut().for_each(|link| (link.partitioned_until, link.stalled_until) = (Time::ZERO, Time::ZERO));
     }
 }

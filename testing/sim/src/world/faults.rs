@@ -62,6 +62,10 @@ pub(crate) enum Fault {
     ChangeLease,
     /// Partitions a leader and all but stops its clock, so that it keeps its lease while another is elected.
     Depose,
+    /// A new machine replaces the victim, and the old one is kept.
+    SetAside,
+    /// Every machine that was set aside returns, however many there are, and all partitions heal.
+    ReturnAll,
 }
 
 impl Fault {
@@ -123,6 +127,8 @@ impl<H: Host> World<H> {
             }
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => self.corrupt_disk(fault, id),
             Fault::Replace => self.replace(id),
+            Fault::SetAside => self.set_aside(id),
+            Fault::ReturnAll => self.return_all(),
             Fault::Relocate if self.io.rng.percent(80) => self.relocate(id),
             Fault::Relocate => self.scenario.machines().for_each(|id| self.relocate(id)),
             Fault::ChangeLease => self.change_lease(id),
@@ -270,7 +276,7 @@ impl<H: Host> World<H> {
         };
         // A paused leader would act on this later, when the number of voters may have changed.
         if !self.has_returned_machine() && !self.is_paused(leader) {
-            self.replaced = None;
+            self.replaced.clear();
             self.feed(leader, Input::Change(shard, change));
         }
     }

@@ -38,17 +38,19 @@ impl<H: Host> World<H> {
             self.run_for(self.scenario.config.lease * LONGEST_FAULT * LONG);
         }
         self.wait_for_stops();
+        let mut is_stopped = self.had_disaster;
         for shard in 0..self.scenario.shards {
             self.require_progress(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));
             if self.has_stopped(shard) {
                 self.io.stats.count(Count::Stops);
+                is_stopped = true;
             }
         }
         let shard = self.any_shard();
-        if let Some(trial) = self.scenario.trial {
+        if let Some(trial) = self.scenario.trial.filter(|_| !is_stopped) {
             self.run_for(self.scenario.config.lease * LONGEST_FAULT);
             self.run_trial(trial);
-        } else if !self.had_disaster && self.io.rng.percent(25) {
+        } else if !is_stopped && self.io.rng.percent(25) {
             self.run_for(self.scenario.config.lease * LONGEST_FAULT);
             self.lose_a_minority(shard);
             self.require_progress(shard, "go on without a minority", |world| world.serves(shard));
@@ -103,10 +105,14 @@ impl<H: Host> World<H> {
         }
     }
 
-    /// Whether the shard has stopped and reports lost data. That outcome is allowed only after a disaster.
+    /// Whether the shard has stopped and reports lost data. That outcome is allowed only after a disaster, or if a
+    /// replaced machine has returned and half of the voters really are lost.
     fn has_stopped(&self, shard: usize) -> bool {
-        let mut replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
-        self.had_disaster && replicas.any(|replica| replica.suspects_data_loss())
+        let replicas = self.scenario.machines().filter_map(|id| self.replica(id, shard));
+        replicas.filter(|replica| replica.suspects_data_loss()).any(|replica| {
+            let voters = Vec::from_iter(replica.membership().voters().map(|voter| voter.id));
+            self.had_disaster || (self.io.stats.get(Count::Returns) > 0 && self.are_half_lost(&voters))
+        })
     }
 
     pub(super) fn has_recovered(&mut self, shard: usize) -> bool {

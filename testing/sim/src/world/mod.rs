@@ -24,6 +24,7 @@ mod trials;
 mod uplink;
 mod watch;
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -72,8 +73,8 @@ pub(crate) struct World<H: Host> {
     placements: Vec<Placements>,
     /// A process that will pause for this long just before it next sends a packet.
     pause_before_sending: Option<(NodeId, Duration)>,
-    /// The disk and the freshness marker of a machine that was replaced, and may return.
-    replaced: Option<(NodeId, H::Disk)>,
+    /// The disk and the freshness marker of each machine that was replaced, and may return.
+    replaced: BTreeMap<NodeId, H::Disk>,
     /// The clients' load during a trial.
     load: Option<Load>,
     had_disaster: bool,
@@ -134,7 +135,7 @@ impl<H: Host> World<H> {
                 .map(|_| Placements::initial(scenario.initial_voters(), scenario.machines))
                 .collect(),
             pause_before_sending: None,
-            replaced: None,
+            replaced: BTreeMap::new(),
             load: None,
             had_disaster: false,
             targeted_faults: 0,
