@@ -17,16 +17,21 @@ The leader knows each node's zone. It promotes a learner only while there is no 
 A leader that is itself that voter hands over, and does not wait for a home that cannot vote yet. While another move is unfinished, the old replica stays as a learner:
 removed, it would hear from no leader, and its node would be unready and unable to redirect clients.
 
-## What remains
+## The shared vote
 
-Each swap still passes through four voters, two of them in one zone. That is no quorum, but the loss of that zone just then stops a shard of three until the zone returns.
-Removing first is worse, since two voters survive the loss of neither. Only Raft's joint consensus avoids both, and it was not tried.
-`a_shard_serves_after_losing_a_zone_just_as_a_move_there_swaps_its_voters` is expected to fail.
+Each swap still passed through four voters, two of them in one zone. That is no quorum, but the loss of that zone just then stopped a shard of three until the zone returned.
+Removing first is worse, since two voters survive the loss of neither. Only Raft's joint consensus avoids both.
+
+For one swap, joint consensus is simple: the old and the new voter [share a vote](../docs/internals/protocol.md#replication-and-members), which counts only if both agree. With three replicas, that adds just one
+quorum to the three of four: the two voters that stay. A move uses it when the new replica is in the zone of a voter. A move to a fourth zone needs nothing, since any zone's loss leaves three voters of four.
+
+A replica's status does not say who shares a vote. So for the moment that such a shard takes to elect a leader without the zone, `edkv status` says that it is waiting.
 
 ## The tests
 
 `each_move_swaps_its_voter_without_waiting_for_another_move` and `three_moves_at_once_take_turns_wherever_the_home_is`, which fail without the fix.
+For the shared vote: `a_shard_serves_after_losing_a_zone_just_as_a_move_there_swaps_its_voters`, three scripts in `members`, and the simulator's target `swaps`, with the seeded bug `share-a-vote-with-either`.
 
 ## The cost
 
-Overlapping moves take one more membership entry each, and perhaps one more handover. No format changed. Nothing was measured.
+Overlapping moves take one more membership entry each, and perhaps one more handover. A member's `voter` flag has a third value, so an earlier build cannot read a log that holds a shared vote. Nothing was measured.

@@ -122,6 +122,7 @@ fn simulate(from: u64) -> Result<()> {
         ("raft", 100_000),
         ("wild-clocks", 5_000),
         ("returns", 10_000),
+        ("swaps", 10_000),
         ("node", 20_000),
         ("recovery", 20_000),
         ("sorted-sets", 10_000),

@@ -20,10 +20,22 @@ pub struct Membership {
 pub struct Member {
     /// The member's id.
     pub id: NodeId,
-    /// False for a learner, which receives the committed log but counts in no quorum.
-    pub voter: bool,
+    /// How the member counts in quorums.
+    pub vote: Vote,
     /// The member's only incarnation that can count as verified.
     pub admission: Option<Admission>,
+}
+
+/// How a member counts in quorums. The first two are stored as `false` and `true` are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Vote {
+    /// A learner, which receives the committed log but counts in no quorum.
+    None,
+    /// An ordinary voter.
+    Whole,
+    /// One of two voters that have one vote between them, which counts only if both agree. That is Raft's joint
+    /// consensus for the swap of one voter: a majority with the first, and also a majority with the second.
+    Shared,
 }
 
 /// Records that a leader accepted an incarnation of a member.
@@ -68,6 +80,11 @@ impl Status {
 }
 
 impl Member {
+    /// Whether this member counts in quorums.
+    pub fn is_voter(&self) -> bool {
+        self.vote != Vote::None
+    }
+
     /// Whether a message with `disk_state` comes from this member's admitted and verified incarnation.
     pub fn is_verified_by(&self, disk_state: DiskState) -> bool {
         self.admission.is_some_and(|admission| {
@@ -93,7 +110,7 @@ impl Member {
 impl Membership {
     /// The membership of a new group: all voters, none admitted yet.
     pub fn of_voters(voters: impl IntoIterator<Item = NodeId>) -> Self {
-        let voter = |id| Member { id, voter: true, admission: None };
+        let voter = |id| Member { id, vote: Vote::Whole, admission: None };
         voters.into_iter().fold(Self::default(), |membership, id| membership.with(voter(id)))
     }
 
@@ -109,12 +126,12 @@ impl Membership {
 
     /// The members that count in quorums.
     pub fn voters(&self) -> impl Iterator<Item = &Member> + Clone {
-        self.members.iter().filter(|member| member.voter)
+        self.members.iter().filter(|member| member.is_voter())
     }
 
     /// Whether `id` is a voter.
     pub fn is_voter(&self, id: NodeId) -> bool {
-        self.member(id).is_some_and(|member| member.voter)
+        self.member(id).is_some_and(Member::is_voter)
     }
 
     /// The quorum rule, used by elections, commits, leases and barriers. Returns the highest value reached by **a
@@ -122,16 +139,37 @@ impl Membership {
     ///
     /// `reported` gives a voter's disk state and value, or `None` if the voter has not responded.
     pub(crate) fn quorum_value<T: Copy + Ord>(&self, reported: impl Fn(NodeId) -> Option<(DiskState, T)>) -> Option<T> {
-        let majority = self.voters().count() / 2 + 1;
-        let verified = self.voters().filter_map(|member| {
+        let by_majority = self.majority_value(|member| {
             reported(member.id).filter(|&(disk_state, _)| member.is_verified_by(disk_state)).map(|(_, value)| value)
         });
-        let reached_by_majority = |value: &T| verified.clone().filter(|other| other >= value).count() >= majority;
-        let by_majority = verified.clone().filter(reached_by_majority).max();
         // A voter that has not responded gives `None`, which is less than any value.
         let counted = |id| reported(id).filter(|(disk_state, _)| disk_state.status != Status::Abstaining);
         let by_all = self.voters().map(|member| counted(member.id).map(|(_, value)| value)).min().flatten();
         by_majority.max(by_all)
+    }
+
+    /// Whether the voters that `agree` have a majority of the votes.
+    pub(crate) fn is_majority(&self, agrees: impl Fn(&Member) -> bool) -> bool {
+        self.majority_value(|member| agrees(member).then_some(())).is_some()
+    }
+
+    /// The highest value that a majority of the votes has reached.
+    fn majority_value<T: Copy + Ord>(&self, value_of: impl Fn(&Member) -> Option<T>) -> Option<T> {
+        let whole = self.members.iter().filter(|member| member.vote == Vote::Whole);
+        let shared = self.sharers().map(&value_of).min();
+        let majority = (whole.clone().count() + usize::from(shared.is_some())) / 2 + 1;
+        let values = whole.filter_map(&value_of).chain(shared.flatten());
+        values.clone().filter(|value| values.clone().filter(|other| other >= value).count() >= majority).max()
+    }
+
+    /// The two voters that share a vote, if any do.
+    pub fn sharers(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.vote == Vote::Shared)
+    }
+
+    /// This membership with a whole vote for each voter.
+    pub(crate) fn unshared(&self) -> Self {
+        self.sharers().fold(self.clone(), |membership, &it| membership.with(Member { vote: Vote::Whole, ..it }))
     }
 
     /// Whether half or more of the voters are `reported` to have lost data. No voter may then be left that holds a

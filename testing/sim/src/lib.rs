@@ -50,6 +50,8 @@ pub enum Target {
     WildClocks,
     /// Like `raft`, with machines that are replaced in turn, and then return together.
     Returns,
+    /// Like `raft`, with many changes of members, in which a learner may share the vote of a voter.
+    Swaps,
     /// The node's shards, store, log and freshness marker, on in-memory disks.
     Node,
     /// Like `node`, with an operator who backs up, restores and recovers a shard.
@@ -87,6 +89,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::Raft => World::<Bare>::new(seed, trace, identity).run(),
         Target::WildClocks => World::<Bare>::new(seed, trace, Scenario::with_wild_clocks).run(),
         Target::Returns => World::<Bare>::new(seed, trace, Scenario::with_returns).run(),
+        Target::Swaps => World::<Bare>::new(seed, trace, Scenario::with_swaps).run(),
         Target::Node => World::<Node>::new(seed, trace, identity).run(),
         Target::Recovery => World::<Node>::new(seed, trace, Scenario::for_recovery).run_recovery(),
         Target::SortedSets if seed.is_multiple_of(2) => {

@@ -35,6 +35,8 @@ pub(crate) struct Scenario {
     /// Whether the hosts change the membership themselves, to follow a placement. Otherwise the world proposes each
     /// change.
     pub(crate) moves: bool,
+    /// Whether the changes that the world proposes let learners share votes.
+    pub(crate) shares_votes: bool,
     /// Whether an operator forces new histories on the shard.
     pub(crate) recovery: bool,
     pub(crate) shards: usize,
@@ -123,6 +125,7 @@ impl Scenario {
                 initial_voters
             },
             moves: is_node && changes_members && rng.bool(),
+            shares_votes: false,
             recovery: false,
             hardware: None,
             trial: None,
@@ -246,6 +249,11 @@ impl Scenario {
         faults.extend(self.wild_clocks.then_some((Depose, 2)));
         let (machines, length) = (self.initial_voters, self.config.lease * 60);
         Self { faults, machines, fewest_voters: machines, length, trial: None, ..self }
+    }
+
+    pub(crate) fn with_swaps(mut self) -> Self {
+        self.faults.extend([(Fault::ChangeMembers, 9), (Fault::Split, 3)]);
+        Self { shares_votes: true, machines: self.initial_voters + 2, trial: None, ..self }
     }
 
     pub(crate) fn with_sorted_sets(self) -> Self {

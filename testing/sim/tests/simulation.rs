@@ -8,9 +8,10 @@ use std::process::Command;
 
 use edkv_sim::{Count, Stats, Target, Until, run, sweep};
 
-const TARGETS: [(Target, u64); 8] = [
+const TARGETS: [(Target, u64); 9] = [
     (Target::Raft, 5_000),
     (Target::Returns, 1_000),
+    (Target::Swaps, 1_000),
     (Target::Node, 1_000),
     (Target::Recovery, 1_000),
     (Target::SortedSets, 1_000),
@@ -57,6 +58,7 @@ fn must_reach(target: Target, count: Count) -> bool {
         Target::Raft => !is_of_cluster && !is_of_recovery && !is_of_node,
         Target::WildClocks => matches!(count, WildSeeds | Partitions | Syncs | SyncsLost),
         Target::Returns => matches!(count, Returns | Stops | Syncs),
+        Target::Swaps => matches!(count, Elections | Admissions | Syncs),
         Target::Node => !is_of_cluster && !is_of_recovery,
         Target::Recovery => is_of_recovery || matches!(count, Puts | PutsLost | Syncs | Crashes | Disasters),
         Target::SortedSets => matches!(count, LateExpiries | Moves) || must_reach(Target::Recovery, count),

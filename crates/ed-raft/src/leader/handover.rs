@@ -15,7 +15,7 @@
 
 use super::Leader;
 use crate::raft_core::RaftCore;
-use crate::{AppendEntries, Body, ChangeError, Message, NodeId, Phase, Release, Time};
+use crate::{AppendEntries, Body, ChangeError, Member, Message, NodeId, Phase, Release, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Handover {
@@ -93,16 +93,16 @@ impl Leader {
     }
 
     pub(crate) fn is_quorum_leaving(&self, core: &RaftCore, now: Time) -> bool {
-        let (mut staying, mut retiring) = (0, 0);
-        for voter in core.log.membership().voters() {
+        // `None` for a voter that is silent.
+        let is_retiring = |voter: &Member| {
             let (is_retiring, heard) = self.followers.get(&voter.id).map_or((core.retiring, now), |progress| {
                 (progress.phase == Phase::Retiring, progress.answered.map_or(self.elected_at, |round_id| round_id.sent))
             });
-            if now - heard < core.config.lease {
-                *(if is_retiring { &mut retiring } else { &mut staying }) += 1;
-            }
-        }
-        retiring > 0 && 2 * staying <= core.log.membership().voters().count()
+            (now - heard < core.config.lease).then_some(is_retiring)
+        };
+        let membership = core.log.membership();
+        membership.voters().any(|voter| is_retiring(voter) == Some(true))
+            && !membership.is_majority(|voter| is_retiring(voter) == Some(false))
     }
 
     /// For each retiring follower: a `ShutdownAck` if the group can spare it, or `Draining` if it must stay.

@@ -1,26 +1,61 @@
 //! Membership changes: admitting incarnations, and adding and removing members.
 //!
 //! This is Raft's single-server change. Each change commits before the next begins, so the majorities of any two
-//! memberships in use at the same time overlap.
+//! memberships in use at the same time overlap. A voter can also be swapped for another by way of a
+//! [shared vote](Vote::Shared), so that the other voters are a majority throughout.
 
 use super::Leader;
 use super::progress::Progress;
 use crate::raft_core::RaftCore;
-use crate::{Admission, Incarnation, Member, Membership, NodeId, Payload, Phase, Refusal, Time};
+use crate::{Admission, Incarnation, Member, Membership, NodeId, Payload, Phase, Refusal, Time, Vote};
 
 /// A membership change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Change {
     /// Adds a learner.
     Add(NodeId),
-    /// Makes a learner a voter.
+    /// Makes a learner a voter, or gives two voters that share a vote one each.
     Promote(NodeId),
+    /// Lets a learner, the first, share the vote of a voter. The next change of voters must be of one of the two. If it
+    /// takes that one's vote away, the other has the whole vote.
+    Share(NodeId, NodeId),
     /// Makes a learner a voter even if it is down or behind, provided that a majority of the voters is up and current.
     PromoteUnfit(NodeId),
     /// Makes a voter a learner.
     Demote(NodeId),
     /// Removes a voter or a learner.
     Remove(NodeId),
+}
+
+impl Change {
+    /// The next membership, if this change applies. Each of its majorities meets each majority of `membership`.
+    fn applied_to(self, membership: &Membership) -> Option<Membership> {
+        let (Self::Add(id)
+        | Self::Promote(id)
+        | Self::Share(id, _)
+        | Self::PromoteUnfit(id)
+        | Self::Demote(id)
+        | Self::Remove(id)) = self;
+        let Some(&member) = membership.member(id) else {
+            return (self == Self::Add(id)).then(|| membership.with(Member { id, vote: Vote::None, admission: None }));
+        };
+        let with = |vote| membership.with(Member { vote, ..member });
+        Some(match (self, member.vote) {
+            (Self::Remove(_), Vote::None) => membership.without(id),
+            (Self::Remove(_), Vote::Shared) => membership.without(id).unshared(),
+            (Self::Demote(_), Vote::Shared) => with(Vote::None).unshared(),
+            (Self::Promote(_), Vote::Shared) => membership.unshared(),
+            _ if membership.sharers().next().is_some() => return None,
+            (Self::Share(_, voter), Vote::None) => {
+                let &voter = membership.member(voter).filter(|it| it.is_voter())?;
+                with(Vote::Shared).with(Member { vote: Vote::Shared, ..voter })
+            }
+            (Self::Promote(_) | Self::PromoteUnfit(_), Vote::None) => with(Vote::Whole),
+            (Self::Demote(_), Vote::Whole) => with(Vote::None),
+            (Self::Remove(_), Vote::Whole) => membership.without(id),
+            _ => return None,
+        })
+    }
 }
 
 /// Why a membership change or a handover did not begin.
@@ -32,7 +67,7 @@ pub enum ChangeError {
     /// The last membership change has not committed, or a handover has begun.
     #[error("an earlier change has not committed yet")]
     Busy,
-    /// The named member is already present, is absent, or is the leader.
+    /// The named member is already present, is absent, or is the leader, or two others share a vote.
     #[error("the change does not apply to that member")]
     Inapplicable,
     /// The group would have to wait for a member that is behind, silent or unverified.
@@ -57,25 +92,13 @@ impl Leader {
         if membership != core.log.committed_meta().membership() {
             return Err(ChangeError::Busy);
         }
-        let (Change::Add(id)
-        | Change::Promote(id)
-        | Change::PromoteUnfit(id)
-        | Change::Demote(id)
-        | Change::Remove(id)) = change;
-        let next = match (change, membership.member(id)) {
-            (Change::Add(_), None) => membership.with(Member { id, voter: false, admission: None }),
-            (Change::Promote(_), Some(member)) if !member.voter && !self.is_fit(core, now, member) => {
-                return Err(ChangeError::NotReady);
-            }
-            (Change::Promote(_) | Change::PromoteUnfit(_), Some(&member)) if !member.voter => {
-                membership.with(Member { voter: true, ..member })
-            }
-            (Change::Demote(_), Some(&member)) if member.voter && id != core.id => {
-                membership.with(Member { voter: false, ..member })
-            }
-            (Change::Remove(_), Some(_)) if id != core.id => membership.without(id),
-            _ => return Err(ChangeError::Inapplicable),
-        };
+        let next =
+            change.applied_to(membership).filter(|next| next.is_voter(core.id)).ok_or(ChangeError::Inapplicable)?;
+        if let Change::Promote(id) | Change::Share(id, _) = change
+            && membership.member(id).is_some_and(|member| !member.is_voter() && !self.is_fit(core, now, member))
+        {
+            return Err(ChangeError::NotReady);
+        }
         if !self.has_fit_majority(core, now, &next) {
             return Err(ChangeError::NotReady);
         }
@@ -109,7 +132,7 @@ impl Leader {
     }
 
     pub(super) fn has_fit_majority(&self, core: &RaftCore, now: Time, membership: &Membership) -> bool {
-        2 * membership.voters().filter(|member| self.is_fit(core, now, member)).count() > membership.voters().count()
+        membership.is_majority(|member| self.is_fit(core, now, member))
     }
 
     fn adopt(&mut self, core: &mut RaftCore, membership: Membership) {

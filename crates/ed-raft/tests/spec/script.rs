@@ -107,6 +107,9 @@ impl Group {
             ["retire", host] => _ = self.host(id(host)).call(|replica, _| replica.retire()),
             ["add", member, "at", host] => self.ask(host, change(Change::Add(id(member)))),
             ["promote", member, "at", host] => self.ask(host, change(Change::Promote(id(member)))),
+            ["share", "the", "vote", "of", voter, "with", member, "at", host] => {
+                self.ask(host, change(Change::Share(id(member), id(voter))))
+            }
             ["remove", member, "at", host] => self.ask(host, change(Change::Remove(id(member)))),
             ["tell", host, "nothing"] => _ = self.host(id(host)).call(|it, _| it.set_committed_elsewhere(None)),
             ["tell", host, "the", "commit", "of", other] => {

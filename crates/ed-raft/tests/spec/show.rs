@@ -1,6 +1,6 @@
 //! Formatting for a script's output.
 
-use ed_raft::{Body, Data, Ending, Entry, Fate, NodeId, Payload, Refusal, Replica, RoleName, Status, Time};
+use ed_raft::{Body, Data, Ending, Entry, Fate, NodeId, Payload, Refusal, Replica, RoleName, Status, Time, Vote};
 
 use crate::host::{Host, Packet, Process};
 
@@ -88,7 +88,11 @@ pub(crate) fn epochs(Process { replica, .. }: &Process) -> String {
 /// The membership in force.
 pub(crate) fn membership(Process { replica, .. }: &Process) -> String {
     let members = replica.membership().members().iter().map(|member| {
-        let part = if member.voter { "" } else { " (learner)" };
+        let part = match member.vote {
+            Vote::None => " (learner)",
+            Vote::Whole => "",
+            Vote::Shared => " (sharing)",
+        };
         format!("{}{part}", name(member.id))
     });
     let pending = if replica.membership() == replica.committed_meta().membership() { "" } else { ", uncommitted" };

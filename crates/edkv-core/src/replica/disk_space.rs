@@ -82,7 +82,7 @@ impl Shard {
     /// Whether any voter recently reported such a shortage. Learners are ignored: a full learner delays only its own
     /// move.
     fn any_voter(&self, now: Now, has: impl Fn(Shortage) -> bool) -> bool {
-        let is_voter = |id| self.replica.membership().member(id).is_some_and(|member| member.voter);
+        let is_voter = |id| self.replica.membership().member(id).is_some_and(|member| member.is_voter());
         let is_recent = |age| age < self.replica.config().lease * REPORT_LEASES;
         self.shortages(now).any(|(id, shortage, age)| has(shortage) && is_recent(age) && is_voter(id))
     }

@@ -6,7 +6,7 @@
 //!
 //! Moves of one shard may overlap, but their swaps of voters do not. A learner is promoted only while the shard has no
 //! extra voter, and the extra voter goes only if every zone that is needed keeps one. So the voters are in as many zones
-//! as the target has members, and at most one zone has two of them, which is never a quorum.
+//! as the target has members, and at most one zone has two of them. Those two share one vote.
 //!
 //! A target may be out of date, so a target alone never deletes a replica. Deletion needs a [`GcAck`], in which the
 //! leader confirms that a membership without the replica has *committed*, and that every voter has flushed that
@@ -204,15 +204,19 @@ impl Shard {
         let mut steps = Vec::from_iter(
             spare.into_iter().map(|id| if may_stay(id) { Change::Demote(id) } else { Change::Remove(id) }),
         );
+        // The target may have changed, so that another voter must go than the two that share a vote.
+        if self.spare_voters().any(|id| membership.sharers().all(|sharer| sharer.id != id)) {
+            steps.extend(membership.sharers().map(|sharer| Change::Promote(sharer.id)));
+        }
 
         let may_promote = membership.voters().count() <= target.members.len();
         steps.extend(target.members.iter().filter_map(|&id| match membership.member(id) {
             None => Some(Change::Add(id)),
-            Some(member) => (!member.voter && may_promote).then_some(Change::Promote(id)),
+            Some(member) => (!member.is_voter() && may_promote).then(|| self.promotion_of(id)),
         }));
         if !self.is_under_replicated() {
             let keeps_up = |id| self.replica.followers().any(|it| it.id == id && it.unsent_bytes.is_some());
-            let learners = membership.members().iter().filter(|member| !member.voter).map(|member| member.id);
+            let learners = membership.members().iter().filter(|member| !member.is_voter()).map(|member| member.id);
             let is_kept = |id| target.members.contains(&id) || (may_stay(id) && keeps_up(id));
             steps.extend(learners.filter(|&id| !is_kept(id)).map(Change::Remove));
         } else if may_promote {
@@ -221,6 +225,15 @@ impl Shard {
             steps.extend(target.members.iter().map(|&id| Change::PromoteUnfit(id)));
         }
         steps
+    }
+
+    /// A `learner` that takes the place of a voter in its own zone shares that voter's vote, so that the other zones stay
+    /// a quorum.
+    fn promotion_of(&self, learner: NodeId) -> Change {
+        let voters = || self.replica.membership().voters().map(|voter| voter.id);
+        let is_in_zone = |&voter: &NodeId| self.count_zones([voter, learner].into_iter()) == 1;
+        let replaced = voters().find(is_in_zone).filter(|_| voters().count() == self.members_wanted());
+        replaced.map_or(Change::Promote(learner), |voter| Change::Share(learner, voter))
     }
 
     /// Whether this is a new history, and the nodes that have not joined could be a quorum of the old history if their

@@ -91,9 +91,8 @@ fn a_recovery_from_a_node_that_the_shard_is_leaving_serves_only_with_three_zones
     assert_eq!(group.watch_zones(), [1, 2, 3]);
 }
 
-/// A change of one member at a time must pass through four voters, two of them in the zone of the move.
+/// The swap passes through four voters, two of them in the zone of the move.
 #[test]
-#[should_panic(expected = "known issue: the shard waits for the lost zone")]
 fn a_shard_serves_after_losing_a_zone_just_as_a_move_there_swaps_its_voters() {
     let mut group = Group::new().in_three_zones();
     group.begin_moves(&[0, 4, 2], &[1]);
@@ -103,5 +102,5 @@ fn a_shard_serves_after_losing_a_zone_just_as_a_move_there_swaps_its_voters() {
     }
     group.cut_off.extend([1, 4]);
     (0..5).for_each(|_| group.wait());
-    assert!(!group.serving().is_empty(), "known issue: the shard waits for the lost zone");
+    assert!(!group.serving().is_empty(), "the shard waits for the lost zone");
 }

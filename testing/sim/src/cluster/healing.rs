@@ -137,7 +137,7 @@ fn out_of_place(node: &Node, placement: &Placement, group: u32) -> Option<String
     let (placed, home) = (placement.group(group), NodeId(placement.home_node(group).number));
     let membership = node.with_shard(group, |shard| {
         let members = shard.replica().committed_meta().membership().members().iter();
-        (BTreeSet::from_iter(members.map(|member| (member.id.0, member.voter))), shard.serving(node.now()).is_ok())
+        (BTreeSet::from_iter(members.map(|member| (member.id.0, member.is_voter()))), shard.serving(node.now()).is_ok())
     });
     let voters = placed.replicas.iter().map(|&number| (number, true)).collect();
     let expected = placed.is_held_by(node.id().0).then_some((voters, node.id() == home));

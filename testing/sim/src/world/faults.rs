@@ -268,8 +268,12 @@ impl<H: Host> World<H> {
         let id = self.any_machine();
         let Some(membership) = self.replica(leader, shard).map(|replica| replica.membership()) else { return };
         let has_spare_voter = membership.voters().count() as u32 > self.scenario.fewest_voters;
-        let change = match membership.member(id).map(|member| member.voter) {
+        let voters = Vec::from_iter(membership.voters().map(|voter| voter.id));
+        let may_share = self.scenario.shares_votes && voters.len() % 2 == 1;
+        let change = match membership.member(id).map(|member| member.is_voter()) {
             None => Change::Add(id),
+            Some(false) if may_share && self.io.rng.percent(80) => Change::Share(id, self.io.rng.pick(&voters)),
+            Some(true) if self.scenario.shares_votes && self.io.rng.percent(10) => Change::Promote(id),
             Some(false) if self.io.rng.percent(85) => Change::Promote(id),
             Some(true) if !has_spare_voter => return,
             Some(_) => Change::Remove(id),

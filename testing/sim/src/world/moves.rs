@@ -111,7 +111,7 @@ impl<H: Host> World<H> {
         let Some(replica) = self.replica(id, shard) else { return };
         let (disk_state, had_data) = (replica.disk_state(), replica.committed_meta().history().is_some());
         let member = self.shards[shard].invariants.durable().membership().member(id);
-        let is_needed = member.is_some_and(|member| member.voter && member.is_verified_by(disk_state));
+        let is_needed = member.is_some_and(|member| member.is_voter() && member.is_verified_by(disk_state));
         self.violations.require(!is_needed, Rule::Deletion, || format!("n{id} deletes shard {shard}, and is a voter"));
         if had_data {
             trace!(self, "n{id} deletes shard {shard}");

@@ -2,7 +2,9 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use ed_raft::{Body, DiskState, Membership, Message, Outcome, Payload, Position, Receipt, Release, Replica, Status};
+use ed_raft::{
+    Body, DiskState, Membership, Message, Outcome, Payload, Position, Receipt, Release, Replica, Status, Vote,
+};
 
 use crate::model::{Reply, Request};
 
@@ -36,7 +38,12 @@ impl Display for Traced<'_, DiskState> {
 impl Display for Traced<'_, Membership> {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         self.0.members().iter().try_for_each(|member| {
-            write!(f, " n{}{}", member.id, if member.voter { "" } else { "(learner)" })?;
+            let part = match member.vote {
+                Vote::None => "(learner)",
+                Vote::Whole => "",
+                Vote::Shared => "(sharing)",
+            };
+            write!(f, " n{}{part}", member.id)?;
             member.admission.map_or(Ok(()), |it| write!(f, "#{:04x}@{}", it.incarnation.0 as u16, it.index))
         })
     }
