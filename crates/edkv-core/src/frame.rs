@@ -31,6 +31,8 @@ pub enum Frame {
     Padding(Vec<u8>),
     /// The sender's cluster version. A recovered meta group may have gone on from a placement of before the finalizing.
     ClusterVersion(Version),
+    /// Asks the listener to answer what it reads from now on, and gives an idle connection something to answer.
+    Ping,
 }
 
 impl Frame {

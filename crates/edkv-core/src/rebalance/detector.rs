@@ -125,6 +125,11 @@ impl Detector {
         groups.for_each(|heartbeat| hear(&mut state.groups, heartbeat));
     }
 
+    /// When the counter of `node` last rose, unless the node is silent.
+    pub fn heard_at(&self, placement: &Placement, now: Time, node: NodeId) -> Option<Time> {
+        self.0.lock().nodes.get(&node.0).filter(|record| record.is_live(now, timeout(&placement.settings)))?.rose_at
+    }
+
     /// Returns the health of every node. Silence counts only while this is called regularly, because a paused node
     /// receives no heartbeats. The count restarts after an outage, whose nodes return one by one, and after an admin
     /// operation on the node.

@@ -1,12 +1,10 @@
 //! Gossip, which lets any node redirect a client to any shard's leader.
 //!
-//! Each node forwards what it learns to four neighbours. On a new connection, it sends everything that the neighbour
-//! may lack.
+//! Each node forwards what it learns along a few [routes](super::routes). On a new connection, it sends everything that
+//! the listener may lack.
 
-use std::collections::BTreeSet;
-
-use ed_raft::{NodeId, Time};
-use edkv_cluster::{Placement, Update};
+use ed_raft::Time;
+use edkv_cluster::Update;
 use serde::{Deserialize, Serialize};
 
 use super::detector::{self, Heartbeats};
@@ -25,16 +23,6 @@ pub struct GossipCursor {
     placement_version: u64,
     leaders_version: u64,
     heartbeats_sent_at: Option<Time>,
-}
-
-/// The nodes that `me` gossips to. The node at position `i` sends to positions `3i + 1` to `3i + 3`, so an update
-/// crosses 1,000 nodes in seven hops and reaches each node from three distant positions. It also sends to `i + 1`,
-/// which keeps small clusters connected.
-pub fn neighbours(placement: &Placement, me: NodeId) -> BTreeSet<NodeId> {
-    let nodes = &placement.nodes;
-    let i = nodes.partition_point(|node| node.number < me.0);
-    let numbers = [i + 1, 3 * i + 1, 3 * i + 2, 3 * i + 3].map(|place| nodes[place % nodes.len()].number);
-    numbers.into_iter().map(NodeId).filter(|&id| id != me).collect()
 }
 
 impl GossipCursor {
@@ -78,14 +66,14 @@ impl GossipUpdate {
 mod tests {
     use std::time::Duration;
 
-    use edkv_cluster::ClusterFile;
+    use ed_raft::NodeId;
+    use edkv_cluster::{ClusterFile, Placement};
 
     use super::*;
-    use crate::rebalance::Availability;
+    use crate::rebalance::{Availability, neighbours};
 
     /// Zone a is down. Every other node leads a shard, and gossips as seldom as it may.
     #[test]
-    #[should_panic(expected = "known issue: gossip is too slow without a zone")]
     fn a_large_cluster_that_has_lost_a_zone_calls_no_serving_shard_failed() {
         const NODES: u32 = 240;
         let node = |n: u32| {
@@ -109,6 +97,6 @@ mod tests {
         let is_wrong = |&&node: &&u32| {
             live.iter().any(|&shard| views[node as usize].has_failed(shard, now, NODES as usize, Duration::ZERO))
         };
-        assert_eq!(live.iter().filter(is_wrong).count(), 0, "known issue: gossip is too slow without a zone");
+        assert_eq!(live.iter().filter(is_wrong).count(), 0, "gossip is too slow without a zone");
     }
 }

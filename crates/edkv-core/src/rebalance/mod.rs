@@ -16,6 +16,7 @@ mod leaders;
 mod meta_group;
 mod repair_status;
 mod replicas;
+mod routes;
 
 use std::sync::Arc;
 
@@ -25,12 +26,13 @@ use edkv_cluster::Placement;
 pub use self::availability::Ages;
 pub use self::availability::Availability;
 pub use self::detector::Detector;
-pub use self::gossip::{GossipCursor, GossipUpdate, neighbours};
+pub use self::gossip::{GossipCursor, GossipUpdate};
 pub use self::leaders::{LeaderInfo, Leaders};
 pub use self::meta_group::{Outcome, Planning, check_size, submit_admin_op, unconfirmed_version};
 pub use self::repair_status::repair_status;
 pub(crate) use self::replicas::feed_setting;
 pub use self::replicas::{concerns, groups_to_start, reconcile_replicas, start_replica};
+pub use self::routes::{Route, neighbours, routes};
 use crate::replica::{Now, Shard};
 
 /// The node, as this module sees it. Other threads may change the node between any two calls.

@@ -6,6 +6,7 @@ use edkv_core::rebalance::repair_status;
 use edkv_core::replica::Shard;
 use edkv_wire::Versions;
 use edkv_wire::status::{CertificateStatus, NodeStatus, ReplicaStatus};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -34,6 +35,7 @@ impl StatusReporter {
         let is_ready = |group| self.host.replicas.with_shard(group, |shard| shard.is_ready(clock::now()));
         !self.host.replicas.is_stopping.load(Ordering::Relaxed)
             && self.disk_problem().is_none()
+            && self.link_problem().is_none()
             && self
                 .host
                 .cluster
@@ -47,6 +49,17 @@ impl StatusReporter {
     fn disk_problem(&self) -> Option<&'static str> {
         (self.log.backlog() > Some(self.host.cluster.settings().timing.lease * LEASES_FOR_A_FLUSH))
             .then_some("this node's disk has all but stopped; stop no other node until it is mended")
+    }
+
+    /// Reports the peers that run, and that this node cannot reach. Two followers need each other only for an election,
+    /// so their replicas' statuses would not.
+    fn link_problem(&self) -> Option<String> {
+        let (placement, broken) = (self.host.cluster.placement(), self.host.cluster.broken_links.lock());
+        let peers: BTreeSet<_> = broken.values().flatten().filter_map(|peer| placement.id_of(peer.0)).collect();
+        (!peers.is_empty()).then(|| {
+            let peers = Vec::from_iter(peers).join(", ");
+            format!("the connections to {peers} get no answer; check the network, and stop no node until it is mended")
+        })
     }
 
     pub(crate) fn status(&self) -> NodeStatus {
@@ -66,6 +79,7 @@ impl StatusReporter {
                 .problems(self.host.cluster.placement().version)
                 .into_iter()
                 .chain(self.certificate_problems())
+                .chain(self.link_problem())
                 .collect(),
             certificates: self.certificates().collect(),
             repairs: repair_status(&self.host),

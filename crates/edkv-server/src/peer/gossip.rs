@@ -1,8 +1,8 @@
 //! Sends each of this node's neighbours the [changes](edkv_core::rebalance::GossipUpdate) to the leaders and the
 //! placement. With no changes, a neighbour only hears [which shards serve](Availability), twice a second.
 //!
-//! All of a node's neighbours may be down. So while the next node in the placement's order is unreachable, the first
-//! reachable node after that one gets the updates as a *substitute*. The live nodes then always form a ring.
+//! Any of a node's neighbours may be down or frozen. While one cannot be dialled, or [is silent](super::liveness), the
+//! first node on its [route](routes) that answers gets the updates as a *substitute*.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -13,13 +13,13 @@ use std::time::Duration;
 use ed_raft::NodeId;
 use edkv_cluster::Placement;
 use edkv_core::Frame;
-use edkv_core::rebalance::{Availability, GossipCursor, neighbours};
-use edkv_secure::Stream;
-use tokio::io::AsyncReadExt;
+use edkv_core::rebalance::{Availability, GossipCursor, neighbours, routes};
+use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::handshake::dial;
+use super::handshake::{dial, dial_once};
+use super::liveness::{self, Connected, SILENT_AFTER};
 use super::preamble::send;
 use crate::clock;
 use crate::state::LocalHost;
@@ -31,7 +31,9 @@ const DEBOUNCE: Duration = Duration::from_millis(50);
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a node may take to answer before the next node is tried as a substitute.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long one substitute is used before the search restarts, because an earlier node may be back.
+/// The pause after each node that fails to be a substitute.
+const SEARCH_PAUSE: Duration = Duration::from_millis(100);
+/// How long one substitute is used before the nodes ahead of it on the route are tried again.
 const SUBSTITUTE_FOR: Duration = Duration::from_secs(10);
 
 /// Keeps one task running for each neighbour, as the placement changes.
@@ -53,45 +55,88 @@ pub(crate) async fn gossip(host: LocalHost) {
 /// Gossips to `neighbour`, reconnecting as needed. Returns its id once it is no longer a neighbour.
 async fn gossip_to(host: LocalHost, neighbour: NodeId) -> NodeId {
     let sending = async {
+        let mut replacement = None;
         loop {
-            if let Err(error) = connect_and_send(host, neighbour).await {
-                tracing::debug!("lost the connection to neighbour {neighbour}: {error}");
-            }
+            let outcome = connect_and_send(host, neighbour, replacement).await;
+            replacement =
+                outcome.map_err(|error| tracing::debug!("lost the connection to neighbour {neighbour}: {error}")).ok();
         }
     };
     let no_longer_neighbour = async {
         let has_left = |placement: &Arc<Placement>| !neighbours(placement, host.cluster.id()).contains(&neighbour);
         drop(host.cluster.placements().wait_for(has_left).await);
-        tokio::time::sleep(GRACE_PERIOD).await;
+        sleep(GRACE_PERIOD).await;
     };
     tokio::select! { () = sending => neighbour, () = no_longer_neighbour => neighbour }
 }
 
-async fn connect_and_send(host: LocalHost, neighbour: NodeId) -> io::Result<()> {
-    let connected = tokio::select! {
-        connected = dial(host.cluster, neighbour, 0, || ()) => connected,
-        never = gossip_to_substitute(host, neighbour) => match never {},
+/// Gossips on `connected`, or else on a new connection, until that fails or has stalled and been replaced.
+async fn connect_and_send(host: LocalHost, neighbour: NodeId, connected: Option<Connected>) -> io::Result<Connected> {
+    let substitute = || gossip_to_substitutes(host, neighbour);
+    let (mut stream, their_version) = match connected {
+        Some(connected) => connected,
+        None => tokio::select! {
+            connected = dial(host.cluster, neighbour, 0, || ()) => connected,
+            never = async { sleep(DIAL_TIMEOUT).await; substitute().await } => match never {},
+        },
     };
-    send_updates(host, connected).await
-}
-
-/// Gossips to a substitute, if `absent` is the next node in the placement's order. Runs until cancelled.
-async fn gossip_to_substitute(host: LocalHost, absent: NodeId) -> Infallible {
-    loop {
-        tokio::time::sleep(DIAL_TIMEOUT).await;
-        let mut ring: Vec<NodeId> = host.cluster.placement().nodes.iter().map(|other| NodeId(other.number)).collect();
-        ring.retain(|&other| other != host.cluster.id());
-        ring.sort_by_key(|&other| other < host.cluster.id());
-        for &substitute in ring.strip_prefix(&[absent]).unwrap_or_default() {
-            if let Ok(connected) = timeout(DIAL_TIMEOUT, dial(host.cluster, substitute, 0, || ())).await {
-                drop(timeout(SUBSTITUTE_FOR, send_updates(host, connected)).await);
-                break;
-            }
-        }
+    liveness::ping(&mut stream).await?;
+    let (answers, writer) = tokio::io::split(stream);
+    tokio::select! {
+        Err(error) = send_updates(host, writer, their_version) => Err(error),
+        outcome = liveness::watch((host.cluster, neighbour, 0), answers, || (), substitute) => outcome,
     }
 }
 
-async fn send_updates(host: LocalHost, (mut stream, their_version): (Stream, u64)) -> io::Result<()> {
+/// Gossips to the first node that answers on the route of `absent`. Runs until cancelled.
+async fn gossip_to_substitutes(host: LocalHost, absent: NodeId) -> Infallible {
+    let (mut substitute, mut connected) = find_substitute(host, absent, None).await;
+    loop {
+        let earlier = async {
+            sleep(SUBSTITUTE_FOR).await;
+            find_substitute(host, absent, Some(substitute)).await
+        };
+        let found = tokio::select! {
+            found = earlier => Some(found),
+            _ = send_until_silent(host, connected) => None,
+        };
+        (substitute, connected) = match found {
+            Some(found) => found,
+            None => find_substitute(host, absent, None).await,
+        };
+    }
+}
+
+/// Tries the substitutes for `absent` that come before the `current` one, again and again, until one answers.
+async fn find_substitute(host: LocalHost, absent: NodeId, current: Option<NodeId>) -> (NodeId, Connected) {
+    loop {
+        let route = routes(&host.cluster.placement(), host.cluster.id()).into_iter().find(|it| it.neighbour == absent);
+        for node in route.into_iter().flat_map(|it| it.substitutes).take_while(|&node| Some(node) != current) {
+            let trying = async {
+                let (mut stream, their_version) = dial_once(host.cluster, node, 0).await?;
+                liveness::ping(&mut stream).await?;
+                stream.read_u8().await.map(|_| (stream, their_version))
+            };
+            if let Ok(Ok(connected)) = timeout(DIAL_TIMEOUT, trying).await {
+                return (node, connected);
+            }
+            sleep(SEARCH_PAUSE).await;
+        }
+        sleep(if current.is_some() { SUBSTITUTE_FOR } else { DIAL_TIMEOUT }).await;
+    }
+}
+
+async fn send_until_silent(host: LocalHost, (stream, their_version): Connected) {
+    let (mut answers, writer) = tokio::io::split(stream);
+    let answered = async { while let Ok(Ok(_)) = timeout(SILENT_AFTER, answers.read_u8()).await {} };
+    tokio::select! { _ = send_updates(host, writer, their_version) => {}, () = answered => {} }
+}
+
+async fn send_updates(
+    host: LocalHost,
+    mut stream: impl AsyncWrite + Unpin,
+    their_version: u64,
+) -> io::Result<Infallible> {
     let (mut table, mut placements) = (host.cluster.leader_changes.subscribe(), host.cluster.placements());
     let mut gossip_cursor = GossipCursor::new(their_version);
     loop {
@@ -105,12 +150,11 @@ async fn send_updates(host: LocalHost, (mut stream, their_version): (Stream, u64
             Frame::ClusterVersion(placement.cluster_version).encode(&mut packet);
         }
         send(&mut stream, &packet).await?;
-        tokio::time::sleep(DEBOUNCE).await;
+        sleep(DEBOUNCE).await;
         tokio::select! {
             changed = table.changed() => changed.map_err(io::Error::other)?,
             changed = placements.changed() => changed.map_err(io::Error::other)?,
-            () = tokio::time::sleep(Availability::GOSSIP_EVERY - DEBOUNCE) => {}
-            ended = stream.read_u8() => return ended.map(drop),
+            () = sleep(Availability::GOSSIP_EVERY - DEBOUNCE) => {}
         }
     }
 }

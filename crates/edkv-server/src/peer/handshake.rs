@@ -75,7 +75,7 @@ pub(super) async fn dial(cluster: &Cluster, to: NodeId, worker: usize, mut faile
 }
 
 /// Dials `to` at its address in the placement, and in parallel at its address in the cluster file if that differs.
-async fn dial_once(cluster: &Cluster, to: NodeId, worker: usize) -> io::Result<(Stream, u64)> {
+pub(super) async fn dial_once(cluster: &Cluster, to: NodeId, worker: usize) -> io::Result<(Stream, u64)> {
     let placement = cluster.placement();
     let peer = placement.node(to.0).ok_or(io::ErrorKind::NotFound)?;
     let by_placement = dial_address(cluster, &peer.peer, &peer.id, worker);

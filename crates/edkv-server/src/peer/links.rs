@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,10 +12,11 @@ use ed_raft::{Config, NodeId, Time};
 use edkv_core::Frame;
 use edkv_core::replica::PeerMessage;
 use edkv_secure::Stream;
-use tokio::io::AsyncReadExt;
+use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
 use super::handshake::dial;
+use super::liveness::{self, Connected, SILENT_AFTER};
 use super::preamble::send;
 use crate::clock;
 use crate::observe::metrics::Metrics;
@@ -26,8 +28,11 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// A send buffer is shrunk to this after use.
 const KEPT_BYTES: usize = 512 << 10;
-/// How often the links are compared with the placement.
+/// How often the links are compared with the placement, and the idle ones are pinged.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// A link is reported as broken once this many reviews in a row have found it silent and its peer alive. That leaves
+/// time to dial a peer that has just returned.
+const REVIEWS_TO_BREAK: u32 = 3;
 
 pub(crate) struct Links {
     cluster: &'static Cluster,
@@ -48,6 +53,10 @@ struct Link {
     closed: Notify,
     /// Health probes until this time share the padding that was last sent.
     padded_until: Cell<Time>,
+    /// When the peer last answered, or else when the link was made.
+    answered_at: Cell<Time>,
+    /// How many reviews in a row have found the link silent and its peer alive.
+    failed_reviews: Cell<u32>,
 }
 
 impl Links {
@@ -90,13 +99,28 @@ impl Links {
                 self.to(NodeId(peer));
             }
             self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
+            self.links.values().for_each(|link| link.ping_if_idle());
+            self.report_broken(now);
         }
         self.next_review
     }
 
+    /// Reports the links that are silent although gossip says that their peers run. A peer that is down shows by itself.
+    fn report_broken(&self, now: Time) {
+        let placement = self.cluster.placement();
+        let mut broken = Vec::new();
+        for (&peer, link) in &self.links {
+            let heard_at = self.cluster.detector.heard_at(&placement, now, peer);
+            let has_failed = heard_at.is_some_and(|heard_at| heard_at > link.answered_at.get() + SILENT_AFTER);
+            link.failed_reviews.update(|count| if has_failed { count.saturating_add(1) } else { 0 });
+            broken.extend((link.failed_reviews.get() >= REVIEWS_TO_BREAK).then_some(peer));
+        }
+        self.cluster.broken_links.lock().insert(self.worker, broken);
+    }
+
     fn to(&mut self, peer: NodeId) -> &Link {
         let link = self.links.entry(peer).or_insert_with(|| {
-            let link = Rc::new(Link::default());
+            let link = Rc::new(Link { answered_at: Cell::new(clock::now().time), ..Link::default() });
             tokio::task::spawn_local(link.clone().run(self.cluster, self.metrics, peer, self.worker));
             link
         });
@@ -108,14 +132,44 @@ impl Links {
 impl Link {
     async fn run(self: Rc<Self>, cluster: &Cluster, metrics: &Metrics, peer: NodeId, worker: usize) {
         let sending = async {
+            let mut replacement = None;
             loop {
-                let (stream, _) = dial(cluster, peer, worker, || self.drop_queued()).await;
-                let Err(error) = self.write_queued(metrics, stream).await;
+                let (stream, _) = match replacement {
+                    Some(connected) => connected,
+                    None => dial(cluster, peer, worker, || self.drop_queued()).await,
+                };
+                let outcome = self.serve((cluster, peer, worker), metrics, stream).await;
                 self.drop_queued();
-                tracing::debug!("lost a connection to node {peer}: {error}");
+                replacement =
+                    outcome.map_err(|error| tracing::debug!("lost a connection to node {peer}: {error}")).ok();
             }
         };
         tokio::select! { () = sending => {}, () = self.closed.notified() => {} }
+    }
+
+    /// Sends on `stream` until it fails, or has stalled and been replaced.
+    async fn serve(
+        &self,
+        ends: (&Cluster, NodeId, usize),
+        metrics: &Metrics,
+        mut stream: Stream,
+    ) -> io::Result<Connected> {
+        liveness::ping(&mut stream).await?;
+        let (answers, writer) = tokio::io::split(stream);
+        let answered = || self.answered_at.set(clock::now().time);
+        tokio::select! {
+            biased;
+            Err(error) = self.write_queued(metrics, writer) => Err(error),
+            outcome = liveness::watch(ends, answers, answered, std::future::pending) => outcome,
+        }
+    }
+
+    fn ping_if_idle(&self) {
+        let mut queued = self.queued.borrow_mut();
+        if queued.is_empty() {
+            Frame::Ping.encode(&mut queued);
+            self.wakeup.notify_one();
+        }
     }
 
     /// Also forgets the padding, because a health probe must not arrive without it.
@@ -124,7 +178,7 @@ impl Link {
         self.padded_until.take();
     }
 
-    async fn write_queued(&self, metrics: &Metrics, mut stream: Stream) -> io::Result<std::convert::Infallible> {
+    async fn write_queued(&self, metrics: &Metrics, mut stream: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
         let mut packet = Vec::new();
         loop {
             std::mem::swap(&mut packet, &mut self.queued.borrow_mut());
@@ -135,12 +189,7 @@ impl Link {
                 packet.clear();
                 packet.shrink_to(KEPT_BYTES);
             }
-            tokio::select! {
-                biased;
-                () = self.wakeup.notified() => {}
-                // The peer sends nothing on this connection, so the read ends only when the connection does.
-                ended = stream.read_u8() => return Err(ended.err().unwrap_or(io::ErrorKind::InvalidData.into())),
-            }
+            self.wakeup.notified().await;
         }
     }
 }

@@ -12,6 +12,7 @@ use edkv_secure::Stream;
 use parking_lot::Mutex;
 
 use super::addresses::take_announcement;
+use super::liveness::Answers;
 use crate::clock;
 
 use crate::net::buffer::ReadBuffer;
@@ -40,6 +41,7 @@ pub(crate) async fn receive_from(
     let mut placements = host.cluster.placements();
     placements.mark_changed();
     let received = counters.0.lock().entry(caller).or_default().clone();
+    let mut answers = Answers::default();
     while let read @ 1.. = input.fill(&mut stream).await? {
         if worker.is_some() {
             received.fetch_add(read as u64, Relaxed);
@@ -66,12 +68,14 @@ pub(crate) async fn receive_from(
                     });
                 }
                 Frame::Padding(_) => {}
+                Frame::Ping => answers.note_ping(),
                 Frame::ClusterVersion(version) => host.cluster.raise_version(version),
                 Frame::Gossip(gossip_update) => gossip_update.apply(&host),
                 Frame::Served(ages) => host.cluster.availability.merge(now.time, ages),
                 Frame::Addresses(entry) => take_announcement(host, caller, entry),
             }
         }
+        answers.send_if_due(&mut stream, now.time).await;
         // After a full buffer the next read would not block, so yield to other peers and to the worker's rounds.
         if input.is_full() {
             tokio::task::yield_now().await;

@@ -7,7 +7,7 @@ use edkv_core::rebalance::{Availability, Detector, Leaders};
 use edkv_secure::PeerTls;
 use edkv_wire::Versions;
 use parking_lot::Mutex;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use tokio::sync::{Notify, watch};
@@ -33,11 +33,13 @@ pub(crate) struct Cluster {
     pub(crate) leaders: Leaders,
     /// Signalled when `leaders` changes.
     pub(crate) leader_changes: watch::Sender<()>,
-    pub(super) detector: Detector,
+    pub(crate) detector: Detector,
     pub(crate) availability: Availability,
     pub(crate) foreign_callers: ForeignCallers,
     /// The peers that refused or closed the latest dial, as a dead process does. Most partitions are silent instead.
     pub(crate) closed_peers: Mutex<BTreeSet<NodeId>>,
+    /// For each thread that has links, the peers that are known to run and yet do not answer it.
+    pub(crate) broken_links: Mutex<BTreeMap<usize, Vec<NodeId>>>,
     /// Notified when the node learns that it has been removed from the cluster.
     pub(crate) removed: Notify,
     /// Set, to an explanation, when the node meets something that only a newer build can read. The node then exits.
@@ -69,6 +71,7 @@ impl Cluster {
             availability: Availability::new(shards),
             foreign_callers: ForeignCallers::default(),
             closed_peers: Mutex::default(),
+            broken_links: Mutex::default(),
             removed: Notify::new(),
             unreadable: watch::Sender::new(None),
             memory,

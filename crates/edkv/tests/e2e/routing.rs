@@ -152,9 +152,9 @@ fn cluster_info_counts_the_slots_that_serve_even_on_a_node_that_holds_none_of_th
     all_say("ok", 0)
 }
 
-/// Of these nine nodes, `c2` gossips only to `a0` and `c1`, which share no shard. A pause closes no connection.
+/// `a0` and `c1` share no shard, and were once the only neighbours of `c2`. A pause closes no connection.
 #[test]
-#[should_panic(expected = "known issue: two paused nodes mute a third")]
+#[ignore = "cargo xtask slow"]
 fn cluster_info_is_ok_while_both_neighbours_of_a_leader_are_paused() {
     let leader_zones = vec!["c".to_owned()];
     let options = Options { shards: 9, nodes_per_zone: 3, leader_zones, threads: Threads::Each(1), ..small() };
@@ -172,7 +172,7 @@ fn cluster_info_is_ok_while_both_neighbours_of_a_leader_are_paused() {
     pause("c1");
     wait_until("one pause to do no harm", is_ok).unwrap();
     pause("a0");
-    assert!(!holds_within(30, || Ok(!is_ok()?)), "known issue: two paused nodes mute a third");
+    assert!(!holds_within(30, || Ok(!is_ok()?)), "two paused nodes mute a third");
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! Connections between nodes. As with TCP, a connection delivers in order until it breaks, and then loses the frames in
 //! flight.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use ed_raft::{NodeId, Time};
 use edkv_cluster::Placement;
 use edkv_core::Frame;
 use edkv_core::bootstrap::{Admission, admit, later_placement};
-use edkv_core::rebalance::{GossipCursor, Host, neighbours};
+use edkv_core::rebalance::{GossipCursor, Host, Route, routes};
 
 use super::process::Node;
 use super::{Cluster, MachineId, TICK};
@@ -76,12 +76,14 @@ impl Cluster {
 
     pub(super) fn gossip(&mut self, from: MachineId, placement: &Placement) {
         let Some(me) = self.node(from).map(Host::id) else { return };
-        // Like a real node, skip unreachable successors in the ring.
-        let (before, after): (Vec<_>, Vec<_>) = placement.nodes.iter().partition(|node| node.number <= me.0);
+        // Like a real node, add the first reachable substitute for each neighbour that is not reachable.
         let reachable: Vec<_> = self.reachable_from(from).map(|(id, _)| &self.machines[id].name).collect();
-        let next = after.into_iter().chain(before).find(|node| reachable.contains(&&node.id));
-        let mut listeners = neighbours(placement, me);
-        listeners.extend(next.map(|node| NodeId(node.number)));
+        let answers = |to: &NodeId| placement.node(to.0).is_some_and(|node| reachable.contains(&&node.id));
+        let mut listeners = BTreeSet::new();
+        for Route { neighbour, substitutes } in routes(placement, me) {
+            listeners.insert(neighbour);
+            listeners.extend(substitutes.into_iter().find(answers).filter(|_| !answers(&neighbour)));
+        }
         for to in listeners {
             self.send(from, to, |gossip_cursor, sender| Frame::Gossip(gossip_cursor.next(sender)));
         }

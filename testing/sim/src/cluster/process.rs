@@ -87,7 +87,7 @@ impl Process {
                 _ = node.with_shard(shard, |it| it.receive(node.now(), from, peer_message))
             }
             Frame::Gossip(gossip_update) => gossip_update.apply(node),
-            Frame::Served(_) | Frame::Padding(_) | Frame::Addresses(_) | Frame::ClusterVersion(_) => {
+            Frame::Served(_) | Frame::Padding(_) | Frame::Addresses(_) | Frame::ClusterVersion(_) | Frame::Ping => {
                 unreachable!("the simulator sends none")
             }
         }

@@ -1,0 +1,100 @@
+//! Whether a connection works, which only its far end can say. A proxy's kernel acknowledges bytes that will never
+//! arrive, and so does the kernel of a frozen node.
+//!
+//! The dialler begins with a [`Frame::Ping`], and never stays quiet for over a second. From that ping on, the listener
+//! *answers* with one byte whenever it has read something, a few times a second at most. Part of a frame is enough, so
+//! a slow or full link is answered like any other.
+//!
+//! Silence alone closes nothing, since the peer may be paused or short of processor, and closing would lose what is on
+//! the way. The dialler opens a second connection to the same thread, and gives up the first only if the second is
+//! answered and the first still is not.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use ed_raft::{NodeId, Time};
+use edkv_core::Frame;
+use edkv_secure::Stream;
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::time::{sleep, timeout};
+
+use super::handshake::dial;
+use super::preamble::send;
+use crate::state::Cluster;
+
+/// The shortest time between two answers.
+const ANSWER_EVERY: Duration = Duration::from_millis(250);
+/// A connection that has had no answer for this long is silent.
+pub(super) const SILENT_AFTER: Duration = Duration::from_secs(2);
+/// How much later than a new connection a silent one may be answered, and still be kept.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
+
+/// A connection after its handshake, and the version of the peer's placement.
+pub(super) type Connected = (Stream, u64);
+
+/// The listener's side.
+#[derive(Default)]
+pub(super) struct Answers {
+    /// `None` until the first ping. A caller that sends none, such as a watchdog, reads nothing.
+    due: Option<Time>,
+}
+
+impl Answers {
+    pub(super) fn note_ping(&mut self) {
+        self.due.get_or_insert(Time::ZERO);
+    }
+
+    /// Call this after each read. A failure is left to the next read, as a caller's last frames may still be unread.
+    pub(super) async fn send_if_due(&mut self, stream: &mut Stream, now: Time) {
+        if self.due.is_some_and(|due| now >= due) {
+            self.due = Some(now + ANSWER_EVERY);
+            drop(send(stream, [0]).await);
+        }
+    }
+}
+
+/// Asks the listener of a new connection to answer from now on.
+pub(super) async fn ping(stream: &mut Stream) -> io::Result<()> {
+    let mut packet = Vec::new();
+    Frame::Ping.encode(&mut packet);
+    send(stream, packet).await
+}
+
+/// The dialler's side: reads the `answers` on a connection from `worker` to `peer`, and calls `answered` after each.
+/// Runs `meanwhile` during each silence. Fails if the connection ends, and returns its replacement if it has stalled.
+pub(super) async fn watch<Meanwhile: Future<Output = Infallible>>(
+    (cluster, peer, worker): (&Cluster, NodeId, usize),
+    mut answers: impl AsyncRead + Unpin,
+    answered: impl Fn(),
+    meanwhile: impl Fn() -> Meanwhile,
+) -> io::Result<Connected> {
+    loop {
+        let after_silence = async {
+            sleep(SILENT_AFTER).await;
+            tokio::select! {
+                connected = dial_until_answered(cluster, peer, worker) => connected,
+                never = meanwhile() => match never {},
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = answers.read_u8() => answer.map(|_| answered())?,
+            connected = after_silence => {
+                tracing::warn!("a connection to node {peer} has stalled, and a new one takes its place");
+                return Ok(connected);
+            }
+        }
+    }
+}
+
+async fn dial_until_answered(cluster: &Cluster, peer: NodeId, worker: usize) -> Connected {
+    loop {
+        let (mut stream, version) = dial(cluster, peer, worker, || ()).await;
+        let answer = timeout(SILENT_AFTER, async { ping(&mut stream).await.and(stream.read_u8().await) }).await;
+        sleep(GRACE_PERIOD).await;
+        if matches!(answer, Ok(Ok(_))) {
+            return (stream, version);
+        }
+    }
+}

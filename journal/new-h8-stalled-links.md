@@ -1,0 +1,34 @@
+# A stalled link was never dialled again
+
+2027-01-05
+
+## How it showed
+
+Behind a TCP proxy whose connections had stalled, a shard stayed down, though a new connection would have worked at once. If only the idle link between two
+followers had stalled, nothing showed until the next handover failed. And `edkv status` said "healthy" while two followers were cut off from each other, so a
+rolling restart stopped their shards.
+
+## The cause
+
+Nothing came back on a connection, so a node knew only what its kernel told it, and a proxy's kernel acknowledges everything. Readiness looked only at the link
+to the leader.
+
+## The fix
+
+The listener answers with a byte whenever it has read anything, and an idle link is pinged once a second ([`liveness.rs`](../crates/edkv-server/src/peer/liveness.rs)).
+
+Silence does not close a connection. A plain time limit would also cut off a peer that is paused or short of processor, and lose the snapshot chunks on their way. After 2 s of
+silence the dialler opens a second connection to the same thread. It gives up the first only if the second is answered, and the first is still silent a second later.
+
+A node whose link stays silent while gossip says that the peer runs is not ready, and names the peer. A peer that is simply down does not make the others unready.
+
+## The tests
+
+In `e2e/links.rs`: `nodes_dial_again_when_their_connections_stall_behind_a_proxy` and `the_status_is_not_healthy_while_the_followers_cannot_reach_each_other` failed before.
+`a_connection_is_kept_while_its_peer_is_paused_and_while_one_frame_takes_seconds` guards the other side.
+
+## The cost
+
+- A new frame. Each idle connection carries a ping and an answer every second, and a busy one up to four answers. The effect on speed was not measured.
+- Durable writes resume 2.9 s after all connections stall. A broken link takes up to 10 s to show in the status.
+- In a large cluster, a dead node's last heartbeats can still be on their way, and its peers may then be unready for some seconds.
