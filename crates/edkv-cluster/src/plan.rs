@@ -8,12 +8,13 @@
 //! 2. a replica into a shard's home zone, if the shard has none there;
 //! 3. replicas within a zone, until the nodes' counts of leaders, and of followers, differ by at most one.
 //!
-//! A [dead](NodeState::Dead) node is drained like any other, but only as [repair](crate::repair) allows.
+//! A [dead](NodeState::Dead) node is drained like any other, but only as [repair](crate::repair) allows. No move begins
+//! to a node that is known to have no room for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::repair::Repairs;
-use crate::{Node, NodeState, Placement, RemovedNode, ShardPlacement};
+use crate::{Health, Node, NodeState, Placement, RemovedNode, ShardPlacement};
 
 impl Placement {
     /// The next version, if there is anything to do. `is_move_done` says whether a group has *committed* exactly the
@@ -44,8 +45,17 @@ impl Placement {
 
     /// The placement after all moves finish, if no further admin operation comes.
     pub fn outcome(&self) -> Self {
+        self.outcome_with(None)
+    }
+
+    /// Like [`Self::outcome`], but without the moves for which `health` shows no room.
+    pub fn outcome_within(&self, health: &Health) -> Self {
+        self.outcome_with(Some(&Repairs { health, to_drain: BTreeSet::new() }))
+    }
+
+    fn outcome_with(&self, repairs: Option<&Repairs>) -> Self {
         let hurried = Self { pace: u32::MAX, ..self.clone() };
-        let last = std::iter::successors(Some(hurried), |placement| placement.advance(|_, _| true)).last();
+        let last = std::iter::successors(Some(hurried), |it| it.succeeded_by(it.planned(|_, _| true, repairs))).last();
         Self { pace: self.pace, ..last.expect("there is at least the first") }
     }
 }
@@ -121,7 +131,10 @@ impl<'a> Planner<'a> {
             // A node that the group is leaving still has the data.
             let is_new = |to: &Node| !placed.leaving.contains(&to.number);
             let cost = |to: &&Node| (to.zone != from.zone, is_new(to), self.share(to, Role::of(placed, &to.zone)));
-            let is_allowed = |to: &&Node| from.state != NodeState::Dead || self.may_repair(group, from, to);
+            let is_allowed = |to: &&Node| match from.state {
+                NodeState::Dead => self.may_repair(group, from, to),
+                _ => self.fits(to, group),
+            };
             let Some(to) = active.iter().copied().filter(is_open).filter(is_allowed).min_by_key(cost) else { continue };
             // An unfinished move to the draining node is redirected regardless of the pace. If the node is dead, that
             // move would never finish, and would use up the pace for ever.
@@ -137,11 +150,20 @@ impl<'a> Planner<'a> {
         to.zone == from.zone && self.repairs.is_some_and(is_due) && self.has_room(to, group)
     }
 
-    /// Whether `node` has capacity for `group` besides its current share. True if capacities are unknown.
+    /// Whether repair may give `node` `group` besides its current share. True if capacities are unknown.
     fn has_room(&self, node: &Node, group: u32) -> bool {
+        self.repairs.is_none_or(|repairs| repairs.health.can_hold(node, self.share_with(node, group)))
+    }
+
+    /// Like [`Self::has_room`], for a move that an operator asked for. That may fill the node, and may go to one that
+    /// has not started.
+    fn fits(&self, node: &Node, group: u32) -> bool {
+        self.repairs.is_none_or(|repairs| !repairs.health.would_overfill(node, self.share_with(node, group)))
+    }
+
+    fn share_with(&self, node: &Node, group: u32) -> impl Iterator<Item = u32> {
         let shares = self.shares.range((node.number, Role::Leader)..=(node.number, Role::Follower));
-        let groups = shares.flat_map(|(_, shards)| shards).copied().chain([group]);
-        self.repairs.is_none_or(|repairs| repairs.health.can_hold(node, groups))
+        shares.flat_map(|(_, shards)| shards).copied().chain([group])
     }
 
     /// Begins to move a replica into the shard's home zone, if the shard has none there.
@@ -150,14 +172,14 @@ impl<'a> Planner<'a> {
         if placed.is_moving() || self.draft.replicas(shard).any(|node| node.zone == placed.home_zone) {
             return None;
         }
-        let at_home = active.iter().filter(|node| node.zone == placed.home_zone);
+        let at_home = active.iter().filter(|node| node.zone == placed.home_zone && self.fits(node, shard));
         let to = at_home.min_by_key(|node| self.share(node, Role::Leader))?;
         let from = self.draft.replicas(shard).max_by_key(|node| self.share(node, Role::Follower))?.clone();
         (self.is_free(&from) && self.is_free(to)).then(|| self.begin_move(shard, &from, to))
     }
 
     /// Begins one move from a node above its share to a node below its share, if there is such a pair. In a zone that
-    /// `is_repaired`, the target's capacity is checked too, as repair checks it.
+    /// `is_repaired`, the target must have as much room as repair needs.
     fn even_out(&mut self, nodes: &[&Node], role: Role, is_repaired: bool) -> Option<()> {
         let total: usize = nodes.iter().map(|node| self.share(node, role)).sum();
         let free = || nodes.iter().filter(|node| self.is_free(node)).map(|node| (self.share(node, role), *node));
@@ -166,7 +188,8 @@ impl<'a> Planner<'a> {
         if most <= least + 1 || most <= total / nodes.len() || least >= total.div_ceil(nodes.len()) {
             return None;
         }
-        let shard = *self.shares[&(from.number, role)].iter().find(|&&shard| !self.draft.group(shard).is_moving())?;
+        let may_move = |shard: &&u32| !self.draft.group(**shard).is_moving() && self.fits(to, **shard);
+        let shard = *self.shares[&(from.number, role)].iter().find(may_move)?;
         (!is_repaired || self.has_room(to, shard)).then(|| self.begin_move(shard, from, to))
     }
 

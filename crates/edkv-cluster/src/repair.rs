@@ -78,8 +78,16 @@ impl Health {
     /// compares the node's total capacity with everything placed on the node.
     pub(crate) fn can_hold(&self, node: &Node, groups: impl Iterator<Item = u32>) -> bool {
         let Some(&NodeHealth::Up { capacity, .. }) = self.nodes.get(&node.number) else { return false };
-        let bytes = groups.filter_map(|group| self.sizes.get(&group)).fold(0, |sum, &size| size.saturating_add(sum));
-        bytes < capacity / 100 * MAX_FILL_PERCENT
+        self.size_of(groups) < capacity / 100 * MAX_FILL_PERCENT
+    }
+
+    /// Whether `node` is up, and `groups` are more than its whole capacity.
+    pub(crate) fn would_overfill(&self, node: &Node, groups: impl Iterator<Item = u32>) -> bool {
+        matches!(self.nodes.get(&node.number), Some(&NodeHealth::Up { capacity, .. }) if self.size_of(groups) > capacity)
+    }
+
+    fn size_of(&self, groups: impl Iterator<Item = u32>) -> u64 {
+        groups.filter_map(|group| self.sizes.get(&group)).fold(0, |sum, &size| size.saturating_add(sum))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edkv_cluster::{AdminOp, ClusterFile, Health, NodeHealth, NodeState, Placement, RepairState};
+use edkv_cluster::{AdminOp, ClusterFile, Health, NodeEntry, NodeHealth, NodeState, Placement, RepairState};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const SHARD_BYTES: u64 = 1000;
@@ -97,13 +97,25 @@ fn no_node_is_filled_beyond_four_fifths_even_to_even_out_the_zone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a drain overfills the other node")]
 fn a_drain_gives_no_node_more_than_it_can_hold() {
     let drained = cluster(2).apply(&AdminOp::Drain("a0".into())).unwrap().unwrap();
     let mut health = health(&drained, &[]);
     health.nodes.insert(number(&drained, "a1"), NodeHealth::Up { steady_for: MINUTE, capacity: 6 * SHARD_BYTES });
     let held = shards_on(&settle(&drained, &health), "a1");
-    assert!(held <= 6, "known issue: a drain overfills the other node, with {held} shards");
+    assert!(held <= 6, "a drain overfills the other node, with {held} shards");
+}
+
+#[test]
+fn a_small_node_gets_no_more_than_it_can_hold_when_it_is_added_or_becomes_a_home() {
+    for zone in ["a", "d"] {
+        let (id, client, peer) = ("new".to_owned(), "new:1".to_owned(), "new:2".to_owned());
+        let add = AdminOp::Add(NodeEntry { id, zone: zone.to_owned(), client, peer, http: None });
+        let home = AdminOp::Home { shards: (0..8).collect(), zone: zone.to_owned() };
+        let placement = [add, home].iter().fold(cluster(2), |before, op| before.apply(op).unwrap().unwrap());
+        let mut health = health(&placement, &[]);
+        health.nodes.insert(number(&placement, "new"), NodeHealth::Up { steady_for: MINUTE, capacity: SHARD_BYTES });
+        assert_eq!(shards_on(&settle(&placement, &health), "new"), 1);
+    }
 }
 
 #[test]

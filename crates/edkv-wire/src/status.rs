@@ -197,6 +197,8 @@ pub struct ReplicaStatus {
     pub commit_index: u64,
     /// How many keys the replica holds.
     pub keys: u64,
+    /// The memory that the replica's keys and feed take.
+    pub memory_bytes: u64,
     /// How many entries are speculative.
     pub window_entries: u64,
     /// The size of the speculative entries.

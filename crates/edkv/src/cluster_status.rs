@@ -186,6 +186,7 @@ impl ClusterStatus {
             if node.is_disk_full() {
                 problems.push(format!("On {id}, {}.", DiskStatus::ADVICE));
             }
+            problems.extend(node.memory_problem());
             let remarks = node.replicas().filter_map(|replica| Some((replica.shard, self.remark(replica)?)));
             problems.extend(gather(remarks).map(|remark| format!("On {id}, {remark}")));
             let meta_group = node.status.iter().filter_map(|status| self.remark(status.meta_group.as_ref()?));
@@ -246,6 +247,17 @@ impl Node {
 
     pub(crate) fn is_disk_full(&self) -> bool {
         self.status.as_ref().is_some_and(|status| status.disk.is_full)
+    }
+
+    /// Writes cannot take the keys beyond their share, but a lower limit, a snapshot or fragmentation can leave them there.
+    pub(crate) fn memory_problem(&self) -> Option<String> {
+        let status = self.status.as_ref().filter(|status| status.memory_bytes > status.memory.max_key_bytes)?;
+        let [used, share] = [status.memory_bytes, status.memory.max_key_bytes].map(indicatif::HumanBytes);
+        Some(format!(
+            "On {}, the keys take {used}, and their share of max_memory is {share}, so puts get OOM. Delete keys, raise \
+             max_memory, or add a node.",
+            self.info.id
+        ))
     }
 
     pub(crate) fn is_ready(&self) -> bool {

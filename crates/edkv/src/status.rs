@@ -41,7 +41,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let ready = nodes.iter().filter(|node| node.is_ready()).count();
         let pending = cluster_status.pending_recoveries();
         let is_whole = cluster_status.leader(cluster_status.shards).is_some() && shards.iter().all(|shard| shard.is_whole(&cluster_status));
-        let has_room = !nodes.iter().any(Node::is_disk_full);
+        let has_room = !nodes.iter().any(|node| node.is_disk_full() || node.memory_problem().is_some());
         let is_settled = pending.is_empty() && !cluster_status.has_pending_admin_op();
         let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room && is_settled) {
             (true, true) => (Exit::Done, "healthy"),

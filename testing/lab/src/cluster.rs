@@ -20,7 +20,7 @@ use crate::fixture::Fixture;
 use crate::{Network, Node, Options, Route, Secrets, State, wait_for};
 
 /// About how many gossip connections a node receives, besides its peers' replication connections.
-const GOSSIP_CONNECTIONS: usize = 4;
+const GOSSIP_CONNECTIONS: usize = 5;
 /// About how many connections the clients of one zone keep to one node.
 const CLIENT_CONNECTIONS: usize = 16;
 /// How often to check whether `edkv init` has exited.

@@ -107,7 +107,8 @@ fn plan(host: &impl Host, assessed_version: u64, health: &Health) -> Result<Opti
     }
     match placement.advance_repairing(health, |group, placed| finished_move(group) == Some(placed.revision)) {
         Some(next) => write(host, mark, &next).map(|()| log_repairs(&placement, &next)).map(|()| None),
-        None => Ok(placement.groups().all(|(_, placed)| !placed.is_moving()).then_some(mark)),
+        // Moves end, and room for those that wait appears, with no change to the meta group.
+        None => Ok(placement.advance(|_, _| true).is_none().then_some(mark)),
     }
 }
 

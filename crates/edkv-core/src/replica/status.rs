@@ -38,6 +38,7 @@ impl Shard {
             commit_index: committed_meta.last().index.0,
             keys: self.store.len() as u64,
             window_entries: tail.entries,
+            memory_bytes: self.usage().keys,
             window_bytes: tail.bytes,
             window_age_ms: tail.age.as_millis() as u64,
             window_percent: percent_of(replica.config().window, tail),

@@ -1,5 +1,7 @@
 //! One thread's outgoing connections to its peers. Sending never blocks: messages that a peer cannot take are dropped,
 //! and Raft sends them again.
+//!
+//! The meta group's entries have connections of their own, so that an admin operation never waits behind puts.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -15,7 +17,7 @@ use edkv_secure::Stream;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
-use super::handshake::dial;
+use super::handshake::{CONTROL_THREAD, dial};
 use super::liveness::{self, Connected, SILENT_AFTER};
 use super::preamble::send;
 use crate::clock;
@@ -38,8 +40,14 @@ pub(crate) struct Links {
     cluster: &'static Cluster,
     metrics: &'static Metrics,
     worker: usize,
-    links: BTreeMap<NodeId, Rc<Link>>,
+    links: BTreeMap<(NodeId, Lane), Rc<Link>>,
     next_review: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lane {
+    Common,
+    MetaGroup,
 }
 
 #[derive(Default)]
@@ -67,7 +75,7 @@ impl Links {
     /// Queues a message until the next [`Self::send_queued`].
     pub(crate) fn queue(&mut self, to: NodeId, shard: u32, peer_message: PeerMessage) {
         let probe = peer_message.is_health_probe().then(|| (clock::now().time, self.cluster.settings().timing.lease));
-        let link = self.to(to);
+        let link = self.to(to, self.lane_of(shard));
         let mut queued = link.queued.borrow_mut();
         // Windows bound the entries for a stuck peer, but nothing bounds heartbeats. Snapshot chunks are kept, because
         // they are never resent.
@@ -95,8 +103,11 @@ impl Links {
     pub(crate) fn review(&mut self, now: Time) -> Time {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
-            for peer in self.cluster.placement().peers_of(self.cluster.me.number) {
-                self.to(NodeId(peer));
+            let (placement, me) = (self.cluster.placement(), self.cluster.me.number);
+            for group in placement.groups_on(me) {
+                for peer in placement.group(group).holders().filter(|&peer| peer != me) {
+                    self.to(NodeId(peer), self.lane_of(group));
+                }
             }
             self.links.extract_if(.., |_, link| !link.is_wanted.take()).for_each(|(_, link)| link.closed.notify_one());
             self.links.values().for_each(|link| link.ping_if_idle());
@@ -109,7 +120,7 @@ impl Links {
     fn report_broken(&self, now: Time) {
         let placement = self.cluster.placement();
         let mut broken = Vec::new();
-        for (&peer, link) in &self.links {
+        for (&(peer, _), link) in &self.links {
             let heard_at = self.cluster.detector.heard_at(&placement, now, peer);
             let has_failed = heard_at.is_some_and(|heard_at| heard_at > link.answered_at.get() + SILENT_AFTER);
             link.failed_reviews.update(|count| if has_failed { count.saturating_add(1) } else { 0 });
@@ -118,8 +129,17 @@ impl Links {
         self.cluster.broken_links.lock().insert(self.worker, broken);
     }
 
-    fn to(&mut self, peer: NodeId) -> &Link {
-        let link = self.links.entry(peer).or_insert_with(|| {
+    /// Nothing queues on the control thread's connections, so there the meta group needs none of its own.
+    fn lane_of(&self, group: u32) -> Lane {
+        if group == self.cluster.meta_group_number() && self.worker != CONTROL_THREAD {
+            Lane::MetaGroup
+        } else {
+            Lane::Common
+        }
+    }
+
+    fn to(&mut self, peer: NodeId, lane: Lane) -> &Link {
+        let link = self.links.entry((peer, lane)).or_insert_with(|| {
             let link = Rc::new(Link { answered_at: Cell::new(clock::now().time), ..Link::default() });
             tokio::task::spawn_local(link.clone().run(self.cluster, self.metrics, peer, self.worker));
             link

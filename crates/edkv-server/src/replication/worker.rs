@@ -201,7 +201,7 @@ impl Worker {
         } else if wants_transfer {
             transfer_worker
         } else if number == self.shared.cluster.meta_group_number() {
-            // The last worker is the last to get shards, so an operator's orders seldom queue behind a flood.
+            // The last worker is the last to get shards, so an operator's orders seldom wait for a busy thread.
             workers.count() - 1
         } else {
             workers.assigned_to(number, round.workers_in_use)

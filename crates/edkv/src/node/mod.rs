@@ -5,6 +5,7 @@
 
 pub(crate) mod placement;
 mod progress;
+mod room;
 
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
@@ -135,7 +136,10 @@ impl Watch {
                 cluster.check_addresses(new).await?;
             }
             match &op {
-                Some(op) => cluster.submit(op).await?,
+                Some(op) => {
+                    room::check(&mut cluster, op).await?;
+                    cluster.submit(op).await?;
+                }
                 None => cluster.catch_up().await?,
             }
             progress::follow(&mut cluster, op.as_ref(), !self.no_wait).await

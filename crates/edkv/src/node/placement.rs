@@ -12,6 +12,7 @@ use edkv_wire::resp::Reply;
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cluster_status::ClusterStatus;
 use crate::remote::{Exit, Failure};
 
 /// A node that takes longer than this to answer is skipped.
@@ -56,8 +57,11 @@ impl PlacementClient {
             _ => "Give it again to finish it, or the opposite operation to cancel it.",
         };
         let (op, deadline) = (serde_json::to_string(op).expect("it is plain data"), self.deadline());
+        let mut is_pending = false;
         while Instant::now() < deadline {
-            match self.ask(async |node| node.call(&["ED.PLACE", &op]).await).await {
+            let reply = self.ask(async |node| node.call(&["ED.PLACE", &op]).await).await;
+            is_pending = matches!(reply, Ok(Reply::Simple(_)));
+            match reply {
                 Ok(Reply::Int(version)) => {
                     (self.version, self.has_submitted) = (version.unsigned_abs(), true);
                     return Ok(());
@@ -73,11 +77,12 @@ impl PlacementClient {
             }
             sleep(RETRY_PAUSE).await;
         }
-        Err(Failure::new(
-            Exit::Unknown,
-            "no majority of the meta group's nodes answers, so the operation may or may not take effect",
-            &format!("{next} `edkv status` shows which nodes are missing."),
-        ))
+        let (why, shown) = match is_pending {
+            true => ("the meta group's leader has not made the operation durable in time", "what holds it up"),
+            false => ("no majority of the meta group's nodes answers", "which nodes are missing"),
+        };
+        let why = format!("{why}, so the operation may or may not take effect");
+        Err(Failure::new(Exit::Unknown, &why, &format!("{next} `edkv status` shows {shown}.")))
     }
 
     /// Learns the latest placement version. A single node may not have heard of the last operation yet, and would
@@ -139,6 +144,10 @@ impl PlacementClient {
             }
             _ => Ok(()),
         }
+    }
+
+    pub(crate) async fn status(&self) -> ClusterStatus {
+        ClusterStatus::take(&self.client, self.time_limit).await
     }
 
     /// Whether a node is running at this client address.

@@ -8,11 +8,14 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 use super::placement::PlacementClient;
+use super::room;
 use crate::remote::{Exit, Failure, Report, line};
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
 /// A node that was already waiting to be added starts answering well within this time.
 const STARTING_TIME: Duration = Duration::from_secs(3);
+/// When no move has been under way for this long, the nodes are asked whether the rest lack room.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// The most moves that are named in one line.
 const MAX_NAMED: usize = 3;
 
@@ -34,21 +37,32 @@ struct Progress {
 /// Reports on the moves: when all are done if `wait` is set, and otherwise immediately.
 pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, wait: bool) -> Result<Report, Failure> {
     let style = ProgressStyle::with_template("{bar:24} {elapsed} {wide_msg}").expect("the template is well formed");
-    let (bar, mut most) = (ProgressBar::new(0).with_style(style), 0);
+    let (bar, mut most, mut moved_at) = (ProgressBar::new(0).with_style(style), 0, Duration::ZERO);
     let mut newcomer = match op {
         Some(AdminOp::Add(new) | AdminOp::Replace { new, .. }) => Some(new),
         _ => None,
     };
     loop {
         let (placement, shards) = cluster.fetch().await?;
-        let progress = Progress::of(&placement, &shards, op);
+        let mut progress = Progress::of(&placement, &placement.outcome(), &shards, op);
+        if progress.moves_left == 0 || !progress.under_way.is_empty() {
+            moved_at = bar.elapsed();
+        } else if bar.elapsed() > moved_at + STALLED_AFTER {
+            moved_at = bar.elapsed();
+            let outcome = placement.outcome_within(&room::sizes(&placement, &cluster.status().await));
+            if outcome.version == placement.version {
+                let note = format!("Moves that wait for room: {}. {}", progress.moves_left, room::ADVICE);
+                progress = Progress::of(&placement, &outcome, &shards, op);
+                progress.notes.push(note);
+            }
+        }
         let summary = progress.summary();
         if progress.done || !wait {
             bar.finish_and_clear();
             if let Some(Node { id, zone, .. }) = stuck_removal(&placement, op).filter(|_| progress.done) {
                 let why = format!("{id} has not been removed, because its replicas have nowhere to go");
                 let next = format!(
-                    "Keep it running. The removal is pending, and goes on once zone {zone} has another active node: add \
+                    "Keep it running. The removal is pending, and goes on once zone {zone} has another active node with room: add \
                      one, or undrain one. `edkv node undrain {id}` cancels the removal."
                 );
                 return Err(Failure::new(Exit::Unknown, &why, &next));
@@ -83,8 +97,7 @@ fn stuck_removal<'a>(placement: &'a Placement, op: Option<&AdminOp>) -> Option<&
 }
 
 impl Progress {
-    fn of(placement: &Placement, shards: &[ShardInfo], op: Option<&AdminOp>) -> Self {
-        let outcome = placement.outcome();
+    fn of(placement: &Placement, outcome: &Placement, shards: &[ShardInfo], op: Option<&AdminOp>) -> Self {
         let moves_of = |(group, placed): (u32, &ShardPlacement)| {
             let to_come = outcome.group(group).replicas.iter().filter(|node| !placed.replicas.contains(node));
             placed.joining.len() + to_come.count()
@@ -106,7 +119,7 @@ impl Progress {
             moves_left: placement.groups().map(moves_of).sum(),
             under_way: moving.map(|(group, _)| describe_move(placement, group)).collect(),
             handovers_left,
-            notes: outcome.nodes.iter().filter_map(|node| describe_stranded(&outcome, node)).collect(),
+            notes: outcome.nodes.iter().filter_map(|node| describe_stranded(outcome, node)).collect(),
         }
     }
 

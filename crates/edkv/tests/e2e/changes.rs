@@ -74,6 +74,39 @@ fn a_node_is_added_drained_filled_again_and_removed_with_no_epoch_cut() -> Resul
 }
 
 #[test]
+fn a_drain_that_does_not_fit_is_refused_or_else_waits_for_room() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, shards: 16, max_memory: Some(128 << 20), ..small() })?;
+    // Each node's keys may take 72 MiB, and each holds about half of these 96 MiB.
+    let (mut router, records) = (Router::new(&cluster), Records { numbers: 0..1536, ..Records::large(0) });
+    router.save(&records)?;
+    let before = cluster.current_placement()?;
+    for line in ["node drain a0", "node remove a0"] {
+        let Output { status, stderr, .. } = edkv(&cluster, line)?;
+        let printed = String::from_utf8(stderr)?;
+        assert!(
+            status.code() == Some(2) && printed.contains("have no room, so nothing changed"),
+            "{status}: {printed}"
+        );
+    }
+    assert_eq!(cluster.current_placement()?, before);
+
+    // The keys may also grow, or the limit fall, after the drain has been accepted.
+    succeed(&cluster, "config set max_memory 1GiB")?;
+    succeed(&cluster, "node pace 0")?;
+    let limit_is = |bytes| wait_until("the limit", || Ok(cluster.node("a1").status()?.max_memory_bytes == bytes));
+    limit_is(1 << 30)?;
+    succeed(&cluster, "node drain a0 --no-wait")?;
+    succeed(&cluster, "config set max_memory 64MiB")?;
+    limit_is(64 << 20)?;
+    let printed = succeed(&cluster, "node progress")?;
+    assert!(printed.contains("Moves that wait for room"), "{printed}");
+    succeed(&cluster, "config set max_memory 1GiB")?;
+    succeed(&cluster, "node pace 4")?;
+    wait_until_empty(cluster.node("a0"))?;
+    router.check(&records)
+}
+
+#[test]
 fn a_drained_node_hangs_up_on_all_but_its_gossip_neighbours() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, shards: 2, ..small() })?;
     let descriptors = format!("/proc/{}/fd", cluster.node("a0").pid().context("it is running")?);

@@ -187,8 +187,8 @@ fn shards_go_to_a_new_home_while_a_flood_fills_every_link() -> Result<()> {
     Router::new(&cluster).sync_from(&marks)
 }
 
-/// Runs `edkv home` while a put that takes 16 s to cross a link is on its way. With one thread, the meta group's entries
-/// share each connection with the shard's.
+/// Runs `edkv home` while a put that takes 16 s to cross a link is on its way. With one thread, the meta group
+/// and the shard have the same worker.
 fn change_home_behind_a_put() -> Result<Output> {
     let cluster = start(Options { shards: 1, threads: Threads::Each(1), ..losing() })?;
     let limit = LinkLimit { bytes_per_second: Some(256 << 10), ..LinkLimit::default() };
@@ -203,10 +203,9 @@ fn change_home_behind_a_put() -> Result<Output> {
 
 /// On a busy machine a connection may time out, which empties its queue. So the test tries several times.
 #[test]
-#[should_panic(expected = "known issue: the operation waits behind the puts")]
 fn an_admin_operation_is_confirmed_while_puts_are_queued_on_every_link() {
     for _ in 0..5 {
         let output = change_home_behind_a_put().unwrap();
-        assert!(output.status.success(), "known issue: the operation waits behind the puts: {output:?}");
+        assert!(output.status.success(), "the operation waits behind the puts: {output:?}");
     }
 }

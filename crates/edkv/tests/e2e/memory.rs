@@ -275,7 +275,6 @@ fn a_tls_client_that_does_not_read_is_charged_for_all_that_it_holds() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the status says nothing of a full node")]
 fn the_status_names_a_node_whose_keys_are_far_beyond_max_memory() {
     let cluster = start(single()).unwrap();
     let mut router = Router::new(&cluster);
@@ -283,7 +282,8 @@ fn the_status_names_a_node_whose_keys_are_far_beyond_max_memory() {
     cluster.admin(&AdminOp::Set { name: "max_memory".into(), value: "32MiB".into() }).unwrap();
     wait_until("the node to be full", || Ok(is_oom(&router.call(&["APPEND", "more", "x"])?))).unwrap();
     let is_named = || Ok(String::from_utf8(cluster.tool(&["status"])?.output()?.stdout)?.contains("max_memory"));
-    assert!(holds_within(5, is_named), "known issue: the status says nothing of a full node");
+    assert!(holds_within(5, is_named), "the status says nothing of a full node");
+    assert!(!cluster.tool(&["status"]).unwrap().output().unwrap().status.success());
 }
 
 #[test]

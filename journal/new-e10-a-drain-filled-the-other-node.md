@@ -1,0 +1,29 @@
+# A drain filled the zone's other node
+
+2027-01-05
+
+## How it showed
+
+Each node's keys took two thirds of their share. After `edkv node drain a0`, a1 was full, and most shards answered `OOM` to a put of one byte.
+
+## The cause
+
+The planner checked for room only in a repair. Drains, new homes and balancing did not.
+
+## The fix
+
+The planner begins no move to a node that is known to lack room, and tries again when there is some. An operator's move may fill a node, while repair stops at four fifths:
+otherwise a node that is nine tenths full could not be replaced by its equal.
+
+The planner's sizes come by gossip, and are seconds old. So the command [asks the nodes](../crates/edkv/src/node/room.rs), plans the whole operation with their answers, and refuses one
+that does not fit. If moves come to lack room later, it reports them, and stops waiting.
+
+## The tests
+
+`a_drain_gives_no_node_more_than_it_can_hold` failed before. `a_small_node_gets_no_more_than_it_can_hold_when_it_is_added_or_becomes_a_home` has the other moves, and
+`a_drain_that_does_not_fit_is_refused_or_else_waits_for_room` has the commands.
+
+## The cost
+
+A command that moves replicas first asks every node, which takes 2 s if one is frozen. A dead node cannot be removed until its replicas fit elsewhere. The first moves to
+a node that has not started yet are not checked. Nor is the room that a very large shard [takes from the keys' share](../docs/operations/sizing.md) of a node that had none so large.
