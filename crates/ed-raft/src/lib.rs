@@ -91,7 +91,7 @@ pub use committed_meta::{CommittedMeta, Cut, Epoch, Fate, Receipt, SyncError};
 pub use config::{Config, Window};
 pub use entry::{Data, Ending, Entry, Payload};
 pub use ids::{HistoryId, Incarnation, Index, NodeId, Position, Term, Time};
-pub use leader::{Barrier, BarrierState, Change, ChangeError, FollowerState, Refusal, Tail};
+pub use leader::{Barrier, BarrierState, Change, ChangeError, FollowerState, LeaseKeeper, Refusal, Tail};
 pub use membership::{Admission, DiskState, Member, Membership, Status, Vote};
 pub use message::{
     AppendEntries, AppendResponse, Body, Header, Message, Outcome, Phase, Release, RequestVote, RoundId, SnapshotMeta,

@@ -7,8 +7,8 @@ use crate::raft_core::RaftCore;
 use crate::role::Role;
 use crate::{
     Barrier, BarrierState, Body, Boot, Change, ChangeError, CommittedMeta, Config, Data, DiskState, FollowerState,
-    HistoryId, Index, Membership, Message, NodeId, Position, Receipt, Refusal, Release, SnapshotMeta, Stored, Tail,
-    Term, Time, Write, WriteId,
+    HistoryId, Index, LeaseKeeper, Membership, Message, NodeId, Position, Receipt, Refusal, Release, SnapshotMeta,
+    Stored, Tail, Term, Time, Write, WriteId,
 };
 
 /// One member of one group. The [crate's introduction](crate) says how to host it.
@@ -127,6 +127,12 @@ impl Replica {
         if let Role::Leader(leader) = &mut self.role {
             leader.send_lease_probes(&mut self.core, now);
         }
+    }
+
+    /// On a leader, a stand-in for [`send_lease_probes`](Self::send_lease_probes), for times when another thread has this
+    /// replica. Take a new one at each such call.
+    pub fn lease_keeper(&self) -> Option<LeaseKeeper> {
+        self.as_leader().ok().map(|leader| leader.lease_keeper(&self.core))
     }
 
     /// Whether this is a leader with nothing to store or send, which needs no polling before its deadline.

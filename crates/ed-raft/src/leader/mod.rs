@@ -2,9 +2,10 @@
 //!
 //! This file has what clients see: the lease, the window and barriers. [`replication`] sends the log, with a
 //! [`progress`] record for each follower. [`membership`] adds and removes members. [`handover`] transfers leadership,
-//! and [`stall`] resigns if a follower would do better.
+//! and [`stall`] resigns if a follower would do better. A [`keeper`] renews the lease while the leader is locked.
 
 mod handover;
+mod keeper;
 mod membership;
 mod progress;
 mod replication;
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use self::handover::Handover;
+pub use self::keeper::LeaseKeeper;
 pub use self::membership::{Change, ChangeError};
 pub use self::progress::FollowerState;
 use self::progress::Progress;

@@ -121,6 +121,11 @@ impl Leader {
             progress.answered = Some(response.round_id);
             progress.phase = response.phase;
             progress.round_trip = progress.round_trip.min(now - response.round_id.sent);
+        } else if let Some(answered) = progress.answered.as_mut().filter(|it| it.sent < response.round_id.sent)
+            && progress.disk_state == Some(sender.disk_state)
+        {
+            // A keeper has repeated an old round. The response renews the lease, and confirms no later round.
+            *answered = RoundId { round: answered.round, ..response.round_id };
         }
         if response.outcome != Outcome::Present {
             progress.answered_append = progress.answered_append.max(response.round_id);

@@ -86,7 +86,8 @@ impl Now {
 /// A message between replicas of one shard. Any message may be lost, duplicated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
-    /// A message of `ed-raft`, with a report on the sender's node. A death notice has no report.
+    /// A message of `ed-raft`, with a report on the sender's node. A death notice has no report, nor has
+    /// a [`LeaseKeeper`]'s probe.
     Raft(Message, Option<Report>),
     /// One chunk of a snapshot.
     SnapshotChunk {
@@ -130,6 +131,21 @@ impl PeerMessage {
     /// Whether the host must pad the message. See [`Body::HealthProbe`].
     pub fn is_health_probe(&self) -> bool {
         matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message, _) if matches!(message.body, Body::HealthProbe(_)))
+    }
+}
+
+type MessageKind = fn(Message, Option<Report>) -> PeerMessage;
+
+/// Makes a leader's lease probes without the shard. See [`Shard::lease_keeper`].
+pub struct LeaseKeeper {
+    keeper: ed_raft::LeaseKeeper,
+    kind: MessageKind,
+}
+
+impl LeaseKeeper {
+    /// The probes to send now.
+    pub fn probes(&self, now: Time) -> Vec<(NodeId, PeerMessage)> {
+        self.keeper.probes(now).map(|message| (message.to, (self.kind)(message, None))).collect()
     }
 }
 
@@ -318,8 +334,11 @@ impl Shard {
 
     fn wrap(&self, message: Message) -> (NodeId, PeerMessage) {
         let (to, report) = (message.to, Some(self.reports.report_for(message.to)));
-        let kind = if self.is_recovering() { PeerMessage::UnderReplicated } else { PeerMessage::Raft };
-        (to, kind(message, report))
+        (to, self.message_kind()(message, report))
+    }
+
+    fn message_kind(&self) -> MessageKind {
+        if self.is_recovering() { PeerMessage::UnderReplicated } else { PeerMessage::Raft }
     }
 
     /// Returns the pending control messages. A leader whose heartbeat is overdue adds lease probes.
@@ -329,6 +348,13 @@ impl Shard {
             self.replica.send_lease_probes(now.time);
         }
         self.take_control()
+    }
+
+    /// On a leader, a stand-in for [`Self::send_lease_probes`] while another thread holds the shard's lock. Its probes
+    /// have no [`Report`], which would be stale.
+    pub fn lease_keeper(&self) -> Option<LeaseKeeper> {
+        let keeper = self.replica.lease_keeper().filter(|_| !self.is_halted())?;
+        Some(LeaseKeeper { keeper, kind: self.message_kind() })
     }
 
     /// Reports that everything up to `token` is on disk. Tokens may come back in any order.

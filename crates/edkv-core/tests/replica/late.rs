@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_core::flow::Limits;
-use edkv_core::replica::{Now, Output, PeerMessage};
+use edkv_core::replica::{DurabilityQuery, LeaseKeeper, Now, Output, PeerMessage, Wait};
 use edkv_log::Batch;
 
 use crate::group::Group;
@@ -111,4 +111,50 @@ fn an_answer_that_comes_after_its_lease_has_ended_lets_no_late_thread_serve() {
     let much_later = Now { time: group.now.time + Duration::from_millis(250), ..group.now };
     group.carry(much_later, 1, 0, answers);
     assert!(!group.serves(0));
+}
+
+impl Group {
+    /// Lets `leases` pass in which a client thread holds the lock of node 0. Then runs that lock's backlog.
+    fn hold_the_leaders_lock(&mut self, keeper: &LeaseKeeper, leases: u32) {
+        let mut backlog = Vec::new();
+        for _ in 0..4 * leases {
+            self.now.time = self.now.time + Duration::from_millis(50);
+            for node in [1, 2] {
+                self.carry(self.now, 0, node, keeper.probes(self.now.time));
+                backlog.push((node, self.now, self.collect(node, self.now)));
+            }
+        }
+        backlog.into_iter().for_each(|(from, arrived, responses)| self.carry(arrived, from, 0, responses));
+    }
+}
+
+/// The keeper is older than the leader's last round, as it usually is.
+#[test]
+fn a_leader_whose_lock_is_held_for_five_leases_keeps_its_lease() {
+    let mut group = Group::new();
+    let (keeper, term) = (group.shards[0].lease_keeper().unwrap(), group.shards[0].replica().term());
+    (0..60).for_each(|_| group.tick());
+    group.hold_the_leaders_lock(&keeper, 5);
+    assert!(group.serves(0));
+    (0..200).for_each(|_| group.tick());
+    assert_eq!(group.shards[0].replica().leading(), Some(term));
+}
+
+#[test]
+fn a_keepers_probes_confirm_no_later_sync() {
+    let mut group = Group::new();
+    let (keeper, mut wait) = (group.shards[0].lease_keeper().unwrap(), Wait::new(DurabilityQuery::Sync(None)));
+    assert!(matches!(group.shards[0].ask(group.now, &mut wait), Ok(None)));
+    // The sync's own round is lost.
+    group.collect(0, group.now);
+    group.hold_the_leaders_lock(&keeper, 2);
+    assert!(matches!(group.shards[0].ask(group.now, &mut wait), Ok(None)));
+}
+
+#[test]
+fn a_keeper_gives_up_after_ten_leases() {
+    let mut group = Group::new();
+    let keeper = group.shards[0].lease_keeper().unwrap();
+    group.hold_the_leaders_lock(&keeper, 11);
+    assert!(keeper.probes(group.now.time).is_empty());
 }

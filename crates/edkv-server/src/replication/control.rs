@@ -1,5 +1,5 @@
 //! The control thread carries votes and lease probes, so that a leader keeps its lease however far behind the workers
-//! are.
+//! are, and whatever its clients are doing.
 //!
 //! Under overload, seconds of entries can queue, mostly in socket buffers where nothing can overtake them. An election
 //! would then lose acknowledged puts and add to the load. So control messages have their own connection to each peer
@@ -21,7 +21,7 @@ const CHECKS_PER_LEASE: u32 = 4;
 
 pub(super) async fn run(
     cluster: &'static Cluster,
-    replicas: &Replicas,
+    replicas: &'static Replicas,
     metrics: &'static Metrics,
     mut queue: ControlReceiver,
 ) {
@@ -36,9 +36,7 @@ pub(super) async fn run(
             () = &mut look => {
                 look.set(sleep(cluster.settings().timing.lease / CHECKS_PER_LEASE));
                 links.review(clock::now().time);
-                for group in 0..=cluster.meta_group_number() {
-                    replicas.submit(group, true, |shard| shard.send_lease_probes(clock::now()));
-                }
+                (0..=cluster.meta_group_number()).for_each(|group| replicas.keep_lease(group));
             }
         }
     }

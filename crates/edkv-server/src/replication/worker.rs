@@ -223,6 +223,10 @@ impl Worker {
 
     /// Logs a change of leadership, and updates the metrics, the worker assignment and the table of leaders.
     fn report_leadership(&self, shard: u32, before: Leadership, after: Leadership) {
+        if after.leading != before.leading {
+            // A new leader's first command may take the lock before the control thread next looks.
+            self.shared.replicas.keep_lease(shard);
+        }
         if after.leads_here() && after.leading != before.leading {
             self.shared.metrics.elections.inc();
             self.shared.workers.assign_leader(shard);

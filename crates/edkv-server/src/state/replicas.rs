@@ -9,13 +9,15 @@ use std::task::Waker;
 use std::time::Duration;
 
 use ed_raft::NodeId;
-use edkv_core::replica::{Now, PeerMessage, Shard, Shortage, Urgency, Usage};
+use edkv_core::replica::{LeaseKeeper, Now, PeerMessage, Shard, Shortage, Urgency, Usage};
+use parking_lot::Mutex;
 
 use super::control_queue::ControlQueue;
 use super::disk_space::DiskSpace;
 use super::log_queue::LogQueue;
 use super::shard_lock::{Locked, ShardLock};
 use super::workers::Workers;
+use crate::clock;
 use crate::memory::{Memory, UNCOUNTED_BYTES, UsageCell};
 
 pub(crate) struct Replicas {
@@ -45,6 +47,8 @@ struct ReplicaCell {
     shard: ShardLock<Option<Box<Shard>>, Job>,
     /// How much of the node's memory totals is this replica's. It changes only under the lock.
     counted: UsageCell,
+    /// Set while the replica leads. It is replaced only under the lock, and used while another thread has the lock.
+    keeper: Mutex<Option<LeaseKeeper>>,
 }
 
 /// Work that found the lock busy, and was left for the next holder. It returns the control messages to send.
@@ -77,18 +81,35 @@ impl Replicas {
     }
 
     /// Runs `job` on the replica, and sends the control messages that it returns. If the lock is busy, the next holder
-    /// runs the job. A job that `may_be_lost` is dropped if too many are waiting.
+    /// runs the job. A job that `may_be_lost` is dropped if too many are waiting. Returns whether the job has run.
     pub(crate) fn submit(
         &self,
         shard: u32,
         may_be_lost: bool,
         job: impl FnOnce(&mut Shard) -> Vec<(NodeId, PeerMessage)> + Send + 'static,
-    ) {
-        let Some(ReplicaCell { shard: lock, .. }) = self.cells.get(shard as usize) else { return };
+    ) -> bool {
+        let Some(ReplicaCell { shard: lock, .. }) = self.cells.get(shard as usize) else { return false };
         if let Some(locked) = lock.lock_briefly(self.busy_poll) {
             self.control.send_all(shard, self.visit_and_schedule(shard, locked, job).unwrap_or_default());
-        } else if lock.defer(Box::new(job), may_be_lost) {
+            return true;
+        }
+        if lock.defer(Box::new(job), may_be_lost) {
             self.workers.schedule(shard, Urgency::Immediate);
+        }
+        false
+    }
+
+    /// Sends lease probes if this node leads `group`, and the heartbeat is overdue or the lock is busy. The holder may
+    /// wait for a core for longer than a lease. The responses then wait in the backlog, which runs before any timer.
+    pub(crate) fn keep_lease(&'static self, group: u32) {
+        let keeper = &self.cells[group as usize].keeper;
+        let has_run = self.submit(group, true, move |shard| {
+            let (probes, next) = (shard.send_lease_probes(clock::now()), shard.lease_keeper());
+            *keeper.lock() = next;
+            probes
+        });
+        if !has_run && let Some(Some(keeper)) = keeper.try_lock().as_deref() {
+            self.control.send_all(group, keeper.probes(clock::now().time));
         }
     }
 
@@ -179,6 +200,7 @@ impl Replicas {
         let cell = &self.cells[group as usize];
         let (mut guard, _) = cell.shard.lock(self.busy_poll);
         let gone = guard.take();
+        *cell.keeper.lock() = None;
         self.memory.charge(&cell.counted, Usage::default(), 0);
         self.memory.count_replicas(-i64::from(gone.is_some()));
         drop(guard);

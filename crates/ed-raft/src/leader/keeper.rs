@@ -1,0 +1,39 @@
+//! Lease probes for a leader that its host cannot reach, because another thread holds its lock.
+//!
+//! A probe needs nothing of the leader but its header and a round. A keeper repeats the last round with a later time.
+//! That is safe whatever has become of the leader since: the round was sent before any later barrier, a follower's grant
+//! starts after the time in the probe, and a leader that has stepped down takes no lease from the response.
+
+use super::Leader;
+use crate::raft_core::RaftCore;
+use crate::{Body, Header, Message, NodeId, RoundId, Time};
+
+/// Makes a leader's lease probes without the leader. See [`Replica::lease_keeper`](crate::Replica::lease_keeper).
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LeaseKeeper {
+    header: Header,
+    followers: Vec<NodeId>,
+    round_id: RoundId,
+    /// A leader that has sent no heartbeat by then is hung, and must lose the lead.
+    until: Time,
+}
+
+impl LeaseKeeper {
+    /// The probes to send now. The responses go to [`Replica::step`](crate::Replica::step), and may wait for it.
+    pub fn probes(&self, now: Time) -> impl Iterator<Item = Message> {
+        let body = Body::LeaseProbe(RoundId { sent: now, ..self.round_id });
+        let followers = self.followers.iter().filter(move |_| now < self.until);
+        followers.map(move |&to| Message { to, header: self.header, body: body.clone() })
+    }
+}
+
+impl Leader {
+    pub(crate) fn lease_keeper(&self, core: &RaftCore) -> LeaseKeeper {
+        LeaseKeeper {
+            header: core.header(),
+            followers: self.followers.keys().copied().collect(),
+            round_id: RoundId { round: self.round, sent: Time::ZERO, lease: core.config.lease },
+            until: self.heartbeat_at + core.config.grace_period(),
+        }
+    }
+}
