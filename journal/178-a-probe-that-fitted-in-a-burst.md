@@ -29,11 +29,42 @@ The overload scenario `short-bursts` has elections without the repeats, and none
 While its leader is stalled, a follower sends each peer up to 2 MiB in every five leases, where it sent 256 KiB, and flushes as often. A probe that takes a lease is not repeated.
 No message has changed.
 
+## Longer bursts
+
+A burst that holds all the repeats, over 2 MiB for each peer, still made a follower seem quicker than it is. With bursts of 16 MiB, the load above lost 62 of 270 acknowledged puts on real processes.
+No probe of a bounded size can tell such a link from a fast one. So a tail that crosses at over 1.75 MiB in five leases is now kept whatever the probes say, where the bar was 8 MiB.
+
+That costs availability: a leader whose own link is that narrow stops its shard for up to 9 s, while a full window crosses. The bar is no lower because a leader on a link of 1.5 MiB in five leases
+is still to be replaced, as `a_leader_is_replaced_while_its_window_drains_over_links_that_are_only_fairly_narrow` requires. Below the bar, the two aims conflict.
+The tests are the script `a_tail_that_crosses_at_an_ample_rate_is_kept_however_quick_the_probes_are`, and `an_overload_on_equal_links_with_long_bursts_causes_no_election`.
+The script `a_tail_that_crosses_at_a_fair_rate_has_eleven_leases_if_a_follower_is_far_faster` required a leader to give up a tail at 2 MB a second. That is what each of two followers gets from a link of 4, so
+the script required the bug. It now has the same steps at 1.6 MB a second. Three rules that kept it as it was all left the elections in `long-bursts`.
+
+## Long queues
+
+At 2 MB a second, what two connections have in flight takes longer than a lease, and lease probes wait in the same queue. The followers heard nothing, and elected a leader with the same link.
+Now a follower whose leader is silent counts the bytes that arrive from its node. While those would pass a health probe, it puts off its pre-vote, and tells the leader with a new message, `Receiving`.
+The leader keeps its term, but gets no lease from that.
+
+A leader that dies behind such a queue is replaced up to two and a half leases later. One that hangs while its node sends other shards' entries is replaced up to six leases later.
+The tests are three scripts in `lease/`, and `an_overload_on_equal_links_with_long_queues_causes_no_election`.
+
+## After a wrong clock
+
+A follower ignores a lease probe that seems a lease later than the leader's fastest message. A clock that had stopped or jumped made every probe seem so, for eight times the error, and the next overload caused an election.
+That was the cause in `wild-clocks` seeds 6116 and 6753 too. A leader whose messages are really late soon steps down, so the follower now forgets the fastest message once the leader has sent for two more leases.
+The test is `lease_probes_keep_the_lead_soon_after_a_clock_was_wrong`.
+
 ## What is left
 
-A burst that holds all the repeats, over 2 MiB for each peer, still makes a follower seem quicker than it is. No probe of a bounded size can tell such a link from a fast one.
-With bursts of 16 MiB, the load above lost 62 of 270 acknowledged puts on real processes. `an_overload_on_equal_links_with_long_bursts_causes_no_election` is expected to fail.
+These are the slowest equal links with no election in 40 s of that flood, in the simulator, with one seed. The rates tried were 1, 1.5, 2, 3, 4, 6 and 10 MB a second.
 
-Narrower links fail with short bursts or none. In the simulator, 4 MB a second with bursts of 1 MB had elections in four seeds of six, and 3 MB a second without bursts in all six, with or without the repeats.
-At 2 MB a second, what two connections have in flight takes longer than a lease, and lease probes wait in the same queue. Leaders then lose their terms without resigning.
-`an_overload_on_equal_links_with_long_queues_causes_no_election` is expected to fail.
+| Replicas, shards | No bursts | Bursts of 8 s |
+|---|---|---|
+| 3, 1 | 1.5 MB/s | 4 MB/s |
+| 3, 4 | 3 MB/s | 6 MB/s |
+| 5, 1 | 10 MB/s | 10 MB/s |
+| 5, 4 | None | None |
+
+With five replicas the followers' bytes come in turns, and a follower that gets none for most of a lease cannot tell that from a dead leader. The other failures were not traced.
+`an_overload_on_very_slow_links_causes_no_election` and `an_overload_on_very_slow_links_with_long_bursts_causes_no_election` are expected to fail.

@@ -89,6 +89,9 @@ pub enum Body {
         /// The end of the voter's log.
         last: Position,
     },
+    /// From a follower whose leader's messages are late, while the leader's entries arrive at a fair rate. The follower
+    /// puts off any election for this long, so the leader need not step down. It grants no lease.
+    Receiving(Duration),
 }
 
 /// A follower's response to [`Body::Stalled`].
@@ -110,7 +113,7 @@ impl Body {
             | Self::VoteResponse { .. }
             | Self::StaleTerm
             | Self::Draining { .. } => true,
-            Self::Stalled | Self::StallReport(_) => true,
+            Self::Stalled | Self::StallReport(_) | Self::Receiving(_) => true,
             // Followers that miss the release until their follower leases end would record a cut.
             Self::Release { successor, may_overtake, .. } => successor.is_none() || *may_overtake,
             Self::AppendResponse(response) => response.outcome == Outcome::Present || response.may_overtake,

@@ -218,12 +218,23 @@ impl RaftCore {
         lease
     }
 
+    /// Neither asks for nor grants a pre-vote before `until`, unless the leader has released its term.
+    pub(crate) fn put_off_election(&mut self, until: Time) {
+        if until > self.pre_vote_from && !self.is_released_from(self.term()) {
+            self.pre_vote_from = until;
+            self.campaign_after(until.max(self.starting_until));
+        }
+    }
+
     /// Returns a lower bound on how much longer this message took to arrive than the leader's fastest message. Using a
     /// fixed baseline detects a queue that grows slowly. An eighth of the elapsed time is allowed for clock drift.
+    ///
+    /// A clock that has stopped or jumped looks like a delay too. But a leader whose messages are really late soon steps
+    /// down, so the baseline moves on once the leader has sent for two more leases.
     pub(crate) fn note_delay(&mut self, now: Time, round_id: RoundId) -> Duration {
         let (term, sent, arrived) = self.quickest_message;
         let delay = ((now - arrived) * 7 / 8).saturating_sub(round_id.sent - sent);
-        if term != self.term() || delay.is_zero() {
+        if term != self.term() || delay.is_zero() || round_id.sent - sent > round_id.lease * 2 {
             self.quickest_message = (self.term(), round_id.sent, now);
             return Duration::ZERO;
         }

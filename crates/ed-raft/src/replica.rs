@@ -91,7 +91,7 @@ impl Replica {
     }
 
     /// Reports the total bytes that the host has read from the leader on all connections for entries. Call this
-    /// before stepping a [`Body::Stalled`]. Count other groups' messages and partial messages too: a huge entry on
+    /// before stepping a control message, and before a tick. Count other groups' messages and partial messages too: a huge entry on
     /// a slow link is progress.
     pub fn note_received(&mut self, bytes: u64) {
         self.core.received = bytes;

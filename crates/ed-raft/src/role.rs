@@ -92,6 +92,9 @@ impl Role {
                 self.follow(core, now, header).on_append(core, now, header.from, append)
             }
             (Body::LeaseProbe(round_id), _) if is_own_history => {
+                if let Self::Follower(follower) = self {
+                    follower.review_inflow(core, now);
+                }
                 // The probe is too old to renew a lease, and a backlog of old probes must not delay an election.
                 if core.note_delay(now, round_id) > round_id.lease {
                     return core.yield_if_unfit(now);
@@ -127,6 +130,7 @@ impl Role {
                 core.send(header.from, Body::StallReport(report));
             }
             (Body::StallReport(it), Self::Leader(leader)) => leader.on_stall_report(core, now, header.from, it),
+            (Body::Receiving(wait), Self::Leader(leader)) => leader.on_receiving(core, now, header.from, wait),
             (Body::ShutdownAck, Self::Follower(follower)) => follower.has_shutdown_ack = true,
             (Body::Draining { progress }, Self::Follower(follower)) => follower.leaders_progress = Some(progress),
             _ => {}
@@ -160,6 +164,11 @@ impl Role {
     }
 
     pub(crate) fn tick(&mut self, core: &mut RaftCore, now: Time) {
+        if let Self::Follower(follower) = self
+            && now >= follower.review_inflow_at(core)
+        {
+            follower.review_inflow(core, now);
+        }
         core.take_deferred().for_each(|message| self.step(core, now, message));
         if let Self::Follower(_) = self {
             core.repeat_probe(now);
@@ -216,7 +225,9 @@ impl Role {
 
     pub(crate) fn deadline(&self, core: &RaftCore) -> Time {
         core.deferred_until().min(match self {
-            Self::Follower(_) => core.campaign_at.min(core.repeat_probe_at()),
+            Self::Follower(follower) => {
+                core.campaign_at.min(core.repeat_probe_at()).min(follower.review_inflow_at(core))
+            }
             Self::Candidate(candidate) => core.campaign_at.min(candidate.resend_at),
             Self::Leader(leader) => leader.heartbeat_at().min(leader.step_down_at(core)),
         })

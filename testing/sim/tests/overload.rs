@@ -219,18 +219,37 @@ fn an_overload_on_equal_links_with_short_bursts_causes_no_election() {
 
 #[test]
 #[ignore = "cargo xtask slow"]
-#[should_panic(expected = "known issue: an overloaded leader resigns on links with long bursts")]
 fn an_overload_on_equal_links_with_long_bursts_causes_no_election() {
     for outcome in run_each(Scenario::LongBursts, 0..3) {
-        assert_eq!(outcome.elections, 0, "known issue: an overloaded leader resigns on links with long bursts");
+        assert_eq!(outcome.elections, 0, "an overloaded leader resigns on links with long bursts");
     }
 }
 
 #[test]
 #[ignore = "cargo xtask slow"]
-#[should_panic(expected = "known issue: an overload causes elections on links with long queues")]
 fn an_overload_on_equal_links_with_long_queues_causes_no_election() {
     for outcome in run_each(Scenario::LongQueues, 0..3) {
-        assert_eq!(outcome.elections, 0, "known issue: an overload causes elections on links with long queues");
+        assert_eq!(outcome.elections, 0, "an overload causes elections on links with long queues");
+    }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: an overloaded leader resigns on very slow links with long bursts")]
+fn an_overload_on_very_slow_links_with_long_bursts_causes_no_election() {
+    for outcome in run_each(Scenario::SlowLongBursts, 0..3) {
+        assert_eq!(
+            outcome.elections, 0,
+            "known issue: an overloaded leader resigns on very slow links with long bursts"
+        );
+    }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: an overload causes elections on very slow links")]
+fn an_overload_on_very_slow_links_causes_no_election() {
+    for outcome in run_each(Scenario::LongerQueues, 0..3) {
+        assert_eq!(outcome.elections, 0, "known issue: an overload causes elections on very slow links");
     }
 }

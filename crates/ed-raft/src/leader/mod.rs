@@ -20,6 +20,7 @@ pub use self::membership::{Change, ChangeError};
 pub use self::progress::FollowerState;
 use self::progress::Progress;
 use self::stall::Stall;
+use crate::follower::LEASES_OF_RECEIVING;
 use crate::raft_core::{ElectionState, RaftCore};
 use crate::{Data, DiskState, Ending, Entry, Index, NodeId, Payload, Receipt, RoundId, Term, Time};
 
@@ -90,6 +91,8 @@ pub(crate) struct Leader {
     own_answer: RoundId,
     /// When the leader's lease expires. It rests only on the latest membership and on `followers`, so it can move back.
     lease_end: Time,
+    /// Until when a quorum puts off any election, because it is [receiving](crate::Body::Receiving) this leader's entries.
+    quorum_waits_until: Time,
     elected_at: Time,
     /// Whether the next round must go to every follower, even without entries.
     round_wanted: bool,
@@ -115,6 +118,7 @@ impl Leader {
             confirmed: None,
             own_answer: RoundId::default(),
             lease_end: Time::ZERO,
+            quorum_waits_until: Time::ZERO,
             elected_at: now,
             round_wanted: true,
             heartbeat_at: now.next_multiple_of(core.config.heartbeat),
@@ -211,10 +215,20 @@ impl Leader {
         let is_replaceable = self.was_replaceable(core, last_contact);
         let limit = if is_replaceable { core.config.step_down_timeout() } else { core.config.grace_period() };
         let handover = self.handover.filter(|_| core.log.is_all_committed());
+        let queued_until = self.quorum_waits_until.min(last_contact + core.config.lease * LEASES_OF_RECEIVING);
         // A lease that was granted before the setting was shortened outlasts the limit.
         (last_contact + limit)
+            .max(queued_until + core.config.lease)
             .max(self.lease_end)
             .min(handover.map_or(Time::NEVER, |it| it.waiting_since + core.config.step_down_timeout()))
+    }
+
+    /// Notes that follower `id` is putting off an election. A quorum that does so keeps the leader, but gives no lease.
+    pub(crate) fn on_receiving(&mut self, core: &RaftCore, now: Time, id: NodeId, wait: Duration) {
+        let until = now + wait.min(core.config.probe_limit());
+        self.followers.entry(id).and_modify(|progress| progress.waits_until = until.max(progress.waits_until));
+        let waits_until = self.quorum_value(core, Time::NEVER, |progress| Some(progress.waits_until));
+        self.quorum_waits_until = self.quorum_waits_until.max(waits_until.unwrap_or(Time::ZERO));
     }
 
     /// Whether the followers alone were a quorum at some time in the lease before `then`. If not, they probably cannot

@@ -44,6 +44,8 @@ pub(super) struct Progress {
     pub(super) answered_append: RoundId,
     /// When the last response to an append arrived. Responses keep arriving over a full link, however late each is.
     pub(super) append_answered_at: Option<Time>,
+    /// Until when the follower puts off any election. See [`Body::Receiving`](crate::Body::Receiving).
+    pub(super) waits_until: Time,
     pub(super) phase: Phase,
     /// The shortest response time seen.
     pub(super) round_trip: Duration,
@@ -90,6 +92,7 @@ impl Progress {
             answered: None,
             answered_append: RoundId::default(),
             append_answered_at: None,
+            waits_until: Time::ZERO,
             phase: Phase::Starting,
             round_trip: Duration::MAX,
             flushed: Index(0),

@@ -34,8 +34,10 @@ const LEASES_SINCE_THE_PROBE: u32 = 2;
 const LEASES_TO_DRAIN: u32 = 11;
 /// That fair rate, as the bytes of so many probes in five leases.
 const FAIR_PROBES: u64 = 4;
-/// This rate is no stall, however quick a follower's probe was: a full window of the default size crosses in ten leases.
-const AMPLE_PROBES: u64 = 32;
+/// This rate is no stall, however quick a follower's probe was: a link's burst can hold any number of probes.
+const AMPLE_PROBES: u64 = 7;
+/// No follower counts as faster than this.
+const MOST_PROBES: u64 = 32;
 /// A commit may wait this many leases for a snapshot that moves at all, and (below) how often that wait can double.
 const LEASES_FOR_A_SLOW_SNAPSHOT: u32 = 40;
 const MAX_SNAPSHOT_DOUBLINGS: u64 = 16;
@@ -110,6 +112,12 @@ impl Inquiry {
             has_lagged: false,
             slow_commit_at: Time::ZERO,
         }
+    }
+
+    /// The rate since `moved_at`, in probes for each five leases.
+    fn probes_moved(&self, core: &RaftCore, now: Time) -> u64 {
+        let spans = (now - self.moved_at).div_duration_f64(core.config.lease * LEASES_OF_ASKING).max(1.0);
+        (self.moved as f64 / spans) as u64 / core.config.probe_bytes().max(1)
     }
 
     /// The links are idle while a quorum holds all that was sent, and is flushing it. Any other leader would wait for
@@ -255,8 +263,9 @@ impl Leader {
         let enough = self.enough_bytes(core);
         let Some(inquiry) = &mut self.stall.inquiry else { return };
         inquiry.moved = moved.unwrap_or(0);
-        if inquiry.moved >= enough.min(inquiry.enough) {
-            inquiry.has_kept_up = now - inquiry.moved_at < core.config.lease * LEASES_OF_ASKING;
+        let is_ample = inquiry.probes_moved(core, now) >= AMPLE_PROBES;
+        if is_ample || inquiry.moved >= enough.min(inquiry.enough) {
+            inquiry.has_kept_up = is_ample || now - inquiry.moved_at < core.config.lease * LEASES_OF_ASKING;
             (inquiry.moved_at, inquiry.moved, inquiry.enough) = (now, 0, enough);
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
             reports.for_each(|reported| reported.baseline = reported.received);
@@ -306,21 +315,19 @@ impl Leader {
             return config.min_progress_bytes();
         }
         let probes = config.probe_limit().as_nanos() / self.quickest_probe().as_nanos().max(1);
-        config.probe_bytes().max(1) * probes.clamp(1, AMPLE_PROBES.into()) as u64
+        config.probe_bytes().max(1) * probes.clamp(1, MOST_PROBES.into()) as u64
     }
 
     /// The rate at which the tail has lately been reaching a quorum, in probes for each five leases.
     fn probes_moved(&self, core: &RaftCore, now: Time) -> u64 {
-        let Some(inquiry) = self.stall.inquiry.filter(|_| !core.log.is_all_committed()) else { return 0 };
-        let spans = (now - inquiry.moved_at).div_duration_f64(core.config.lease * LEASES_OF_ASKING).max(1.0);
-        (inquiry.moved as f64 / spans) as u64 / core.config.probe_bytes().max(1)
+        self.stall.inquiry.filter(|_| !core.log.is_all_committed()).map_or(0, |it| it.probes_moved(core, now))
     }
 
     /// How fast the leader's own probes must pass if it resigns now: within twice a follower's time, or else at twice
     /// the rate at which it stalled.
     pub(crate) fn recovery_limit(&self, core: &RaftCore, now: Time) -> Duration {
         let (limit, probes) = (core.config.probe_limit(), self.probes_moved(core, now));
-        (self.quickest_probe() * 2).clamp(limit / probes.clamp(FAIR_PROBES, AMPLE_PROBES) as u32, limit)
+        (self.quickest_probe() * 2).clamp(limit / probes.clamp(FAIR_PROBES, MOST_PROBES) as u32, limit)
     }
 
     fn quickest_probe(&self) -> Duration {

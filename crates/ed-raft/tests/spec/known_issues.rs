@@ -49,14 +49,13 @@ fn a_leader_whose_clock_stopped_during_a_pause_shows_nothing_stale() {
     assert_ne!(answer, "a reads nothing", "known issue: the deposed leader answers");
 }
 
-/// The followers take the time that the leader's clock has lost for a delay, and ignore its lease probes.
+/// The followers must not take the time that the leader's clock has lost for a delay, and so ignore its lease probes.
 #[test]
-#[should_panic(expected = "known issue: the leader steps down")]
 fn lease_probes_keep_the_lead_soon_after_a_clock_was_wrong() {
     let mut group = Group::default();
     let queue = "hold heartbeats from a to b c, wait 400ms, status a";
     assert_eq!(play(&mut group, &format!("group a b c, {queue}")), "a: leader in term 1, verified");
     play(&mut group, "deliver heartbeats from a to b c, stop_clock a, wait 1s, start_clock a");
     assert_eq!(play(&mut group, "wait 2s, status a"), "a: leader in term 1, verified");
-    assert_eq!(play(&mut group, queue), "a: leader in term 1, verified", "known issue: the leader steps down");
+    assert_eq!(play(&mut group, queue), "a: leader in term 1, verified", "the leader steps down");
 }

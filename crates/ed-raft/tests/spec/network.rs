@@ -100,7 +100,7 @@ fn kind_of(packet: &Packet) -> &'static str {
         Body::VoteResponse { pre: true, .. } => "pre-votes",
         Body::VoteResponse { pre: false, .. } | Body::EarlyVote { .. } => "votes",
         Body::Release { .. } => "releases",
-        Body::Stalled | Body::StallReport(_) => "reports",
+        Body::Stalled | Body::StallReport(_) | Body::Receiving(_) => "reports",
         Body::HealthProbe(_) | Body::HealthProbeAck(_) => "health_probes",
         Body::StaleTerm => "stale_terms",
         Body::ShutdownAck | Body::Draining { .. } => "shutdown_acks",

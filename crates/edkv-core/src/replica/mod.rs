@@ -373,6 +373,13 @@ impl Shard {
         self.replica.note_received(bytes);
     }
 
+    /// On a follower, [notes](Self::note_received) the `bytes` of its leader. Call this before [`Self::poll_ready`].
+    pub fn note_received_from_leader(&mut self, bytes: impl FnOnce(NodeId) -> u64) {
+        if let Some(leader) = self.replica.leader().filter(|&leader| leader != self.replica.id()) {
+            self.note_received(bytes(leader));
+        }
+    }
+
     /// Returns the wakers of clients whose wait is over, for a host that wakes them before the next poll.
     pub fn take_woken(&mut self) -> Vec<Waker> {
         take(&mut self.output.woken)

@@ -26,6 +26,12 @@ const READ_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub(crate) struct ReceivedBytes(Mutex<HashMap<NodeId, Arc<AtomicU64>>>);
 
+impl ReceivedBytes {
+    pub(crate) fn counter(&self, peer: NodeId) -> Arc<AtomicU64> {
+        self.0.lock().entry(peer).or_default().clone()
+    }
+}
+
 /// Dispatches each frame from `caller` until the connection ends. `worker` is the reading thread, or `None` for the
 /// control thread.
 pub(crate) async fn receive_from(
@@ -40,7 +46,7 @@ pub(crate) async fn receive_from(
     let mut input = ReadBuffer::new(READ_BYTES);
     let mut placements = host.cluster.placements();
     placements.mark_changed();
-    let received = counters.0.lock().entry(caller).or_default().clone();
+    let received = counters.counter(caller);
     let mut answers = Answers::default();
     while let read @ 1.. = input.fill(&mut stream).await? {
         if worker.is_some() {

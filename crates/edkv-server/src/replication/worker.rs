@@ -7,9 +7,11 @@
 //! schedule a shard through the worker's inbox (`state/inbox.rs`).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use ed_raft::Time;
+use ed_raft::{NodeId, Time};
 use edkv_core::flow::tuning::TARGET_UTILIZATION;
 use edkv_core::flow::{Limits, Load, Scaler, Utilization};
 use edkv_core::replica::{FlushToken, Now, Output, Shard};
@@ -29,6 +31,8 @@ pub(super) struct Worker {
     shards: BTreeMap<u32, AssignedShard>,
     links: Links,
     limits: Limits,
+    /// The node's counts of bytes from each leader, kept here so that a round takes no lock for them.
+    received: BTreeMap<NodeId, Arc<AtomicU64>>,
     output: Output,
     batch: Batch,
     tokens: Vec<(u32, FlushToken)>,
@@ -62,6 +66,7 @@ impl Worker {
         let mut worker = Self {
             links: Links::new(shared.cluster, shared.metrics, number),
             limits: Limits::default(),
+            received: BTreeMap::new(),
             shared,
             number,
             shards: BTreeMap::new(),
@@ -171,6 +176,9 @@ impl Worker {
         let mut state_size = None;
         let under_lock = |shard: &mut Shard| {
             let waited = shard.replica().tail(now.time).unwrap_or_default().age;
+            shard.note_received_from_leader(|id| {
+                self.received.entry(id).or_insert_with(|| self.shared.received.counter(id)).load(Relaxed)
+            });
             shard.set_load(round.load);
             shard.set_shortage(self.shared.replicas.shortage(number));
             assigned.due = shard.poll_ready(now, may_transfer, &mut self.limits, &mut self.output);

@@ -78,8 +78,8 @@ impl Host for Bare {
         Packet::Message(message)
     }
 
-    fn receive(&mut self, _: NodeId, packet: Packet, io: &mut Io<Packet>) {
-        self.replica.note_received(io.received);
+    fn receive(&mut self, from: NodeId, packet: Packet, io: &mut Io<Packet>) {
+        self.replica.note_received(io.received[from.0 as usize]);
         match packet {
             Packet::Message(message) => self.replica.step(io.now, message),
             Packet::Snapshot(snapshot) => {
@@ -131,6 +131,9 @@ impl Host for Bare {
     }
 
     fn work(&mut self, io: &mut Io<Packet>) {
+        if let Some(leader) = self.replica.leader() {
+            self.replica.note_received(io.received[leader.0 as usize]);
+        }
         self.replica.tick(io.now);
         self.replica.poll_messages(io.now, &mut self.messages);
         io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));

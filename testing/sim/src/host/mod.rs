@@ -154,8 +154,8 @@ pub(crate) struct Io<P> {
     pub(crate) now: Time,
     /// The host's wall clock, by which keys expire.
     pub(crate) now_ms: u64,
-    /// With a packet: how many bytes of entries and keys have arrived from the sender, including partial messages.
-    pub(crate) received: u64,
+    /// How many bytes of entries and keys have arrived from each machine, including partial messages.
+    pub(crate) received: Vec<u64>,
     pub(crate) rng: Rng,
     pub(crate) stats: Stats,
     pub(crate) packets: Vec<(NodeId, P)>,

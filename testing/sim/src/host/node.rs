@@ -150,7 +150,7 @@ impl Host for Node {
         let shard = &mut self.shards[number].0;
         let is_chunk = matches!(peer_message, PeerMessage::SnapshotChunk { .. });
         let committed = shard.replica().committed_meta().last();
-        shard.note_received(io.received);
+        shard.note_received(io.received[from.0 as usize]);
         shard.receive(io.clocks(), from, peer_message);
         if is_chunk && shard.replica().committed_meta().last() > committed {
             io.stats.count(Count::Snapshots);
@@ -262,6 +262,7 @@ impl Host for Node {
         let disk_limits = self.keep_reclaiming(io);
         for (number, (shard, _)) in self.shards.iter_mut().enumerate() {
             shard.set_disk_limits(disk_limits);
+            shard.note_received_from_leader(|leader| io.received[leader.0 as usize]);
             shard.set_load(self.load);
             shard.set_shortage(Shortage::default());
             self.deadline = self.deadline.min(shard.poll_ready(io.clocks(), true, &mut self.limits, &mut self.output));

@@ -232,6 +232,7 @@ impl Node {
         let (now, mut output, mut sent) = (io.event_queue.now, Output::default(), 0);
         let load = self.processor.load(now, self.disk.last_flush);
         for (&number, (shard, due)) in self.shards.iter_mut().filter(|(_, (_, due))| *due <= now) {
+            shard.note_received_from_leader(|leader| io.network.received(leader.0 as usize, self.number));
             shard.set_load(load);
             *due = shard.poll_ready(clocks(now), true, &mut self.limits, &mut output);
             let token =

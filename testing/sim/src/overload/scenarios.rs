@@ -59,10 +59,14 @@ pub enum Scenario {
     FullLinksHome,
     /// Every node can send 8 MB a second, in bursts of 1 MB, and one shard is flooded with values of 256 KiB.
     ShortBursts,
-    /// The same with 4 MB a second, in bursts of 16 MB. Not yet handled well.
+    /// The same with 4 MB a second, in bursts of 16 MB.
     LongBursts,
-    /// The same with 2 MB a second and no bursts, so that a link's queue grows longer than a lease. Not yet handled well.
+    /// The same with 2 MB a second and no bursts, so that a link's queue grows longer than a lease.
     LongQueues,
+    /// The same with 2 MB a second, in bursts of 16 MB. Not yet handled well.
+    SlowLongBursts,
+    /// The same with 1 MB a second and no bursts. Not yet handled well.
+    LongerQueues,
     /// Each node takes 300 puts a second.
     Trickle,
     /// No faults, under the load that three nodes are sized for.
@@ -288,6 +292,8 @@ impl Scenario {
             Self::ShortBursts => Plan::equal_links(8, ms(125)),
             Self::LongBursts => Plan::equal_links(4, ms(4000)),
             Self::LongQueues => Plan::equal_links(2, ms(0)),
+            Self::SlowLongBursts => Plan::equal_links(2, ms(8000)),
+            Self::LongerQueues => Plan::equal_links(1, ms(0)),
             Self::Trickle => Plan::trickle(),
             Self::Calm => {
                 let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();

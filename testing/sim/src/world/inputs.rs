@@ -96,7 +96,7 @@ impl<H: Host> World<H> {
 
     fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
         if let Input::Packet(from, _) = input {
-            self.io.received = self.count_received(from, id);
+            self.io.received[from.0 as usize] = self.count_received(from, id);
         }
         let Machine { process: Some(process), disk, last_heard, .. } = &mut self.machines[id] else {
             return;
@@ -149,6 +149,9 @@ impl<H: Host> World<H> {
     }
 
     fn work(&mut self, id: NodeId) {
+        for from in self.scenario.machines().filter(|&from| from != id) {
+            self.io.received[from.0 as usize] = self.count_received(from, id);
+        }
         let Machine { process: Some(process), clock, behind_until, .. } = &mut self.machines[id] else {
             return;
         };

@@ -93,7 +93,11 @@ impl Display for Traced<'_, Message> {
             Body::EarlyVote { .. } => f.write_str("votes early, for the next term"),
             Body::ShutdownAck => f.write_str("shutdown ack"),
             Body::Draining { progress } => write!(f, "draining, at {progress}"),
-            Body::Stalled | Body::StallReport(_) | Body::HealthProbe(_) | Body::HealthProbeAck(_) => {
+            Body::Stalled
+            | Body::StallReport(_)
+            | Body::Receiving(_)
+            | Body::HealthProbe(_)
+            | Body::HealthProbeAck(_) => {
                 write!(f, "{body:?}")
             }
             Body::StaleTerm => f.write_str("stale term"),
