@@ -42,11 +42,13 @@ The test is `departed::a_write_that_has_waited_is_not_run_once_its_connection_is
 
 Durable and plain calls have separate queues, and a call goes on when its future is dropped. So a dropped durable put could land after a later plain put, and the other way round.
 
-Dropping an unfinished write now raises a counter. A new write looks at its shard's other queue only if that has calls, and searches it only if the counter has changed. If a dropped write to its slot
-is there, the new write is held until that has ended. A dropped durable write that is still unsent moves to the plain queue instead, without `DURABLE`, so that a plain put does not wait for a majority.
+A future that is dropped now tells the router, which notes its write by slot. A new write is held while the shard's other queue has such a write to its slot. Dropped durable writes that
+are still unsent move to the plain queue instead, without `DURABLE`, so that a plain put does not wait for a majority behind them.
 
-The tests are `departed::a_dropped_durable_put_does_not_land_after_a_later_plain_put`, and three about dropped writes in the client's `scripted/calls.rs`.
-A held write delays the shard's later calls of its kind, until the dropped write is answered or times out. An ordinary put pays a few comparisons, and no lock or allocation.
+The first fix searched the queues for dropped writes, and moved none while another durable call was on the slot. That was a new bug. To queue 100,000 dropped writes of both kinds for one shard took 16 s,
+and on one key they took a round trip each, so most timed out. Now nothing is searched, and the writes that move are held in the plain queue for the calls that stay, and then sent together.
 
-A program that drops writes of both kinds pays much more. To queue 100,000 of them for one shard took 16 s, against 0.3 s with the futures kept, and most timed out. On one key they take a round trip each,
-so 40,000 timed out too. That is a known issue: `dropped_writes_of_both_kinds_are_pipelined`.
+The tests are `departed::a_dropped_durable_put_does_not_land_after_a_later_plain_put`, and six about dropped writes in the client's `scripted/calls.rs`, of which one orders calls at random.
+
+A held write delays the shard's later calls of its kind, until the dropped write is answered or times out. So a durable call that is awaited between dropped writes of both kinds, on their slot, costs them a round trip.
+An ordinary put pays one more reference count, and waits in a tree in place of a ring.

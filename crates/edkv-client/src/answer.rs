@@ -6,11 +6,12 @@ use std::task::{Context, Poll, ready};
 
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Loss, NodeInfo, Receipt};
-use tokio::sync::oneshot;
+use parking_lot::Mutex;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use crate::Error;
 use crate::call::{Access, Decoded, Outcome, error_of};
-use crate::router::note_dropped_write;
+use crate::router::{Router, WriteId};
 
 /// An answer that comes with a receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +51,8 @@ pub struct Pending<T> {
     pub(crate) convert: Convert<T>,
     pub(crate) shard: u32,
     pub(crate) access: Access,
+    /// For a write, whom to tell if this future is dropped.
+    pub(crate) write: Option<(Arc<Mutex<Router>>, WriteId)>,
     /// Told of the outcome when the caller has awaited it. The observer's error replaces the outcome.
     pub(crate) observer: Option<Observer>,
 }
@@ -63,7 +66,7 @@ impl<T> Pending<T> {
     pub(crate) fn failed(error: Error) -> Self {
         let (caller, outcome) = oneshot::channel();
         let _ = caller.send(Err(error));
-        Self { outcome, convert: |_| None, shard: 0, access: Access::Shard, observer: None }
+        Self { outcome, convert: |_| None, shard: 0, access: Access::Shard, write: None, observer: None }
     }
 
     pub(crate) fn observed_by(
@@ -77,10 +80,11 @@ impl<T> Pending<T> {
 
 impl<T> Drop for Pending<T> {
     fn drop(&mut self) {
-        if self.access == Access::Write && !self.outcome.is_terminated() {
-            // Close first: the router knows a dropped write by its closed channel.
-            self.outcome.close();
-            note_dropped_write();
+        let Some((router, write)) = self.write.as_ref().filter(|_| !self.outcome.is_terminated()) else { return };
+        // A call ends under this lock, so it cannot end between the look and the note.
+        let mut router = router.lock();
+        if matches!(self.outcome.try_recv(), Err(TryRecvError::Empty)) {
+            router.note_dropped(*write);
         }
     }
 }

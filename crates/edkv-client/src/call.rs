@@ -200,9 +200,9 @@ pub(crate) struct Call {
     pub(crate) deadline: Instant,
     pub(crate) caller: oneshot::Sender<Outcome>,
     pub(crate) ticket: Option<Ticket>,
-    /// The call's number among its queue's dropped writes, once it has been found to be one.
-    pub(crate) dropped_as: Option<u64>,
-    /// The call is not sent while the shard's other queue has a dropped write to its slot with a number below this.
+    /// The call's place in its queue, which the router gives it.
+    pub(crate) number: u64,
+    /// The call is not sent until this call of the shard's other queue has ended, and those on its slot before it.
     pub(crate) held_for: Option<u64>,
 }
 
@@ -214,7 +214,7 @@ impl Call {
         caller: oneshot::Sender<Outcome>,
         ticket: Option<Ticket>,
     ) -> Self {
-        Self { request, shard, deadline, caller, ticket, dropped_as: None, held_for: None }
+        Self { request, shard, deadline, caller, ticket, number: 0, held_for: None }
     }
 
     pub(crate) fn writes(&self) -> bool {

@@ -197,8 +197,9 @@ impl Client {
         let (caller, outcome) = oneshot::channel();
         let (shard, now) = (shard_of(request.slot, self.shard_count()), Instant::now());
         let access = request.access;
-        self.0.router.lock().submit(Call::new(request, shard, self.deadline(now), caller, ticket), now);
-        Pending { outcome, convert, shard, access, observer: None }
+        let write = self.0.router.lock().submit(Call::new(request, shard, self.deadline(now), caller, ticket), now);
+        let write = write.map(|write| (self.0.router.clone(), write));
+        Pending { outcome, convert, shard, access, write, observer: None }
     }
 
     pub(crate) fn options(&self) -> &Options {

@@ -1,115 +1,132 @@
 //! Order across a shard's two queues, behind a write whose future was dropped.
 //!
 //! Such a write goes on, and its caller can no longer await it. Later calls in its own queue follow it anyway. A later
-//! call on its slot in the *other* queue is held until the write has ended. A held call waits only for earlier calls,
-//! so the two queues cannot wait for each other.
+//! call on its slot in the *other* queue is held until the write has ended. Calls are numbered as they join a queue,
+//! and a call is held only for lower numbers, so the two queues cannot wait for each other.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use super::Router;
-use super::link::Awaited;
 use super::queue::{QueueId, ShardQueue};
 use crate::call::{Access, Call, CallKind};
 
-/// How many writes this process has dropped. A queue is searched for dropped writes only after this has changed. It is
-/// global so that a future needs no reference to its router, which every call would pay for.
-static DROPPED_WRITES: AtomicU64 = AtomicU64::new(0);
+/// Names a write that has been submitted, so that its future can say that it was dropped.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteId {
+    queue: QueueId,
+    slot: u16,
+    number: u64,
+}
 
-pub(crate) fn note_dropped_write() {
-    DROPPED_WRITES.fetch_add(1, Ordering::Release);
+impl WriteId {
+    pub(super) fn of(call: &Call) -> Option<Self> {
+        call.writes().then(|| Self { queue: QueueId::of(call), slot: call.request.slot, number: call.number })
+    }
 }
 
 impl Router {
-    /// Makes a new call follow the dropped writes to its slot that are in the shard's other queue.
-    pub(super) fn follow_dropped_writes(&mut self, call: &mut Call, now: Instant) {
+    /// Notes that the future of a write was dropped. The write must not have ended.
+    pub(crate) fn note_dropped(&mut self, write: WriteId) {
+        self.queues[write.queue].order.dropped.insert((write.slot, write.number));
+    }
+
+    /// Numbers a new call, and makes it follow the dropped writes to its slot that are in the shard's other queue.
+    pub(super) fn put_in_order(&mut self, call: &mut Call, now: Instant) {
         let (other, slot) = (QueueId::of(call).other(), call.request.slot);
         // A durable read follows earlier durable writes, and one of those may have been made plain.
         let is_durable_read = call.request.access == Access::Read && call.request.kind == CallKind::Waiting;
-        if self.queues[other].is_empty() || !(call.writes() || is_durable_read) {
-            return;
-        }
-        self.find_dropped_writes(other);
-        let limit = self.queues[other].dropped.next_number;
-        if self.queues[other].dropped.has_any_before(slot, limit) && !self.make_plain(other, slot, now) {
-            call.held_for = Some(limit);
-        }
-    }
-
-    fn find_dropped_writes(&mut self, id: QueueId) {
-        let (queue, count) = (&mut self.queues[id], DROPPED_WRITES.load(Ordering::Acquire));
-        if std::mem::replace(&mut queue.dropped.searched_at, count) == count {
-            return;
-        }
-        queue.find_dropped_writes();
-        let awaited = queue.link().and_then(|link| self.links.get_mut(link)).into_iter().flat_map(|it| &mut it.awaited);
-        for (awaited, _) in awaited {
-            if let Awaited::Call(call) = awaited
-                && QueueId::of(call) == id
-            {
-                queue.dropped.add_if_dropped(call);
+        if (call.writes() || is_durable_read) && last_on(&self.queues[other].order.dropped, slot).is_some() {
+            if other.kind() == CallKind::Waiting {
+                self.make_plain(other, slot, now);
             }
+            let order = &mut self.queues[other].order;
+            call.held_for = last_on(&order.dropped, slot).inspect(|&last| order.pin(slot, last));
         }
+        call.number = self.next_number();
     }
 
-    /// Moves the dropped writes to `slot` from the waiting queue to the immediate one, if that reorders nothing. Nobody
-    /// waits to hear that they are durable, so a plain put need not wait for a majority behind them.
-    fn make_plain(&mut self, from: QueueId, slot: u16, now: Instant) -> bool {
-        let is_on_slot = |call: &Call| call.request.slot == slot && call.request.access != Access::Shard;
-        let link = self.queues[from].link().and_then(|link| self.links.get(link));
-        let mut awaited = link.into_iter().flat_map(|link| &link.awaited);
-        if from.kind() != CallKind::Waiting
-            || awaited.any(|(awaited, _)| matches!(awaited, Awaited::Call(call) if is_on_slot(call)))
-            || self.queues[from.other()].holds_any(is_on_slot)
-        {
-            return false;
+    fn next_number(&mut self) -> u64 {
+        self.calls_numbered += 1;
+        self.calls_numbered
+    }
+
+    /// Moves the last calls on `slot` from the waiting queue to the immediate one, as far as they are dropped writes
+    /// that are unsent. Nobody waits to hear that they are durable, so plain writes can be pipelined behind them. They
+    /// are held there for the slot's calls that stay.
+    fn make_plain(&mut self, from: QueueId, slot: u16, now: Instant) {
+        let (queue, mut writes) = (&mut self.queues[from], Vec::new());
+        while let Some(write) = queue.order.last_if_movable(slot).and_then(|number| queue.take_unsent(number)) {
+            writes.push(write);
         }
-        let Some(writes) = self.queues[from].take_if_all_dropped(is_on_slot) else { return false };
-        for mut write in writes {
+        if writes.is_empty() {
+            return;
+        }
+        let held_for = last_on(&queue.order.waiting, slot).inspect(|&last| queue.order.pin(slot, last));
+        for mut write in writes.into_iter().rev() {
             write.request.make_plain();
-            self.queues[from.other()].adopt(write);
+            // Whatever the write was held for is now ahead of it.
+            (write.number, write.held_for) = (self.next_number(), held_for);
+            let queue = &mut self.queues[from.other()];
+            queue.order.dropped.insert((slot, write.number));
+            queue.join(write, usize::MAX);
         }
         self.dispatch(from, now);
-        true
     }
 
-    /// Lets the call at the head of a queue go, if it is held for writes that have all ended.
+    /// Lets the call at the head of a queue go, if it is held for calls that have all ended.
     #[expect(clippy::ptr_arg, reason = "a `QueueId` indexes only a `Vec`")]
     pub(super) fn release(queues: &mut Vec<ShardQueue>, id: QueueId) {
-        if let Some((slot, limit)) = queues[id].held_head()
-            && !queues[id.other()].dropped.has_any_before(slot, limit)
+        if let Some((slot, last)) = queues[id].held_head()
+            && queues[id.other()].order.has_ended_all_through(slot, last)
         {
             queues[id].release_head();
         }
     }
 }
 
-/// The dropped writes that have been found in one queue, and have not ended. They are numbered as they are found.
+/// The calls of one queue that those of the other may have to follow, by slot and number. None of them has ended.
 #[derive(Default)]
-pub(super) struct DroppedWrites {
-    by_slot: BTreeSet<(u16, u64)>,
-    next_number: u64,
-    /// The value of [`DROPPED_WRITES`] at the last search.
-    searched_at: u64,
+pub(super) struct Order {
+    dropped: BTreeSet<(u16, u64)>,
+    /// The durable reads and writes.
+    waiting: BTreeSet<(u16, u64)>,
+    /// For each slot, the last call that one of the other queue was held for. No call up to it may move behind that one.
+    pinned: BTreeMap<u16, u64>,
 }
 
-impl DroppedWrites {
-    pub(super) fn add_if_dropped(&mut self, call: &mut Call) {
-        if call.dropped_as.is_none() && call.writes() && call.caller.is_closed() {
-            call.dropped_as = Some(self.next_number);
-            self.by_slot.insert((call.request.slot, self.next_number));
-            self.next_number += 1;
+impl Order {
+    pub(super) fn add(&mut self, call: &Call) {
+        if call.request.kind == CallKind::Waiting && call.request.access != Access::Shard {
+            self.waiting.insert((call.request.slot, call.number));
         }
     }
 
-    pub(super) fn remove(&mut self, call: &mut Call) {
-        if let Some(number) = call.dropped_as.take() {
-            self.by_slot.remove(&(call.request.slot, number));
+    pub(super) fn remove(&mut self, call: &Call) {
+        let place = (call.request.slot, call.number);
+        self.dropped.remove(&place);
+        if self.waiting.remove(&place) && last_on(&self.waiting, place.0).is_none() {
+            self.pinned.remove(&place.0);
         }
     }
 
-    fn has_any_before(&self, slot: u16, limit: u64) -> bool {
-        self.by_slot.range((slot, 0)..(slot, limit)).next().is_some()
+    fn pin(&mut self, slot: u16, number: u64) {
+        if self.waiting.contains(&(slot, number)) {
+            let pinned = self.pinned.entry(slot).or_default();
+            *pinned = number.max(*pinned);
+        }
     }
+
+    fn last_if_movable(&self, slot: u16) -> Option<u64> {
+        let is_free = |last| self.pinned.get(&slot).is_none_or(|&pinned| pinned < last);
+        last_on(&self.waiting, slot).filter(|&last| self.dropped.contains(&(slot, last)) && is_free(last))
+    }
+
+    fn has_ended_all_through(&self, slot: u16, last: u64) -> bool {
+        [&self.dropped, &self.waiting].iter().all(|calls| calls.range((slot, 0)..=(slot, last)).next().is_none())
+    }
+}
+
+fn last_on(calls: &BTreeSet<(u16, u64)>, slot: u16) -> Option<u64> {
+    calls.range((slot, 0)..=(slot, u64::MAX)).next_back().map(|&(_, number)| number)
 }

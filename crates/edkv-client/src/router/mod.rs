@@ -20,7 +20,7 @@ use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, NodeInfo, ShardInfo};
 use tokio::sync::Notify;
 
 use self::backoff::Backoff;
-pub(crate) use self::dropped::note_dropped_write;
+pub(crate) use self::dropped::WriteId;
 use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::link::{Dial, MAX_WAITING_LINKS};
 pub(crate) use self::map::Map;
@@ -38,6 +38,7 @@ pub(crate) struct Router {
     options: Options,
     map: Map,
     queues: Vec<ShardQueue>,
+    calls_numbered: u64,
     links: Links,
     /// Wakes the driver.
     wakeup: Arc<Notify>,
@@ -72,6 +73,7 @@ impl Router {
             queues: QueueId::all(map.shard_count()).map(|_| ShardQueue::new()).collect(),
             refresh_backoffs: vec![Backoff::default(); map.shard_count()],
             links: Links::new(options.clone(), max_waiting_links, wakeup.clone()),
+            calls_numbered: 0,
             options,
             map,
             wakeup,
@@ -128,22 +130,27 @@ impl Router {
         self.queues.iter_mut().for_each(|queue| queue.fail_queued(|_| true, Some(Cause::Closed)));
     }
 
-    pub(crate) fn submit(&mut self, mut call: Call, now: Instant) {
+    /// Starts a call. Returns its id if it is a write that has joined a queue.
+    pub(crate) fn submit(&mut self, mut call: Call, now: Instant) -> Option<WriteId> {
         let (id, shard) = (QueueId::of(&call), call.shard);
         if call.request.bytes.len() > MAX_REQUEST_BYTES {
             // The node would close the connection, which would make the outcome of the connection's other writes
             // unknown.
-            return call.finish(Err(Error::rejected(format!("a request may take at most {MAX_REQUEST_BYTES} bytes"))));
+            call.finish(Err(Error::rejected(format!("a request may take at most {MAX_REQUEST_BYTES} bytes"))));
+            return None;
         }
         if self.life == Life::Closed {
-            return call.finish(Err(Error::Unavailable { shard, cause: Cause::Closed }));
+            call.finish(Err(Error::Unavailable { shard, cause: Cause::Closed }));
+            return None;
         }
-        self.follow_dropped_writes(&mut call, now);
+        self.put_in_order(&mut call, now);
+        let write = WriteId::of(&call);
         self.queues[id].join(call, self.options.backlog_bytes);
         self.dispatch(id, now);
         if !std::mem::replace(&mut self.busy, true) {
             self.wakeup.notify_one();
         }
+        write
     }
 
     /// Makes a queue due on a link to its shard's leader, if the queue has calls that it may send.
@@ -228,7 +235,7 @@ impl Router {
         let reply = link.awaited.front().ok_or(ProtocolError::MalformedReply)?.0.shape().decode(tokens)?;
         match (link.take_answered(now), reply) {
             (Awaited::Call(call), reply) => {
-                let (queue, was_dropped) = (QueueId::of(&call), call.dropped_as.is_some());
+                let queue = QueueId::of(&call);
                 // No node redirects to itself, so the link leads to another node: the name was stale when dialled.
                 let own = &self.map.info(id.node).address;
                 let is_misrouted = matches!(&reply, Err(ErrorReply::Moved { address, .. }) if address == own);
@@ -239,7 +246,7 @@ impl Router {
                     self.close(id, "another node answers at this address", now);
                 }
                 self.dispatch(queue, now);
-                if was_dropped {
+                if self.queues[queue.other()].held_head().is_some() {
                     self.dispatch(queue.other(), now);
                 }
                 if self.queues[queue].wants_fast_retry() && !std::mem::replace(&mut self.fast_retry, true) {

@@ -7,13 +7,13 @@
 //! An older node may accept a later write anyway. A refused call to the same key
 //! then fails as [`Cause::Overtaken`], because resending the call would overwrite or read the later write.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Instant;
 
 use super::CALL_KINDS;
 use super::backoff::Backoff;
-use super::dropped::DroppedWrites;
+use super::dropped::Order;
 use super::link::LinkId;
 use super::map::NodeId;
 use crate::call::{Call, CallKind, Outcome};
@@ -72,8 +72,8 @@ impl IndexMut<QueueId> for Vec<ShardQueue> {
 }
 
 pub(super) struct ShardQueue {
-    /// The calls not yet sent, oldest first.
-    unsent: VecDeque<Call>,
+    /// The calls not yet sent, by number.
+    unsent: BTreeMap<u64, Call>,
     /// The refused calls that will be resent, oldest first. Empty unless other calls are still in flight.
     requeued: Vec<Call>,
     /// Whether a node has refused a call since the last write was sent. If so, `ED.RESUME` precedes the next
@@ -97,13 +97,13 @@ pub(super) struct ShardQueue {
     pub(super) backing_off: bool,
     /// The backoff, and the leader whose refusals caused the backoff.
     backoff: (Backoff, Option<NodeId>),
-    pub(super) dropped: DroppedWrites,
+    pub(super) order: Order,
 }
 
 impl ShardQueue {
     pub(super) fn new() -> Self {
         Self {
-            unsent: VecDeque::new(),
+            unsent: BTreeMap::new(),
             requeued: Vec::new(),
             must_resume: false,
             in_flight: 0,
@@ -116,7 +116,7 @@ impl ShardQueue {
             refused_rounds: 0,
             backing_off: false,
             backoff: Default::default(),
-            dropped: DroppedWrites::default(),
+            order: Order::default(),
         }
     }
 
@@ -154,7 +154,7 @@ impl ShardQueue {
     }
 
     pub(super) fn can_send(&self) -> bool {
-        self.unsent.front().is_some_and(|call| call.held_for.is_none())
+        self.unsent.first_key_value().is_some_and(|(_, call)| call.held_for.is_none())
             && self.requeued.is_empty()
             && !self.backing_off
             && self.in_flight < self.max_in_flight
@@ -163,47 +163,25 @@ impl ShardQueue {
     pub(super) fn join(&mut self, call: Call, max_bytes: usize) {
         let full = self.memory_bytes >= max_bytes;
         self.memory_bytes += call.memory_bytes();
-        if full { self.fail(call, Cause::Backlog) } else { self.unsent.push_back(call) }
-    }
-
-    /// Searches the calls that are not in flight.
-    pub(super) fn find_dropped_writes(&mut self) {
-        self.requeued.iter_mut().chain(&mut self.unsent).for_each(|call| self.dropped.add_if_dropped(call));
-    }
-
-    /// Removes the chosen calls, if all of them are unsent writes that have been dropped.
-    pub(super) fn take_if_all_dropped(&mut self, is_chosen: impl Fn(&Call) -> bool) -> Option<VecDeque<Call>> {
-        let must_stay = |call: &Call| is_chosen(call) && call.dropped_as.is_none();
-        if self.requeued.iter().any(&is_chosen) || self.unsent.iter().any(must_stay) {
-            return None;
+        if full {
+            return self.fail(call, Cause::Backlog);
         }
-        let mut taken: VecDeque<_>;
-        (taken, self.unsent) = self.unsent.drain(..).partition(is_chosen);
-        for call in &mut taken {
-            self.memory_bytes -= call.memory_bytes();
-            self.dropped.remove(call);
-        }
-        Some(taken)
+        self.order.add(&call);
+        self.unsent.insert(call.number, call);
     }
 
-    /// Appends a dropped write from the other queue. Whatever the write was held for is now ahead of it.
-    pub(super) fn adopt(&mut self, mut write: Call) {
-        write.held_for = None;
-        self.dropped.add_if_dropped(&mut write);
-        self.join(write, usize::MAX);
-    }
-
-    pub(super) fn holds_any(&self, is_chosen: impl Fn(&Call) -> bool) -> bool {
-        self.unsent.iter().any(|call| call.held_for.is_some() && is_chosen(call))
+    /// Removes a call from the queue, if it is unsent.
+    pub(super) fn take_unsent(&mut self, number: u64) -> Option<Call> {
+        self.unsent.remove(&number).inspect(|call| self.forget(call))
     }
 
     /// The slot and [`Call::held_for`] of the first unsent call, if that is held.
     pub(super) fn held_head(&self) -> Option<(u16, u64)> {
-        self.unsent.front().and_then(|call| Some((call.request.slot, call.held_for?)))
+        self.unsent.first_key_value().and_then(|(_, call)| Some((call.request.slot, call.held_for?)))
     }
 
     pub(super) fn release_head(&mut self) {
-        self.unsent[0].held_for = None;
+        self.unsent.values_mut().take(1).for_each(|call| call.held_for = None);
     }
 
     pub(super) fn fall_due(&mut self, link: LinkId) {
@@ -211,7 +189,7 @@ impl ShardQueue {
     }
 
     pub(super) fn next_to_send(&mut self) -> Option<Call> {
-        let call = self.can_send().then(|| self.unsent.pop_front())??;
+        let (_, call) = self.can_send().then(|| self.unsent.pop_first())??;
         self.in_flight += 1;
         Some(call)
     }
@@ -255,7 +233,8 @@ impl ShardQueue {
     /// Fails unsent calls from the head of the queue while `should_fail` holds. The cause is `cause`, or else the last
     /// refusal.
     pub(super) fn fail_queued(&mut self, should_fail: impl Fn(&Call) -> bool, cause: Option<Cause>) {
-        while let Some(call) = self.unsent.pop_front_if(|call| should_fail(call)) {
+        while let Some(head) = self.unsent.first_entry().filter(|head| should_fail(head.get())) {
+            let call = head.remove();
             let otherwise = if call.held_for.is_some() { Cause::BehindDroppedWrite } else { Cause::NoLeader };
             self.fail(call, cause.as_ref().or(self.last_refusal.as_ref()).cloned().unwrap_or(otherwise));
         }
@@ -266,7 +245,7 @@ impl ShardQueue {
         if self.in_flight > 0 || self.requeued.is_empty() {
             return;
         }
-        self.requeued.drain(..).rev().for_each(|call| self.unsent.push_front(call));
+        self.unsent.extend(self.requeued.drain(..).map(|call| (call.number, call)));
         self.refused_rounds = self.refused_rounds.saturating_add(1);
         // A single refusal is usually a redirect, so retry at once. Back off after repeated refusals.
         if self.refused_rounds > 1 {
@@ -279,9 +258,13 @@ impl ShardQueue {
         self.finish(call, Err(unavailable));
     }
 
-    fn finish(&mut self, mut call: Call, outcome: Outcome) {
-        self.dropped.remove(&mut call);
-        self.memory_bytes -= call.memory_bytes();
+    fn finish(&mut self, call: Call, outcome: Outcome) {
+        self.forget(&call);
         call.finish(outcome);
+    }
+
+    fn forget(&mut self, call: &Call) {
+        self.order.remove(call);
+        self.memory_bytes -= call.memory_bytes();
     }
 }

@@ -1,11 +1,11 @@
 //! The order of pipelined calls, and the limits on their memory.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edkv_client::{Cause, Client, Credentials, Error, ErrorReply, Options, Put, Reply};
 use edkv_secure::Password;
 
-use crate::fake::{Fake, PATIENCE, X, Y, Z, patient, receipt};
+use crate::fake::{Asked, Fake, PATIENCE, X, Y, Z, patient, receipt};
 
 #[tokio::test]
 async fn calls_are_pipelined_to_the_leader_and_nobody_else_is_dialled() {
@@ -272,9 +272,8 @@ async fn dropped_writes_of_both_kinds_keep_their_order() {
     }
 }
 
-/// Each write is held for the one before it, so they take a round trip each: 10 s in all.
+/// At a round trip for each write, they would take 10 s in all.
 #[tokio::test]
-#[should_panic(expected = "known issue: dropped writes of both kinds time out")]
 async fn dropped_writes_of_both_kinds_are_pipelined() {
     let (mut fake, client) = Fake::with_client(Options { timeout: Duration::from_secs(2), ..patient() }).await;
     // Behind this read, no durable write can be sent as a plain one.
@@ -294,5 +293,62 @@ async fn dropped_writes_of_both_kinds_are_pipelined() {
         }
     });
     let outcome = last.await;
-    assert!(outcome.is_ok(), "known issue: dropped writes of both kinds time out: {outcome:?}");
+    assert!(outcome.is_ok(), "dropped writes of both kinds time out: {outcome:?}");
+}
+
+/// A search of the queue for each write would take minutes.
+#[tokio::test]
+async fn a_burst_of_dropped_writes_is_queued_in_linear_time() {
+    let (_fake, client) = Fake::with_client(Options { backlog_bytes: usize::MAX, ..patient() }).await;
+    let began = Instant::now();
+    for number in 0..400_000 {
+        drop(client.put_with(format!("trip:{}", number / 3), "1", Put { ttl: None, durable: number % 2 == 0 }));
+        assert!(began.elapsed() < PATIENCE, "only {number} writes have been queued");
+    }
+}
+
+/// Calls on one key are made, dropped and answered at random. A call is applied when it is answered, and each connection
+/// is answered in order.
+#[tokio::test]
+async fn no_write_lands_before_one_of_its_kind_or_one_that_had_been_dropped() {
+    for seed in 0..200 {
+        let (mut fake, client) = Fake::with_client(patient()).await;
+        let mut random = fastrand::Rng::with_seed(seed);
+        // For each put: whether it is durable, and the puts that had been dropped when it was made.
+        let (mut puts, mut dropped) = (Vec::<(bool, Vec<usize>)>::new(), Vec::new());
+        let (mut kept, mut reads, mut asked, mut landed) = (Vec::new(), Vec::new(), Vec::<Asked>::new(), Vec::new());
+        let began = Instant::now();
+        while landed.len() < 20 {
+            assert!(began.elapsed() < PATIENCE, "seed {seed}: the queues wait for each other after {landed:?}");
+            match random.u8(..12) {
+                0..4 if puts.len() < 20 => {
+                    let (number, durable) = (puts.len(), random.bool());
+                    kept.push((number, client.put_with(X, number.to_string(), Put { ttl: None, durable })));
+                    puts.push((durable, dropped.clone()));
+                }
+                4 if puts.len() < 20 => reads.push(client.get_durable(X)),
+                5..8 if !kept.is_empty() => dropped.push(kept.swap_remove(random.usize(..kept.len())).0),
+                8 | 9 if !asked.is_empty() => {
+                    let connection = asked[random.usize(..asked.len())].connection;
+                    let call = asked.remove(asked.iter().position(|it| it.connection == connection).unwrap());
+                    if call.args[0] == "ED.SET" {
+                        let number: usize = call.args[2].parse().unwrap();
+                        let (durable, dropped_before) = &puts[number];
+                        let is_plain_by_right = !durable || dropped.contains(&number);
+                        assert!(is_plain_by_right || call.args.len() > 3, "seed {seed}: {number} is not durable");
+                        let of_its_kind = (0..number).filter(|&earlier| puts[earlier].0 == *durable);
+                        for earlier in of_its_kind.chain(dropped_before.iter().copied()) {
+                            assert!(landed.contains(&earlier), "seed {seed}: {number} lands before {earlier}");
+                        }
+                        landed.push(number);
+                    }
+                    call.succeed("0-1-1");
+                }
+                _ => {
+                    tokio::task::yield_now().await;
+                    asked.extend(fake.try_next());
+                }
+            }
+        }
+    }
 }
