@@ -138,7 +138,7 @@ impl Client {
     ///
     /// Fails with [`Error::Lost`] if the epoch of `from`, or a later one, ended cut (lost acknowledged writes).
     pub fn sync(&self, from: Receipt) -> Pending<Answer<()>> {
-        self.ask_about(from, b"ED.SYNC", Shape::Receipt, Response::receipt_only)
+        self.sync_since(from, Instant::now())
     }
 
     /// Syncs `key`'s shard from the start of its history, and so fails if the shard has ever had a cut.
@@ -149,7 +149,7 @@ impl Client {
 
     /// Returns whether one receipt is durable or lost. Waits while the receipt is still speculative.
     pub fn fate(&self, receipt: Receipt) -> Pending<Response<Fate>> {
-        self.ask_about(receipt, b"ED.FATE", Shape::Fate, Response::fate)
+        self.fate_since(receipt, Instant::now())
     }
 
     /// Sends any other command whose first argument is a key, such as `INCRBY`. The command is treated as a write. It
@@ -184,20 +184,47 @@ impl Client {
         self.0.router.lock().map().nodes()
     }
 
-    fn ask_about<T>(&self, receipt: Receipt, name: &[u8], shape: Shape, convert: Convert<T>) -> Pending<T> {
+    /// A sync whose `timeout` has run since `began`.
+    pub(crate) fn sync_since(&self, from: Receipt, began: Instant) -> Pending<Answer<()>> {
+        self.ask_about(from, b"ED.SYNC", Shape::Receipt, Response::receipt_only, began)
+    }
+
+    /// A fate query whose `timeout` has run since `began`.
+    pub(crate) fn fate_since(&self, receipt: Receipt, began: Instant) -> Pending<Response<Fate>> {
+        self.ask_about(receipt, b"ED.FATE", Shape::Fate, Response::fate, began)
+    }
+
+    fn ask_about<T>(
+        &self,
+        receipt: Receipt,
+        name: &[u8],
+        shape: Shape,
+        convert: Convert<T>,
+        began: Instant,
+    ) -> Pending<T> {
         let Some(key) = self.key_for_shard(receipt.shard) else {
             return Pending::failed(Error::no_such_shard(receipt.shard));
         };
         let text = receipt.text();
         let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.sync_timeout_ms.as_bytes()];
-        self.start(Request::new(&args, shape, Access::Shard).waiting(true), None, convert)
+        self.start_since(Request::new(&args, shape, Access::Shard).waiting(true), None, convert, Some(began))
     }
 
     pub(crate) fn start<T>(&self, request: Request, ticket: Option<Ticket>, convert: Convert<T>) -> Pending<T> {
+        self.start_since(request, ticket, convert, None)
+    }
+
+    fn start_since<T>(
+        &self,
+        request: Request,
+        ticket: Option<Ticket>,
+        convert: Convert<T>,
+        began: Option<Instant>,
+    ) -> Pending<T> {
         let (caller, outcome) = oneshot::channel();
         let (shard, now) = (shard_of(request.slot, self.shard_count()), Instant::now());
-        let access = request.access;
-        let write = self.0.router.lock().submit(Call::new(request, shard, self.deadline(now), caller, ticket), now);
+        let (access, deadline) = (request.access, self.deadline(began.unwrap_or(now)));
+        let write = self.0.router.lock().submit(Call::new(request, shard, deadline, caller, ticket), now);
         let write = write.map(|write| (self.0.router.clone(), write));
         Pending { outcome, convert, shard, access, write, observer: None }
     }

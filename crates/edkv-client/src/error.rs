@@ -91,6 +91,9 @@ pub enum Cause {
     /// The call was held for an earlier write to its slot, whose future was dropped and which has not ended.
     #[error("an earlier write to the key was dropped, and may still land")]
     BehindDroppedWrite,
+    /// A scope's sync spent its `timeout` waiting for the scope's earlier operations.
+    #[error("an earlier call of this scope took all the time")]
+    BehindEarlierCall,
     /// The runtime on which the client was connected has shut down.
     #[error("the client's runtime has shut down")]
     Closed,

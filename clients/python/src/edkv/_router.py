@@ -65,13 +65,14 @@ class Router:
         wait, since the write could otherwise land after them.
         """
 
-    async def run(self, calls: Sequence[Call[Any]]) -> None:
-        """Sends calls to their shards' leaders until every call has an outcome. All the calls share one `timeout`.
+    async def run(self, calls: Sequence[Call[Any]], since: float | None = None) -> None:
+        """Sends calls to their shards' leaders until every call has an outcome. All the calls share one `timeout`,
+        which counts from `since`, or else from now.
 
         Calls are sent in rounds, with one pipeline for each leader, so the order of the calls is not preserved.
         """
         began, is_first_round = time.monotonic(), True
-        deadline = began + self._timeout
+        deadline = (began if since is None else since) + self._timeout
         until = deadline + self._reply_timeout + max((call.blocks_for for call in calls), default=0)
         for call in calls:
             call.shard = self._map.shard_of(call.key)

@@ -63,6 +63,7 @@ class AsyncScope(WriteCommands):
         - After `Unavailable`, the scope is unchanged. Sync again.
         - `Rejected` means that a write or mark that the sync waited for has failed.
         """
+        began = time.monotonic()
         failed = await self._wait_for_operations()
         with self._lock:
             self._state.check_health()
@@ -70,15 +71,17 @@ class AsyncScope(WriteCommands):
                 # Not `Unavailable`, which tells the caller to sync again: no sync can apply the failed write.
                 raise Rejected(f"a write or mark that this sync waited for failed: {failed}") from failed
             origins, planned_at = [start.receipt for start in self._state.starts.values()], self._state.now
+        if origins and time.monotonic() >= began + self._client._timeout:
+            raise Unavailable("an earlier call of this scope took all the time, and nothing was synced")
         syncs = {origin: self._client._sync_call(origin) for origin in origins}
-        await self._client._router.run(list(syncs.values()))
+        await self._client._router.run(list(syncs.values()), began)
         with self._lock:
             for origin, sync in syncs.items():
                 if isinstance(sync.outcome, Receipt):
                     self._state.synced(origin, planned_at, sync.outcome)
                 elif isinstance(sync.outcome, Lost):
                     self._state.cut(origin, sync.outcome.losses[0])
-        await self._judge_operations_after_cuts()
+        await self._judge_operations_after_cuts(began)
         with self._lock:
             # Check the state again: another sync may have found a loss in the meantime.
             self._state.check_health()
@@ -112,13 +115,13 @@ class AsyncScope(WriteCommands):
             failure = failure or operation.failure
         return failure
 
-    async def _judge_operations_after_cuts(self) -> None:
+    async def _judge_operations_after_cuts(self, began: float) -> None:
         """Asks for the fate of each undecided operation. A sync reports only the first cut, and nothing on later
         epochs.
         """
         with self._lock:
             fates = {receipt: self._client._fate_call(receipt) for receipt in self._state.undecided_after_cuts()}
-        await self._client._router.run(list(fates.values()))
+        await self._client._router.run(list(fates.values()), began)
         with self._lock:
             for receipt, fate in fates.items():
                 if fate.outcome is True or isinstance(fate.outcome, Lost):

@@ -3,7 +3,7 @@
 mod state;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edkv_wire::Receipt;
 use tokio::sync::watch;
@@ -12,7 +12,7 @@ use self::state::ScopeState;
 use crate::answer::Convert;
 use crate::call::{Access, Outcome, Request, Shape, error_of};
 use crate::commands::{self, Command, ReadCommands, WriteCommands};
-use crate::{Answer, Client, Error, Fate, Pending, Put, Reply, Response};
+use crate::{Answer, Cause, Client, Error, Fate, Pending, Put, Reply, Response};
 
 /// One unit of work, such as one charge. A scope records the receipts of its operations, so that [`sync`](Self::sync)
 /// knows which shards to sync, and from which receipts.
@@ -122,7 +122,7 @@ impl Scope {
     }
 
     /// Makes durable every operation that the scope began before this call, after waiting for any still in flight. The
-    /// shards are synced in parallel.
+    /// shards are synced in parallel, and all of this has one `timeout`.
     ///
     /// # Errors
     ///
@@ -132,15 +132,18 @@ impl Scope {
     /// - [`Error::Rejected`] means that a write or mark that the sync waited for has failed, or that an earlier one
     ///   failed and has not been awaited.
     pub async fn sync(&self) -> Result<(), Error> {
-        let mut changes = self.state.subscribe();
+        let (mut changes, called_at) = (self.state.subscribe(), Instant::now());
         let (begun, earlier) = {
             let state = changes.borrow();
             (state.now(), state.in_flight())
         };
         let ended = changes.wait_for(|state| state.has_ended_all_before(begun));
         let plan = ended.await.expect("the scope holds the sender").plan(&earlier)?;
+        if let Some(first) = plan.starts.first().filter(|_| Instant::now() >= self.client.deadline(called_at)) {
+            return Err(Error::Unavailable { shard: first.shard, cause: Cause::BehindEarlierCall });
+        }
 
-        let syncs: Vec<_> = plan.starts.iter().map(|&from| (from, self.client.sync(from))).collect();
+        let syncs: Vec<_> = plan.starts.iter().map(|&from| (from, self.client.sync_since(from, called_at))).collect();
         let mut result = Ok(());
         for (from, sync) in syncs {
             match sync.await {
@@ -149,16 +152,17 @@ impl Scope {
                 Err(error) => result = result.and(Err(error)),
             }
         }
-        self.judge_operations_after_cuts().await;
+        self.judge_operations_after_cuts(called_at).await;
         // Check the state again: another task's sync may have found a loss in the meantime.
         self.state.borrow().health()?;
         result.inspect(|()| self.state.send_modify(|state| state.forget_through(plan.made_at)))
     }
 
     /// Asks for the fate of each undecided operation. A sync reports only the first cut, and nothing on later epochs.
-    async fn judge_operations_after_cuts(&self) {
+    async fn judge_operations_after_cuts(&self, began: Instant) {
         let undecided = self.state.borrow().undecided_after_cuts();
-        let fates: Vec<_> = undecided.into_iter().map(|receipt| (receipt, self.client.fate(receipt))).collect();
+        let fates: Vec<_> =
+            undecided.into_iter().map(|receipt| (receipt, self.client.fate_since(receipt, began))).collect();
         for (receipt, fate) in fates {
             if let Ok(fate) = fate.await {
                 self.state.send_modify(|state| state.judged(receipt, fate.value == Fate::Durable));
