@@ -13,12 +13,12 @@ blocking threads, for which an exit waits.
 
 ## The fix
 
-`net/names.rs` runs one lookup for each name at a time, on a thread that nothing waits for, and keeps the last good answer. A dial waits 100 ms for a fresh answer, and
+`names.rs` runs one lookup for each name at a time, on a thread that nothing waits for, and keeps the last good answer. A dial waits 100 ms for a fresh answer, and
 otherwise uses that one. Each further address is tried 150 ms after the one before, without giving that one up.
 
 ## The tests
 
-The four in `net/names.rs`: a lookup that outlives its attempt, one that fails, a silent address, and a dial of a peer while a lookup hangs.
+Those in `edkv-secure`'s `names.rs`: a lookup that outlives its attempt, one that fails, and a silent address. In `peer/placement_query.rs`, a dial of a peer while a lookup hangs.
 
 ## What it costs
 

@@ -6,6 +6,7 @@ import threading
 import time
 import unittest
 from contextlib import suppress
+from unittest import mock
 
 import edkv
 
@@ -73,6 +74,38 @@ class Cluster:
                 self.applied.append(value[:3])
                 return [b"OK", b"f-0-1-1"]
         return b"OK"
+
+
+class SlowNames(unittest.IsolatedAsyncioTestCase):
+    """The nodes are dialled by a name, whose lookups end only as the test allows."""
+
+    def setUp(self):
+        self.cluster, self.allowed, look_up = Cluster(self), threading.Semaphore(0), socket.getaddrinfo
+        self.has_waited_out = False
+        self.addCleanup(self.allowed.release, 1000)
+
+        def slowly(host, *args, **keywords):
+            if host == "slow" and not self.allowed.acquire(timeout=PATIENCE):
+                self.has_waited_out = True
+            return look_up("127.0.0.1" if host == "slow" else host, *args, **keywords)
+
+        self.enterContext(mock.patch("socket.getaddrinfo", slowly))
+        leader = self.cluster.addresses[b"a"]
+        self.options = {"timeout": 2, "dial": lambda it: it.replace("127.0.0.1", "slow") if it == leader else it}
+
+    def test_a_lookup_holds_no_call_beyond_its_time_and_serves_a_later_call(self):
+        with edkv.Client(self.cluster.seed, **self.options) as client:
+            self.assertRaises(edkv.Unavailable, client.put, "key", "old")
+            self.assertFalse(self.has_waited_out)
+            self.allowed.release()
+            client.put("key", "new")
+
+    async def test_a_lookup_that_outlives_its_dial_serves_a_later_call_of_asyncio(self):
+        async with edkv.AsyncClient(self.cluster.seed, **self.options) as client:
+            with self.assertRaises(edkv.Unavailable):
+                await client.put("key", "old")
+            self.allowed.release()
+            await client.put("key", "new")
 
 
 class GivenUpWrites(unittest.IsolatedAsyncioTestCase):

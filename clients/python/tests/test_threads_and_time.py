@@ -133,7 +133,7 @@ class Overtime(unittest.TestCase):
 
         async def fail_slowly(_, questions, *__):
             asked.append(questions[0][0])
-            time.sleep(0.2)
+            time.sleep(0.2)  # noqa: ASYNC251 (the blocking client runs this)
             return [NotApplied("the node is silent")] * len(questions)
 
         pool.call = fail_slowly

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use edkv_secure::{Credentials, Stream};
+use edkv_secure::{Credentials, Stream, names};
 use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::status::NodeStatus;
 use edkv_wire::{NodeInfo, ShardInfo};
@@ -31,7 +31,7 @@ impl Connection {
 
     /// Like [`open`](Self::open), but dials `route`. The node's certificate must still match `address`.
     pub(crate) async fn open_by(address: &str, route: &str, credentials: &Credentials) -> io::Result<Self> {
-        Self::open_over(address, TcpStream::connect(route).await?, credentials).await
+        Self::open_over(address, names::connect(route).await?, credentials).await
     }
 
     /// Like [`open`](Self::open), over a TCP connection that is already open.

@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use edkv_secure::names;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -76,7 +76,7 @@ async fn run_link(router: Arc<Mutex<Router>>, dial: Dial) {
 
 /// Sends requests and reads replies until the connection fails or the router closes the link.
 async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
-    let tcp = within(DIAL_TIMEOUT, TcpStream::connect(&dial.route)).await?;
+    let tcp = within(DIAL_TIMEOUT, names::connect(&dial.route)).await?;
     let mut connection = within(dial.time_limit, Connection::open_over(&dial.address, tcp, &dial.credentials)).await?;
     // Closing must discard unsent bytes: once a write is reported as unknown, the kernel must stop trying to deliver
     // it.

@@ -4,7 +4,7 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::net::lookup_host;
+use edkv_secure::names::resolve_recent;
 use tokio::task::JoinSet;
 
 use crate::driver::within;
@@ -20,7 +20,7 @@ pub(crate) async fn first_map(seeds: &[String], options: &Options) -> Result<Map
 /// Returns the map from the first of the seed's resolved addresses to answer.
 pub(crate) async fn ask(seed: String, credentials: Credentials, time_limit: Duration) -> io::Result<Map> {
     let map = within(time_limit, async {
-        let routes = lookup_host(&seed).await?;
+        let routes = resolve_recent(&seed).await?.into_iter();
         first_success(routes.map(|route| fetch_map(seed.clone(), route.to_string(), credentials.clone()))).await
     });
     map.await.map_err(|error| io::Error::other(format!("{seed}: {error}")))

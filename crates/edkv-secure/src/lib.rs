@@ -7,6 +7,7 @@
 
 #[cfg(feature = "node")]
 mod certificate;
+pub mod names;
 mod password;
 #[cfg(feature = "node")]
 mod peer;
@@ -46,7 +47,7 @@ impl Credentials {
     /// Dials `route` to reach the node whose advertised `host:port` is `address`. The node's certificate must name that
     /// host.
     pub async fn dial(&self, address: &str, route: &str) -> io::Result<Stream> {
-        self.handshake(address, TcpStream::connect(route).await?).await
+        self.handshake(address, names::connect(route).await?).await
     }
 
     /// Like [`dial`](Self::dial), over a TCP connection that is already open.

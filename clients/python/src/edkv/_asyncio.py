@@ -15,12 +15,13 @@ T = TypeVar("T")
 
 
 class BareConnection(redis.asyncio.Connection):
-    def __init__(self, tls_ca: str | None, **options: Any) -> None:
+    def __init__(self, tls_ca: str | None, name: str, **options: Any) -> None:
         super().__init__(**options)
-        self._tls_ca = tls_ca
+        self._tls_ca, self._name = tls_ca, name
 
     def _connection_arguments(self) -> Mapping[str, Any]:
-        return {**super()._connection_arguments(), "ssl": trusting_only(self._tls_ca) if self._tls_ca else None}
+        tls = {"ssl": trusting_only(self._tls_ca), "server_hostname": self._name} if self._tls_ca else {}
+        return {**super()._connection_arguments(), **tls}
 
     async def _connect(self) -> None:
         await super()._connect()  # type: ignore[no-untyped-call]
@@ -87,8 +88,8 @@ class Asyncio:
         self._orphans: set[asyncio.Task[None]] = set()
         """The shielded tasks whose callers have been cancelled. Each ends by the client's own timeouts."""
 
-    def connection(self, tls_ca: str | None, **options: Any) -> Connection:
-        return Connection(BareConnection(tls_ca, **options))
+    def connection(self, tls_ca: str | None, name: str, **options: Any) -> Connection:
+        return Connection(BareConnection(tls_ca, name, **options))
 
     @asynccontextmanager
     async def turn(self, queue: Hashable, limit: int, deadline: float) -> AsyncIterator[None]:

@@ -13,6 +13,7 @@ from typing import Any
 
 import redis
 
+from ._names import Name
 from ._runtime import Args, Connection, Runtime
 
 MAX_IDLE_PER_NODE = 128
@@ -37,6 +38,7 @@ class Pool:
         self._reply_timeout, self._suspect_after = reply_timeout, suspect_after
         self._lock = threading.Lock()
         self._idle: dict[str, list[Connection]] = {}
+        self._names: dict[str, Name] = {}
 
     async def call(
         self,
@@ -99,15 +101,28 @@ class Pool:
             await connection.close()
 
     async def _dial(self, address: str, give_up: GiveUp, until: float) -> Connection:
+        host, _, port = address.rpartition(":")
+        host = host.strip("[]")
+        name = self._names.setdefault(host, Name(host))
+        *others, last = await name.addresses(self._runtime, min(self._reply_timeout, until - time.monotonic()))
+        for route in others:
+            try:
+                return await self._dial_at(route, int(port), host, give_up, until)
+            except redis.RedisError as error:
+                if isinstance(error, redis.ResponseError | redis.AuthenticationError):
+                    raise
+        return await self._dial_at(last, int(port), host, give_up, until)
+
+    async def _dial_at(self, route: str, port: int, name: str, give_up: GiveUp, until: float) -> Connection:
         # TCP and TLS may each take the whole of the connect timeout.
         time_left = (until - time.monotonic()) / (2 if self._tls_ca else 1)
         if time_left <= 0:
             raise redis.TimeoutError("no time is left to dial")
-        host, _, port = address.rpartition(":")
         connection = self._runtime.connection(
             self._tls_ca,
-            host=host.strip("[]"),
-            port=int(port),
+            name,
+            host=route,
+            port=port,
             protocol=2,
             driver_info=None,
             socket_timeout=self._reply_timeout,

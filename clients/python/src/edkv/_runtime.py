@@ -43,7 +43,8 @@ class Semaphore(Protocol):
 
 
 class Runtime(Protocol):
-    def connection(self, tls_ca: str | None, **options: Any) -> Connection: ...
+    def connection(self, tls_ca: str | None, name: str, **options: Any) -> Connection:
+        """With `tls_ca`, the node's certificate must carry `name`."""
 
     def turn(self, queue: Hashable, limit: int, deadline: float) -> AbstractAsyncContextManager[Any]:
         """Lets at most `limit` callers of one `queue` proceed at once, if nothing else bounds the number of callers.

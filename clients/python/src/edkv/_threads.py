@@ -30,9 +30,9 @@ def run(coroutine: Coroutine[Any, Any, T]) -> T:
 
 
 class BareConnection(redis.Connection):
-    def __init__(self, tls_ca: str | None, **options: Any) -> None:
+    def __init__(self, tls_ca: str | None, name: str, **options: Any) -> None:
         super().__init__(**options)  # type: ignore[no-untyped-call]
-        self._tls_ca = tls_ca
+        self._tls_ca, self._name = tls_ca, name
 
     def _connect(self) -> socket.socket:
         sock: socket.socket = super()._connect()  # type: ignore[no-untyped-call]
@@ -40,7 +40,7 @@ class BareConnection(redis.Connection):
             discard_on_close(sock)
             if self._tls_ca:
                 sock.settimeout(self.socket_connect_timeout)
-                sock = trusting_only(self._tls_ca).wrap_socket(sock, server_hostname=self.host)
+                sock = trusting_only(self._tls_ca).wrap_socket(sock, server_hostname=self._name)
                 sock.settimeout(self.socket_timeout)
         except BaseException:
             sock.close()
@@ -88,8 +88,8 @@ class Semaphore:
 
 
 class Threads:
-    def connection(self, tls_ca: str | None, **options: Any) -> Connection:
-        return Connection(BareConnection(tls_ca, **options))
+    def connection(self, tls_ca: str | None, name: str, **options: Any) -> Connection:
+        return Connection(BareConnection(tls_ca, name, **options))
 
     def turn(self, queue: Hashable, limit: int, deadline: float) -> nullcontext[None]:
         """The application's threads bound the number of callers."""

@@ -352,3 +352,17 @@ async fn no_write_lands_before_one_of_its_kind_or_one_that_had_been_dropped() {
         }
     }
 }
+
+/// No name server knows the names, so only a dial that uses the earlier answers arrives.
+#[tokio::test]
+async fn a_node_is_dialled_at_its_last_good_address_while_a_lookup_hangs() {
+    let by_name = |address: &str| {
+        let name = format!("no such name {address}");
+        edkv_secure::names::pretend_lookups_hang(&name, address.parse().unwrap());
+        name
+    };
+    let (mut fake, client) = Fake::with_client(Options { dial: std::sync::Arc::new(by_name), ..patient() }).await;
+    let put = client.put(X, "1");
+    fake.expect("a", &["ED.SET", X]).await.succeed("0-1-1");
+    put.await.unwrap();
+}

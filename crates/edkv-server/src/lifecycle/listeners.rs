@@ -1,13 +1,13 @@
 //! Binds a node's three ports.
 
 use edkv_cluster::NodeEntry;
+use edkv_secure::names::resolve;
 use std::io;
 use std::sync::Arc;
 use tokio::net::TcpListener;
 
 use super::error::Error;
 use super::options::Options;
-use crate::net::names::resolve;
 use crate::net::security::Port;
 
 /// How many connections may wait to be accepted.

@@ -1,7 +1,6 @@
-//! What all three ports share: accepting, buffering, looking up names, and access control.
+//! What all three ports share: accepting, buffering, and access control.
 
 pub(crate) mod accept;
 pub(crate) mod buffer;
 pub(crate) mod limiter;
-pub(crate) mod names;
 pub(crate) mod security;

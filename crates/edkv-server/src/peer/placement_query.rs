@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch, later_placement};
+use edkv_secure::names::resolve;
 use edkv_secure::{PeerTls, Stream};
 use edkv_wire::{Unsupported, Versions};
 use tokio::task::JoinSet;
@@ -24,7 +25,6 @@ use super::preamble::{
     ANY, HANDSHAKE_TIMEOUT, check_not_left_behind, check_versions, connect, read_long_line, refusal, refuse, send,
 };
 use crate::clock;
-use crate::net::names::resolve;
 use crate::state::Cluster;
 
 /// How long the members' answers are cached, so that refused callers cannot cause a stream of queries.
@@ -148,5 +148,34 @@ impl MemberQueries {
         let is_enough = !answers.is_empty() && is_in_touch(&placement, &cluster.me.id, &answers);
         later_placement(&cluster.placement(), &answers).into_iter().for_each(|later| cluster.learn(later.clone()));
         asked.insert((Instant::now(), is_enough)).1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use edkv_secure::names::pretend_lookups_hang;
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+
+    use super::PlacementQuery;
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    /// No name server knows the name, so only a dial that goes through `resolve` arrives.
+    #[tokio::test]
+    async fn a_peer_is_dialled_at_its_last_good_address_while_a_lookup_hangs() {
+        let (peer, address) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), "no such name:1".to_owned());
+        pretend_lookups_hang(&address, peer.local_addr().unwrap());
+        let dialling = async {
+            loop {
+                PlacementQuery { node: "a0", cluster: None, id: None, tls: None }.ask_some([&address], 1).await;
+            }
+        };
+        tokio::select! {
+            call = timeout(PATIENCE, peer.accept()) => drop(call.expect("the peer was never dialled").unwrap()),
+            () = dialling => {}
+        }
     }
 }

@@ -18,13 +18,13 @@
 use std::io;
 use std::time::Duration;
 
+use edkv_secure::names::{connect_to_any, resolve};
 use edkv_secure::{PeerTls, Stream};
 use edkv_wire::{Unsupported, Versions};
 use rustix::net::sockopt;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use crate::net::names::{connect_to_any, resolve};
 use crate::state::Cluster;
 
 /// Stands for a cluster or a node that the dialler does not know.

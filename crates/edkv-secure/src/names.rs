@@ -2,12 +2,13 @@
 //!
 //! With one name server down, a lookup takes longer than a handshake may. So a lookup runs on a thread of its own, which
 //! outlives the attempt that began it, and later attempts use its answer. Nothing waits for that thread at exit. A failed
-//! lookup keeps the last good answer, which is safe because the handshake checks who is at an address.
+//! lookup keeps the last good answer. A node uses that at any age, since its handshake checks who is at an address. A
+//! client uses it only while it is recent.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -19,6 +20,8 @@ use tokio::time::{sleep, timeout};
 const FRESH_WAIT: Duration = Duration::from_millis(100);
 /// How long one of a name's addresses is tried alone, before the next is tried too.
 const HEAD_START: Duration = Duration::from_millis(150);
+/// How long a client may use an answer, while no newer one can be had.
+const RECENT: Duration = Duration::from_secs(30);
 /// Beyond this many, the names that are not being looked up are forgotten. Several times the largest cluster's.
 const MAX_NAMES: usize = 8192;
 
@@ -33,17 +36,36 @@ struct Names {
 struct Name {
     /// The last good answer, or else the last failure. `None` until the first lookup ends.
     answer: Option<Result<Vec<SocketAddr>, String>>,
+    /// When the last good answer came.
+    found_at: Option<Instant>,
     /// A name has one lookup at a time.
     is_pending: bool,
 }
 
 /// The socket addresses of `address`. Only the first lookup of a name is waited for to its end.
-pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
-    NAMES.resolve(address).await
+pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+    NAMES.resolve(address, Duration::MAX).await
+}
+
+/// Like [`resolve`], but an earlier answer serves only if it is recent.
+pub async fn resolve_recent(address: &str) -> io::Result<Vec<SocketAddr>> {
+    NAMES.resolve(address, RECENT).await
+}
+
+/// Connects a client to `address`, a `host:port`.
+pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    connect_to_any(resolve_recent(address).await?).await
+}
+
+/// For tests: `address` has just been found at `found`, and its next lookup never ends.
+#[doc(hidden)]
+pub fn pretend_lookups_hang(address: &str, found: SocketAddr) {
+    let hung = Name { answer: Some(Ok(vec![found])), found_at: Some(Instant::now()), is_pending: true };
+    NAMES.known.lock().insert(address.to_owned(), watch::Sender::new(hung));
 }
 
 /// Connects to whichever of `addresses` accepts first. An earlier one has a head start, unless it fails.
-pub(crate) async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+pub async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
     let (mut untried, mut attempts) = (addresses.into_iter(), JoinSet::new());
     let mut failure = io::Error::other("the name has no address");
     loop {
@@ -66,23 +88,28 @@ impl Names {
         Self { known: Mutex::new(BTreeMap::new()), look_up }
     }
 
-    async fn resolve(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+    async fn resolve(&self, address: &str, max_age: Duration) -> io::Result<Vec<SocketAddr>> {
         if let Ok(literal) = address.parse() {
             return Ok(vec![literal]);
         }
-        let mut name = self.refresh(address)?;
+        let mut name = self.refresh(address, max_age)?;
         drop(timeout(FRESH_WAIT, name.wait_for(|name| !name.is_pending)).await);
         let answer = name.wait_for(|name| name.answer.is_some()).await.map_err(io::Error::other)?.answer.clone();
         answer.expect("it was waited for").map_err(io::Error::other)
     }
 
-    /// Begins a lookup of `address`, unless one is under way.
-    fn refresh(&self, address: &str) -> io::Result<watch::Receiver<Name>> {
+    /// Begins a lookup of `address`, unless one is under way, and forgets an answer that is older than `max_age`.
+    fn refresh(&self, address: &str, max_age: Duration) -> io::Result<watch::Receiver<Name>> {
         let mut known = self.known.lock();
         if known.len() > MAX_NAMES {
             known.retain(|_, name| name.borrow().is_pending);
         }
         let name = known.entry(address.to_owned()).or_default();
+        name.send_modify(|name| {
+            if name.found_at.take_if(|found_at| found_at.elapsed() > max_age).is_some() {
+                name.answer = None;
+            }
+        });
         if !name.borrow().is_pending {
             name.send_modify(|name| name.is_pending = true);
             let (address, look_up, ours) = (address.to_owned(), self.look_up, name.clone());
@@ -90,6 +117,7 @@ impl Names {
                 let found = look_up(&address).map_err(|error| error.to_string());
                 ours.send_modify(|name| {
                     if found.is_ok() || !matches!(name.answer, Some(Ok(_))) {
+                        name.found_at = found.is_ok().then(Instant::now);
                         name.answer = Some(found);
                     }
                     name.is_pending = false;
@@ -109,7 +137,6 @@ mod tests {
     use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
-    use crate::peer::PlacementQuery;
 
     const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -130,11 +157,11 @@ mod tests {
             Ok(at(number))
         });
         for _ in 0..3 {
-            assert!(timeout(Duration::from_millis(1), names.resolve("a0:1")).await.is_err());
+            assert!(timeout(Duration::from_millis(1), names.resolve("a0:1", Duration::MAX)).await.is_err());
         }
         ALLOWED.store(1, SeqCst);
         for _ in 0..3 {
-            assert_eq!(timeout(PATIENCE, names.resolve("a0:1")).await.unwrap().unwrap(), at(1));
+            assert_eq!(timeout(PATIENCE, names.resolve("a0:1", Duration::MAX)).await.unwrap().unwrap(), at(1));
         }
     }
 
@@ -146,8 +173,20 @@ mod tests {
             1..5 => Err(io::ErrorKind::TimedOut.into()),
             _ => Ok(at(2)),
         });
-        let attempts = async { while names.resolve("a0:1").await.unwrap() != at(2) {} };
+        let attempts = async { while names.resolve("a0:1", Duration::MAX).await.unwrap() != at(2) {} };
         timeout(PATIENCE, attempts).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_is_too_old_does_not_serve() {
+        static LOOKUPS: AtomicU16 = AtomicU16::new(0);
+        let names = Names::new(|_| match LOOKUPS.fetch_add(1, SeqCst) {
+            0 => Ok(at(1)),
+            _ => Err(io::ErrorKind::NotFound.into()),
+        });
+        assert_eq!(names.resolve("a0:1", Duration::MAX).await.unwrap(), at(1));
+        sleep(Duration::from_millis(2)).await;
+        assert!(names.resolve("a0:1", Duration::from_millis(1)).await.is_err());
     }
 
     #[tokio::test]
@@ -159,22 +198,5 @@ mod tests {
         let addresses = [&silent, &live].map(|listener| listener.local_addr().unwrap());
         let _filling = TcpStream::connect(addresses[0]).await.unwrap();
         timeout(PATIENCE, connect_to_any(addresses.to_vec())).await.unwrap().unwrap();
-    }
-
-    /// No name server knows the name, so only a dial that goes through [`resolve`] arrives.
-    #[tokio::test]
-    async fn a_peer_is_dialled_at_its_last_good_address_while_a_lookup_hangs() {
-        let (peer, address) = (TcpListener::bind(at(0)[0]).await.unwrap(), "no such name:1".to_owned());
-        let hung = Name { answer: Some(Ok(vec![peer.local_addr().unwrap()])), is_pending: true };
-        NAMES.known.lock().insert(address.clone(), watch::Sender::new(hung));
-        let dialling = async {
-            loop {
-                PlacementQuery { node: "a0", cluster: None, id: None, tls: None }.ask_some([&address], 1).await;
-            }
-        };
-        tokio::select! {
-            call = timeout(PATIENCE, peer.accept()) => drop(call.expect("the peer was never dialled").unwrap()),
-            () = dialling => {}
-        }
     }
 }
