@@ -24,8 +24,16 @@ A group's records are taken from a chain only if that chain's own catalog has th
 
 Records in a piece of log between two holes, with no copy of the catalog in it, are no longer used. They stay in the files that are set aside.
 
-## What is left
+## The right disks did not resume
 
-If a majority is started on old copies, and the right disks are then put back, the shards still wait for an operator. The start on the old copy overwrites the marker, which
-then names a run that the right disk has never heard of. The marker would have to keep its earlier record for as long as that run has confirmed nothing,
-and only the replicas know when that ends. We have not built that. `the_right_disk_is_no_loss_after_an_idle_start_on_an_old_copy` is expected to fail.
+If a majority was started on old copies, and the right disks were then put back, the shards waited for an operator. The start on the old copy had overwritten the marker, which
+then named a run that the right disk had never heard of. So every replica on the right disk was damaged too.
+
+The marker now keeps its last record of a disk that is displaced, and notes each shard that has stored anything but terms, votes and commit indexes since. When that disk is put back, only those
+shards are damaged. The others have lost nothing that a put rests on, and are unverified. A reboot would have given them as much, so no disk is trusted further than before. A shard that did serve
+from the other disks is still known to have lost data.
+
+The tests are `the_right_disk_is_no_loss_after_an_idle_start_on_an_old_copy`, `a_disk_that_is_put_back_has_lost_just_the_groups_that_any_disk_in_its_place_took_data_for`, and on real processes
+`the_right_disks_resume_after_a_majority_has_run_on_old_copies`. The first now asks about the shard, and not the whole directory, which has lost the votes.
+
+From such a start until the next reboot, each flush reads its batches once more, and the marker is up to 3 KiB longer. That was not measured.

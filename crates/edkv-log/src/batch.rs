@@ -21,6 +21,8 @@ const KEPT_BYTES: usize = 1 << 20;
 #[derive(Clone, Debug, Default)]
 pub struct Batch {
     bytes: Vec<u8>,
+    /// Where each minor record begins in `bytes`, in order.
+    minor: Vec<usize>,
 }
 
 impl Batch {
@@ -32,6 +34,13 @@ impl Batch {
     /// Adds a record for `group`. `encode` appends the record to the buffer, and must not change the existing bytes.
     pub fn record(&mut self, group: Group, encode: impl FnOnce(&mut Vec<u8>)) {
         self.push(RECORD, group, encode);
+    }
+
+    /// Like [`record`](Self::record), for a record that holds no data of the group, such as a vote. A disk that was
+    /// displaced, and lacks only such records of a group, [has lost nothing of it](crate::Recovered::loss_spares).
+    pub fn minor_record(&mut self, group: Group, encode: impl FnOnce(&mut Vec<u8>)) {
+        self.minor.push(self.bytes.len());
+        self.record(group, encode);
     }
 
     /// Begins checkpoint `id`, which must capture `group`'s state as of this entry, covering all the group's earlier
@@ -63,6 +72,7 @@ impl Batch {
 
     /// Moves all of `other`'s entries to the end of this batch.
     pub fn append(&mut self, other: &mut Batch) {
+        self.minor.extend(other.minor.iter().map(|start| start + self.bytes.len()));
         self.bytes.extend_from_slice(&other.bytes);
         other.clear();
     }
@@ -83,6 +93,7 @@ impl Batch {
             self.bytes = Vec::new();
         }
         self.bytes.clear();
+        self.minor.clear();
     }
 
     pub(crate) fn catalog(encoded: &[u8]) -> Batch {
@@ -93,6 +104,17 @@ impl Batch {
 
     pub(crate) fn bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    /// The group of each entry that changes a group's data.
+    pub(crate) fn changed_groups(&self) -> impl Iterator<Item = Group> {
+        let entries = Entries::new(&self.bytes, 0);
+        let is_minor = |start: Position| self.minor.binary_search(&(start as usize)).is_ok();
+        entries.filter(move |&(start, _)| !is_minor(start)).filter_map(|(_, entry)| match entry {
+            Entry::Record { group, .. } | Entry::Forget { group } => Some(group),
+            // A checkpoint holds only what records before it did.
+            _ => None,
+        })
     }
 
     fn push(&mut self, kind: u8, group: Group, encode: impl FnOnce(&mut Vec<u8>)) {

@@ -67,7 +67,8 @@ pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
     // Without an owner file the incarnation is unknown, so use a value that no replica has stored.
     let (incarnation, loss, finding) = (report.incarnation.unwrap_or(u64::MAX), report.loss, report.damage.join("; "));
     let is_warning = !report.damage.is_empty();
-    Ok((report, Recovered { incarnation, loss, finding, is_warning, disk, scan }))
+    let spared = scan.owner_file.as_ref().and_then(|file| file.spared.clone());
+    Ok((report, Recovered { incarnation, loss, spared, finding, is_warning, disk, scan }))
 }
 
 fn report(scan: &Scan) -> Report {

@@ -47,6 +47,7 @@ mod batch;
 mod catalog;
 mod checkpoint;
 mod disk;
+mod displaced;
 mod error;
 mod file_header;
 mod index;

@@ -11,6 +11,7 @@ use crate::batch::Entries;
 use crate::catalog::Catalog;
 use crate::checkpoint::Checkpoint;
 use crate::disk::{Disk, Lock};
+use crate::displaced::Displaced;
 use crate::maintenance::Preallocated;
 use crate::marker::MarkerRecord;
 use crate::name::Name;
@@ -53,6 +54,7 @@ impl Default for Options {
 pub struct Log {
     disk: Reserve,
     marker: FreshnessMarker,
+    displaced: Displaced,
     options: Options,
     /// Set by the last space review.
     limits: Limits,
@@ -129,7 +131,7 @@ impl Log {
     pub(crate) fn new(
         disk: Reserve,
         (lock, owner_file): (Lock, OwnerFile),
-        marker: FreshnessMarker,
+        (marker, displaced): (FreshnessMarker, Displaced),
         options: Options,
         head: Head,
         closed: VecDeque<Closed>,
@@ -138,6 +140,7 @@ impl Log {
         Log {
             disk,
             marker,
+            displaced,
             options,
             limits: Limits::usual(options),
             head_start: head.end.position,
@@ -180,6 +183,7 @@ impl Log {
         if self.head_is_new {
             self.head_start = self.head.end.position + self.head.frame.entries().len() as u64;
         }
+        let batches = batches.inspect(|batch| self.displaced.note_written(batch));
         batches.for_each(|batch| self.head.frame.add(batch.bytes()));
 
         self.poisoned = true;
@@ -372,7 +376,7 @@ impl Log {
 
     fn flush_frame(&mut self, next: Option<Writer>) -> io::Result<()> {
         self.head.segment.file.sync()?;
-        self.marker.update(self.head.marker_record())?;
+        self.marker.update(self.head.marker_record(), &self.displaced)?;
         self.head_is_new = next.is_some();
         if let Some(next) = next {
             let full = std::mem::replace(&mut self.head.segment, next);

@@ -18,6 +18,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, File, open_in_memory};
+use crate::displaced::Displaced;
 use crate::file_header::{self, Magic};
 use crate::{MemDisk, Owner, Position, RealDisk};
 
@@ -121,10 +122,27 @@ impl FreshnessMarker {
         stamp.is_none_or(|(stamp, _)| !stamp.fits(*as_found))
     }
 
-    pub(crate) fn update(&self, marker_record: MarkerRecord) -> io::Result<()> {
+    /// The disks that were displaced before the last record. They follow the stamp, with that record again, so that what
+    /// is left of a longer marker is never taken for them.
+    pub(crate) fn displaced(&self, last_record: MarkerRecord) -> Option<Displaced> {
+        let present = self.0.as_ref().ok()?;
+        let bytes = present.file.read_all().ok()?;
+        let (_, mut start) = file_header::unwrap::<(String, MarkerRecord)>(MAGIC, &bytes).ok()??;
+        if present.as_found.is_some() {
+            start += file_header::unwrap::<Stamp>(MAGIC, &bytes[start..]).ok()??.1;
+        }
+        let ((record, displaced), _) =
+            file_header::unwrap::<(MarkerRecord, Displaced)>(MAGIC, &bytes[start..]).ok()??;
+        (record == last_record).then_some(displaced)
+    }
+
+    pub(crate) fn update(&self, marker_record: MarkerRecord, displaced: &Displaced) -> io::Result<()> {
         let Ok(present) = &self.0 else { return Ok(()) };
         let mut bytes = file_header::wrap(MAGIC, &(&present.boot, marker_record));
         bytes.extend(present.as_found.iter().flat_map(|it| file_header::wrap(MAGIC, &Stamp::now(it.inode))));
+        if !displaced.is_empty() {
+            bytes.extend(file_header::wrap(MAGIC, &(marker_record, displaced)));
+        }
         present.file.write_at(0, &bytes)
     }
 }
@@ -163,7 +181,7 @@ mod tests {
             let file = tmpfs.edit("marker").or_else(|_| tmpfs.create("marker")).unwrap();
             FreshnessMarker::of(Present::new(file, String::new(), Some(as_found)))
         };
-        marker_at(now).update(MarkerRecord { run: 1, end: 2 }).unwrap();
+        marker_at(now).update(MarkerRecord { run: 1, end: 2 }, &Displaced::default()).unwrap();
         marker_at(Stamp { booted: now.booted + step_ms, ..now })
     }
 

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 
 use crate::disk::Disk;
+use crate::displaced::{Displaced, Spared};
 use crate::log::{Closed, Head};
 use crate::maintenance::Preallocated;
 use crate::marker::MarkerRecord;
@@ -56,6 +57,11 @@ pub fn open(
     let mut rng = Rng::with_seed(entropy);
     let run = rng.u64(..);
     let mut owner_file = verdict.to_owner_file(&scan, owner, &marker, run, &mut rng);
+    let mut displaced = marker.read().and_then(|record| marker.displaced(record)).unwrap_or_default();
+    if matches!(verdict, Verdict::Lost(_)) {
+        owner_file.spared = spared(&scan, &displaced);
+    }
+    marker.read().filter(|&record| !holds(&scan, record)).into_iter().for_each(|record| displaced.push(record));
     let finding = verdict.describe(&marker, owner_file.repairing);
     let is_warning =
         marker.absence().is_some() || matches!(verdict, Verdict::Lost(_) | Verdict::Blank { had_data: true });
@@ -68,12 +74,12 @@ pub fn open(
     scan.set_aside = owner_file.repairing.take();
     owner_file.write(&*disk)?;
     reserve.finish_start(options.segment_bytes / 16)?;
-    marker.update(head.marker_record())?;
+    marker.update(head.marker_record(), &displaced)?;
 
     let preallocated = Preallocated::new(owner.clone(), rng, head.segment.number + 1);
-    let OwnerFile { incarnation, loss, .. } = owner_file;
-    let log = Log::new(reserve, (lock, owner_file), marker, options, head, closed, preallocated);
-    Ok((log, Recovered { incarnation, loss, finding, is_warning, disk, scan }))
+    let (incarnation, loss, spared) = (owner_file.incarnation, owner_file.loss, owner_file.spared.clone());
+    let log = Log::new(reserve, (lock, owner_file), (marker, displaced), options, head, closed, preallocated);
+    Ok((log, Recovered { incarnation, loss, spared, finding, is_warning, disk, scan }))
 }
 
 /// Whether a directory has never held a log. Only lists the directory.
@@ -87,6 +93,18 @@ pub fn erase(disk: &dyn Disk) -> Result<()> {
     let names = Name::list(disk)?;
     names.iter().try_for_each(|name| disk.remove(&name.to_string()))?;
     Ok(if names.is_empty() { Ok(()) } else { disk.sync() }?)
+}
+
+/// Whether the directory has every flush that `record` records, or had before any damage.
+fn holds(scan: &Scan, record: MarkerRecord) -> bool {
+    let is_reached = |file: &OwnerFile| record.run == file.run && record.end <= scan.end.position;
+    scan.owner_file.as_ref().is_some_and(|file| is_reached(file) || file.ancestors.include(record))
+}
+
+/// What a new loss leaves alone, if the directory is intact and was displaced from this machine.
+fn spared(scan: &Scan, displaced: &Displaced) -> Option<Spared> {
+    let earlier_loss = scan.owner_file.as_ref().filter(|_| scan.damage.is_empty())?.loss;
+    Some(Spared { earlier_loss, written: displaced.written_since(|record| holds(scan, record))? })
 }
 
 /// How far a directory can be trusted.
@@ -150,6 +168,7 @@ impl Verdict {
             previous_marker_record: marker.read(),
             end: scan.end.position,
             repairing: lost.then(|| old.and_then(|old| old.repairing).unwrap_or_else(next_set)),
+            spared: old.and_then(|old| old.spared.clone()),
         }
     }
 

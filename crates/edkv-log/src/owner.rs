@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ancestors::Ancestors;
 use crate::disk::Disk;
+use crate::displaced::Spared;
 use crate::file_header::{self, Magic};
 use crate::marker::MarkerRecord;
 use crate::name::Name;
@@ -47,6 +48,9 @@ pub(crate) struct OwnerFile {
     pub(crate) end: Position,
     /// While a loss is being repaired, the number of the set that files are moved aside into.
     pub(crate) repairing: Option<u32>,
+    /// What `loss` has left alone, if anything. It follows the rest, in a header of its own.
+    #[serde(skip)]
+    pub(crate) spared: Option<Spared>,
 }
 
 impl OwnerFile {
@@ -62,14 +66,18 @@ impl OwnerFile {
     /// Returns `None` if the file is damaged.
     pub(crate) fn read(disk: &dyn Disk) -> Result<Option<OwnerFile>> {
         let bytes = disk.open(&Name::Owner.to_string())?.read_all()?;
-        Ok(file_header::unwrap(MAGIC, &bytes)?.map(|(file, _)| file))
+        let Some((file, length)) = file_header::unwrap(MAGIC, &bytes)? else { return Ok(None) };
+        let spared = file_header::unwrap(MAGIC, &bytes[length..])?.map(|(spared, _)| spared);
+        Ok(Some(OwnerFile { spared, ..file }))
     }
 
     /// Replaces the file, atomically and durably.
     pub(crate) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
         let temp_file = TempFile::of_log(&Name::Owner);
         let file = disk.create(temp_file.temporary_name())?;
-        file.write_at(0, &file_header::wrap(MAGIC, self))?;
+        let mut bytes = file_header::wrap(MAGIC, self);
+        bytes.extend(self.spared.iter().flat_map(|spared| file_header::wrap(MAGIC, spared)));
+        file.write_at(0, &bytes)?;
         temp_file.publish(disk, &*file)
     }
 }

@@ -52,6 +52,9 @@ impl Output {
         self.peer_messages.drain(..).chain(chunks).for_each(|(to, peer_message)| send(to, peer_message));
         for entry in self.log.drain(..) {
             match entry {
+                LogEntry::Record(record) if record.is_minor() => {
+                    batch.minor_record(shard, |bytes| record.encode(bytes))
+                }
                 LogEntry::Record(record) => batch.record(shard, |bytes| record.encode(bytes)),
                 LogEntry::BeginCheckpoint { id } => batch.begin_checkpoint(shard, id),
                 LogEntry::FinishCheckpoint { id, size } => batch.finish_checkpoint(shard, id, size),

@@ -36,6 +36,11 @@ pub(super) enum Record<'a> {
 }
 
 impl Record<'_> {
+    /// Whether no put rests on the record. A replica that lacks it is no worse than one that has rebooted.
+    pub(super) fn is_minor(&self) -> bool {
+        matches!(self, Self::Write(write) if write.entries.is_empty() && write.snapshot.is_none())
+    }
+
     pub(super) fn encode(&self, bytes: &mut Vec<u8>) {
         postcard::to_io(self, bytes).expect("a record can always be written to memory");
     }
@@ -225,6 +230,9 @@ impl Shard {
         };
         if let Some(log) = log {
             replay.take_all(log, start.shard)?;
+            if let Some(hard) = replay.stored.hard.as_mut().filter(|hard| log.loss_spares(start.shard, hard.loss)) {
+                hard.loss = start.boot.loss;
+            }
         }
         let boot = Boot { seed: rng.u64(..), ..start.boot };
         let is_new_loss = boot.loss.is_some() && boot.loss != replay.stored.hard.and_then(|hard| hard.loss);

@@ -2,7 +2,7 @@
 
 use std::mem::{swap, take};
 
-use edkv_log::{Disk, MemDisk};
+use edkv_log::{Batch, Disk, MemDisk};
 use proptest::prelude::*;
 
 use crate::fixture::{Fixture, Step, replay, script};
@@ -127,7 +127,6 @@ fn a_copy_that_ran_elsewhere_is_a_loss_to_the_marker_of_any_flush_that_it_missed
 
 /// The run on the old copy wrote nothing, so the right disk lacks nothing.
 #[test]
-#[should_panic(expected = "known issue: the right disk counts as damaged")]
 fn the_right_disk_is_no_loss_after_an_idle_start_on_an_old_copy() {
     let mut fixture = started();
     let old = fixture.disk.copy();
@@ -135,7 +134,34 @@ fn the_right_disk_is_no_loss_after_an_idle_start_on_an_old_copy() {
     let right = std::mem::replace(&mut fixture.disk, old);
     assert_eq!(verdict(&mut fixture), LOST);
     fixture.disk = right;
-    assert!(!verdict(&mut fixture).1, "known issue: the right disk counts as damaged");
+    assert!(fixture.start().unwrap().loss_spares(0, None), "the right disk counts as damaged");
+}
+
+#[test]
+fn a_disk_that_is_put_back_has_lost_just_the_groups_that_any_disk_in_its_place_took_data_for() {
+    let mut fixture = started();
+    let old = fixture.disk.copy();
+    fixture.put();
+    let right = fixture.disk.copy();
+    for (group, other) in [(1, old.copy()), (2, MemDisk::new())] {
+        fixture.disk = other;
+        fixture.start().unwrap();
+        fixture.start().unwrap();
+        let (mut batch, mut later) = (Batch::new(), Batch::new());
+        batch.minor_record(3, |bytes| bytes.push(0));
+        later.minor_record(0, |bytes| bytes.push(0));
+        later.record(group, |bytes| bytes.push(0));
+        batch.append(&mut later);
+        fixture.log().write([&batch]).unwrap();
+    }
+    fixture.disk = right;
+    for _ in 0..2 {
+        let recovered = fixture.start().unwrap();
+        assert_eq!([0, 1, 2, 3].map(|group| recovered.loss_spares(group, None)), [true, false, false, true]);
+        assert!(!recovered.loss_spares(0, Some(1)), "group 0 may not have taken an earlier loss into account");
+    }
+    fixture.disk = old;
+    assert!(!fixture.start().unwrap().loss_spares(0, None), "an old copy was never the machine's latest disk");
 }
 
 /// The disk, the marker and the clocks all go back together, and a simulated marker has no clocks to betray that.

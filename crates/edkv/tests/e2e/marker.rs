@@ -58,6 +58,36 @@ fn an_old_copy_of_a_disk_is_a_warning() -> Result<()> {
 }
 
 #[test]
+fn the_right_disks_resume_after_a_majority_has_run_on_old_copies() -> Result<()> {
+    let (cluster, records) = (start(small())?, Records::small(0..200));
+    let majority = [cluster.node("a0"), cluster.node("b0")];
+    let right = |node: &Node| node.data_dir().with_extension("right");
+    cluster.kill_all();
+    majority.iter().try_for_each(|node| node.save_disk())?;
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    cluster.wait_ready()?;
+    Router::new(&cluster).save(&records)?;
+
+    cluster.kill_all();
+    for node in majority {
+        fs::rename(node.data_dir(), right(node))?;
+        node.restore_disk()?;
+    }
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    for node in majority {
+        wait_until("the loss to be found", || Ok(warns_of(node, "has lost data") && node.connect().is_ok()))?;
+    }
+    for node in majority {
+        node.stop()?;
+        node.wipe_disk()?;
+        fs::rename(right(node), node.data_dir())?;
+    }
+    majority.iter().try_for_each(|node| node.start())?;
+    cluster.wait_ready()?;
+    Router::new(&cluster).check(&records)
+}
+
+#[test]
 fn a_link_planted_in_place_of_the_marker_is_not_followed() -> Result<()> {
     let cluster = start(single())?;
     let (node, victim) = (cluster.node("a0"), cluster.dir().join("victim"));
