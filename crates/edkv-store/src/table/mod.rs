@@ -150,7 +150,9 @@ impl Table {
             if expires_at < node.earliest {
                 node.earliest = expires_at;
             }
-            if matches!(&node.contents, Contents::Leaf(leaf) if leaf.len() >= MAX_LEAF_RECORDS && depth < MAX_DEPTH) {
+            // An overwrite needs no room, and must take no memory.
+            let has_no_room = |leaf: &Leaf| leaf.len() >= MAX_LEAF_RECORDS && leaf.get(key).is_none();
+            if matches!(&node.contents, Contents::Leaf(leaf) if has_no_room(leaf) && depth < MAX_DEPTH) {
                 node.split(depth, &mut self.memory);
             }
             match &mut node.contents {

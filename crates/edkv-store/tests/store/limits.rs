@@ -72,14 +72,13 @@ fn the_memory_limit_stops_only_growth() {
 
 /// With 224 fields, the hash's only leaf is full.
 #[test]
-#[should_panic(expected = "known issue: the overwrite is refused")]
 fn the_memory_limit_lets_a_field_be_overwritten_in_a_hash_of_any_size() {
     for fields in 1..500 {
         let mut leader = Leader::new();
         (0..fields).for_each(|field| assert_eq!(leader.run(&format!("HSET h {field} a")), "1"));
         leader.commit_all();
         leader.context.growth = Growth::Refused(OUT_OF_MEMORY);
-        assert_eq!(leader.run("HSET h 0 b"), "0", "known issue: the overwrite is refused, with {fields} fields");
+        assert_eq!(leader.run("HSET h 0 b"), "0", "the overwrite is refused, with {fields} fields");
     }
 }
 
