@@ -290,13 +290,41 @@ fn commands_of_the_documented_sizes_run() {
 
 /// The road crosses the city from corner to corner, and holds about one driver in 200.
 #[test]
-#[should_panic(expected = "known issue: the search is refused")]
 fn a_search_of_a_narrow_polygon_across_a_large_set_runs() {
     let mut leader = Leader::new();
     leader.add_drivers("", 0..200_000);
     let reply = leader.run("GEOSEARCH city BYPOLYGON 4 4 52 4.005 52 5 52.5 4.995 52.5");
-    assert!(!reply.contains("too much work"), "known issue: the search is refused");
+    assert!(!reply.contains("too much work"), "the search is refused");
     assert!((500..2000).contains(&reply.split(' ').count()), "{reply:.100}");
+}
+
+/// A set of up to 16 members is not split into cells, so each member is compared with the edges.
+#[test]
+fn a_polygon_finds_in_a_large_set_just_what_it_finds_in_each_small_part() {
+    let (mut leader, mut random) = (Leader::new(), Rng::with_seed(1));
+    // On a coarse grid, so that many members lie on edges and at vertices. The cells meet at 0, 0.
+    let mut point = |steps: i32| {
+        format!(" {} {}", random.i32(-steps..=steps) * 80 / steps, random.i32(-steps..=steps) * 80 / steps)
+    };
+    for part in 0..100 {
+        let members: String = (0..16).map(|member| format!("{} {part}:{member}", point(40))).collect();
+        leader.run(&format!("GEOADD part:{part}{members}"));
+        leader.run(&format!("GEOADD whole{members}"));
+    }
+    for round in 0..200 {
+        let vertices = 3 + round % 7;
+        let polygon: String = (0..vertices).map(|_| point([2, 8, 40][round % 3])).collect();
+        let mut find = |key: &str| {
+            let reply = leader.run(&format!("GEOSEARCH {key} BYPOLYGON {vertices}{polygon}"));
+            assert!(reply.starts_with('['), "{reply}");
+            Vec::from_iter(reply.trim_matches(['[', ']']).split_whitespace().map(str::to_owned))
+        };
+        let mut expected: Vec<_> = (0..100).flat_map(|part| find(&format!("part:{part}"))).collect();
+        let mut found = find("whole");
+        expected.sort();
+        found.sort();
+        assert_eq!(found, expected, "{polygon}");
+    }
 }
 
 #[test]

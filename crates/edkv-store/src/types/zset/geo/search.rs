@@ -20,6 +20,10 @@ const MAX_UNSPLIT: usize = 16;
 const SPLIT_COST: usize = 16 * ELEMENT;
 /// Metres by which a bound is loosened, to cover rounding. The haversine formula is least exact near the antipode.
 const ROUNDING: f64 = 0.25;
+/// Degrees by which a cell is widened before it is compared with a polygon's edges, for the same reason.
+const MARGIN: f64 = 1e-9;
+/// The work of comparing a point or a cell with one edge of a polygon.
+const EDGE_COST: usize = 8;
 
 /// Lengths are in metres.
 pub(super) enum Shape {
@@ -60,26 +64,29 @@ struct Candidate {
     ranks: Range<usize>,
     /// Known if all these members are at one point, which is within the shape.
     distance: Option<f64>,
+    /// Whether their cell lies wholly within a polygon, so that its edges need no further look.
+    is_enclosed: bool,
 }
 
 impl<'a> Search<'a> {
     pub(super) fn new(tree: &'a Tree, centre: Point, shape: &'a Shape, order: Order) -> Self {
         let [start, end] = [0.0, SCORE_END].map(|score| tree.partition_point(|member| member.score < score));
-        let everything = (start < end).then_some(Candidate { priority: 0.0, ranks: start..end, distance: None });
+        let everything =
+            (start < end).then_some(Candidate { priority: 0.0, ranks: start..end, distance: None, is_enclosed: false });
         Self { tree, centre, shape, order, queue: everything.into_iter().collect() }
     }
 
     /// The next member, with its distance from the centre.
     pub(super) fn next(&mut self, work: &mut Work) -> Result<Option<(&'a Member, f64)>, TooMuchWork> {
-        while let Some(Candidate { priority, mut ranks, distance }) = self.queue.pop() {
+        while let Some(Candidate { priority, mut ranks, distance, is_enclosed }) = self.queue.pop() {
             let Some(distance) = distance else {
-                self.open(ranks, work)?;
+                self.open(ranks, is_enclosed, work)?;
                 continue;
             };
             work.pay(2 * ELEMENT)?;
             let member = self.tree.at(ranks.next()).next();
             if !ranks.is_empty() {
-                self.queue.push(Candidate { priority, ranks, distance: Some(distance) });
+                self.queue.push(Candidate { priority, ranks, distance: Some(distance), is_enclosed });
             }
             return Ok(member.map(|member| (member, distance)));
         }
@@ -87,17 +94,18 @@ impl<'a> Search<'a> {
     }
 
     /// Queues the members of a cell, or else its quarters.
-    fn open(&mut self, ranks: Range<usize>, work: &mut Work) -> Result<(), TooMuchWork> {
+    fn open(&mut self, ranks: Range<usize>, is_enclosed: bool, work: &mut Work) -> Result<(), TooMuchWork> {
         let tree = self.tree;
         if ranks.len() <= MAX_UNSPLIT {
             let mut members = ranks.clone().zip(tree.at(ranks));
-            return members.try_for_each(|(rank, member)| self.queue_point(rank..rank + 1, member.score, work));
+            return members
+                .try_for_each(|(rank, member)| self.queue_point(rank..rank + 1, member.score, is_enclosed, work));
         }
         work.pay(SPLIT_COST)?;
         let [first, last] =
             [ranks.start, ranks.end - 1].map(|rank| tree.at([rank]).map(|it| it.score as u64).sum::<u64>());
         let Some(highest_difference) = (first ^ last).checked_ilog2() else {
-            return self.queue_point(ranks, first as f64, work);
+            return self.queue_point(ranks, first as f64, is_enclosed, work);
         };
         // Skip the levels at which all the members are in one quarter.
         let level = highest_difference / 2;
@@ -106,14 +114,20 @@ impl<'a> Search<'a> {
             let next = ((quarter + 1) << (2 * level)) as f64;
             let end = if quarter == *quarters.end() { ranks.end } else { tree.partition_point(|it| it.score < next) };
             if start < end {
-                self.queue_cell(start..end, Rectangle::cell(quarter << (2 * level), level));
+                self.queue_cell(start..end, Rectangle::cell(quarter << (2 * level), level), is_enclosed, work)?;
             }
             start = end;
         }
         Ok(())
     }
 
-    fn queue_cell(&mut self, ranks: Range<usize>, cell: Rectangle) {
+    fn queue_cell(
+        &mut self,
+        ranks: Range<usize>,
+        cell: Rectangle,
+        mut is_enclosed: bool,
+        work: &mut Work,
+    ) -> Result<(), TooMuchWork> {
         let nearest = cell.min_distance(self.centre) - ROUNDING;
         let may_overlap = match *self.shape {
             Shape::Circle { radius } => nearest <= radius,
@@ -121,7 +135,14 @@ impl<'a> Search<'a> {
                 let (across, along) = cell.min_offsets(self.centre);
                 across - ROUNDING <= width / 2.0 && along - ROUNDING <= height / 2.0
             }
-            Shape::Polygon { bounds, .. } => cell.overlaps(bounds),
+            Shape::Polygon { .. } if is_enclosed => true,
+            Shape::Polygon { bounds, .. } if !cell.overlaps(bounds) => false,
+            Shape::Polygon { ref vertices, .. } => {
+                work.pay(2 * EDGE_COST * vertices.len())?;
+                let is_crossed = edges(vertices).any(|(from, to)| may_meet(cell, from, to));
+                is_enclosed = !is_crossed && is_in_polygon(cell.south_west, vertices);
+                is_crossed || is_enclosed
+            }
         };
         let priority = match self.order {
             Order::Nearest => nearest,
@@ -129,12 +150,19 @@ impl<'a> Search<'a> {
             Order::Score => 0.0,
         };
         if may_overlap {
-            self.queue.push(Candidate { priority, ranks, distance: None });
+            self.queue.push(Candidate { priority, ranks, distance: None, is_enclosed });
         }
+        Ok(())
     }
 
     /// Queues members that are all at the point `score`, if that is within the shape.
-    fn queue_point(&mut self, ranks: Range<usize>, score: f64, work: &mut Work) -> Result<(), TooMuchWork> {
+    fn queue_point(
+        &mut self,
+        ranks: Range<usize>,
+        score: f64,
+        is_enclosed: bool,
+        work: &mut Work,
+    ) -> Result<(), TooMuchWork> {
         work.pay(ELEMENT)?;
         let (centre, point) = (self.centre, Point::from_score(score));
         let distance = centre.distance(point);
@@ -144,8 +172,9 @@ impl<'a> Search<'a> {
                 point.meridian_distance(centre) <= height / 2.0
                     && point.distance(Point { longitude: centre.longitude, ..point }) <= width / 2.0
             }
+            Shape::Polygon { .. } if is_enclosed => true,
             Shape::Polygon { vertices, .. } => {
-                work.pay(8 * vertices.len())?;
+                work.pay(EDGE_COST * vertices.len())?;
                 is_in_polygon(point, vertices)
             }
         };
@@ -155,7 +184,7 @@ impl<'a> Search<'a> {
             Order::Score => 0.0,
         };
         if is_inside {
-            self.queue.push(Candidate { priority, ranks, distance: Some(distance) });
+            self.queue.push(Candidate { priority, ranks, distance: Some(distance), is_enclosed });
         }
         Ok(())
     }
@@ -188,7 +217,25 @@ fn is_in_polygon(point: Point, vertices: &[Point]) -> bool {
         (from.latitude > point.latitude) != (to.latitude > point.latitude)
             && point.longitude < from.longitude + fraction * (to.longitude - from.longitude)
     };
-    vertices.iter().zip(vertices.iter().cycle().skip(1)).filter(is_crossed).count() % 2 == 1
+    edges(vertices).filter(is_crossed).count() % 2 == 1
+}
+
+fn edges(vertices: &[Point]) -> impl Iterator<Item = (&Point, &Point)> {
+    vertices.iter().zip(vertices.iter().cycle().skip(1))
+}
+
+/// False only if an edge passes clear of `cell`: beyond one of its sides, or with all of its corners on one hand.
+fn may_meet(cell: Rectangle, from: &Point, to: &Point) -> bool {
+    let [west, east] = [cell.south_west.longitude - MARGIN, cell.north_east.longitude + MARGIN];
+    let [south, north] = [cell.south_west.latitude - MARGIN, cell.north_east.latitude + MARGIN];
+    let is_beyond = |a: f64, b: f64, low, high| a.max(b) < low || a.min(b) > high;
+    if is_beyond(from.longitude, to.longitude, west, east) || is_beyond(from.latitude, to.latitude, south, north) {
+        return false;
+    }
+    let (across, along) = (to.longitude - from.longitude, to.latitude - from.latitude);
+    let hands = [(west, south), (west, north), (east, south), (east, north)]
+        .map(|(longitude, latitude)| across * (latitude - from.latitude) - along * (longitude - from.longitude));
+    !hands.iter().all(|&hand| hand > 0.0) && !hands.iter().all(|&hand| hand < 0.0)
 }
 
 /// Reversed, because [`BinaryHeap`] serves the greatest first. Equal priorities are served in order of rank.
