@@ -21,7 +21,7 @@ takes a second flush for every sync. Damage to the ends of a majority's logs, to
 
 ## The test
 
-`marker::damage_to_the_end_of_a_log_is_a_known_loss_after_a_clean_stop_and_a_reboot`.
+`marker::damage_to_the_end_of_a_log_is_a_known_loss_after_a_clean_stop_and_a_reboot`. Its twin for a power cut is expected to fail.
 
 ## The cost
 

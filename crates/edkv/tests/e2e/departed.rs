@@ -1,17 +1,18 @@
 //! A write that its client has given up must not land after that client's next one.
 
-use std::io::Write;
-use std::net::TcpStream;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Context, Result};
-use edkv_client::{Client, Options, Put};
+use anyhow::{Context, Result, ensure};
+use edkv_client::{Client, Error, Options, Put};
 use edkv_cluster::Window;
 use edkv_lab::{Flushes, PATIENCE};
 use edkv_wire::resp::Reply;
 
-use crate::support::{address, single, start, wait_until};
+use crate::support::{address, bulk, single, start, wait_until};
 
 /// The kernel lets a node read what came before a reset. The pause stands for any wait, such as that for a permit.
 #[test]
@@ -63,4 +64,51 @@ fn a_dropped_durable_put_does_not_land_after_a_later_plain_put() {
     };
     let is_paid = last_value().unwrap().is_some_and(|value| value == b"paid");
     assert!(is_paid, "a durable put that was dropped lands after a plain one");
+}
+
+/// A packet, and the node's end of its connection.
+type Held = (Vec<u8>, TcpStream);
+
+/// A way to `node` on which the packet that holds `word` is held back, with all that follows it on its connection.
+fn delaying(node: String, word: &'static [u8]) -> Result<(String, mpsc::Receiver<Held>)> {
+    let (listener, (hold, held)) = (TcpListener::bind("127.0.0.1:0")?, mpsc::channel());
+    let address = listener.local_addr()?.to_string();
+    let carry = move |mut client: TcpStream| -> io::Result<()> {
+        let (mut node, hold) = (TcpStream::connect(&node)?, hold.clone());
+        let (mut replies, mut back) = (node.try_clone()?, client.try_clone()?);
+        thread::spawn(move || io::copy(&mut replies, &mut back));
+        thread::spawn(move || {
+            let mut packet = [0; 4096];
+            while let Ok(length @ 1..) = client.read(&mut packet) {
+                if packet[..length].windows(word.len()).any(|bytes| bytes == word) {
+                    return drop(hold.send((packet[..length].to_vec(), node)));
+                }
+                drop(node.write_all(&packet[..length]));
+            }
+        });
+        Ok(())
+    };
+    thread::spawn(move || listener.incoming().try_for_each(|client| carry(client?)));
+    Ok((address, held))
+}
+
+#[test]
+#[should_panic(expected = "known issue: the delayed put overwrites the later one")]
+fn a_put_that_the_network_has_delayed_does_not_land_after_a_later_one() {
+    let last_value = || -> Result<Reply> {
+        let cluster = start(single())?;
+        let (way, held) = delaying(address(&cluster, "a0"), b"booked")?;
+        let options = Options { timeout: PATIENCE, dial: Arc::new(move |_: &str| way.clone()), ..Options::default() };
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let client = Client::connect_with([address(&cluster, "a0")], options).await?;
+            ensure!(matches!(client.put("trip", "booked").await, Err(Error::Unknown { .. })));
+            client.put_with("trip", "paid", Put { ttl: None, durable: true }).await?;
+            Ok(())
+        })?;
+        let ((packet, mut connection), mut reader) = (held.recv()?, cluster.node("a0").connect()?);
+        connection.write_all(&[&packet[..], b"SET arrived 1\r\n"].concat())?;
+        wait_until("the packet to arrive", || Ok(reader.call(&["EXISTS", "arrived"])? == Reply::Int(1)))?;
+        reader.call(&["GET", "trip"])
+    };
+    assert_eq!(last_value().unwrap(), bulk("paid"), "known issue: the delayed put overwrites the later one");
 }

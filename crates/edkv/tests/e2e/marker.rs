@@ -123,6 +123,22 @@ fn data_marker_and_backups_are_private_to_their_owner() -> Result<()> {
 /// A reboot takes the marker, and a tail of zeros then looks like a write that was never made.
 #[test]
 fn damage_to_the_end_of_a_log_is_a_known_loss_after_a_clean_stop_and_a_reboot() -> Result<()> {
+    assert!(finds_damage_to_the_end_of_its_log_after(|node| node.stop().map(drop))?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the damage passes for a torn write")]
+fn damage_to_the_end_of_a_log_is_a_known_loss_after_a_power_cut() {
+    let cut_power = |node: &Node| {
+        node.kill();
+        Ok(())
+    };
+    let is_found = finds_damage_to_the_end_of_its_log_after(cut_power).unwrap();
+    assert!(is_found, "known issue: the damage passes for a torn write");
+}
+
+fn finds_damage_to_the_end_of_its_log_after(stop: impl Fn(&Node) -> Result<()>) -> Result<bool> {
     let cluster = start(single())?;
     let node = cluster.node("a0");
     let log_bytes = || -> Result<_> {
@@ -131,7 +147,7 @@ fn damage_to_the_end_of_a_log_is_a_known_loss_after_a_clean_stop_and_a_reboot() 
     };
     let (before, _) = log_bytes()?;
     Router::new(&cluster).save(&Records::small(0..10))?;
-    node.stop()?;
+    stop(node)?;
     node.delete_marker()?;
     let (after, segment) = log_bytes()?;
     fs::File::options().write(true).open(segment)?.write_all_at(&vec![0; (after - before) as usize], before)?;
@@ -139,6 +155,5 @@ fn damage_to_the_end_of_a_log_is_a_known_loss_after_a_clean_stop_and_a_reboot() 
     let logged = node.log().len();
     node.start()?;
     wait_until("a verdict on the disk", || Ok(node.log()[logged..].contains("the data directory")))?;
-    assert!(warns_of(node, "has lost data"), "{}", node.log());
-    Ok(())
+    Ok(warns_of(node, "has lost data"))
 }
