@@ -50,7 +50,7 @@ tests:
         eval_time: 13m
         exp_alerts:
           - exp_labels: { job: edkv, instance: a0, severity: page }
-            exp_annotations: { summary: "The disk of a0 is full, so its shards take only writes that delete" }
+            exp_annotations: { summary: "The disk of a0 is full, so its replicas fall behind or take only deletes" }
 
   - name: the data near their limit on one node, and another program fills the disk of another
     interval: 1m

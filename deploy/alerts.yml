@@ -39,7 +39,7 @@ groups:
         expr: avg_over_time(edkv_disk_full[2m]) > 0.5
         labels: { severity: page }
         annotations:
-          summary: "The disk of {{ $labels.instance }} is full, so its shards take only writes that delete"
+          summary: "The disk of {{ $labels.instance }} is full, so its replicas fall behind or take only deletes"
 
       - alert: EdkvBackpressure
         expr: sum by (job, shard) (rate(edkv_shard_backpressure_total[2m])) > 0

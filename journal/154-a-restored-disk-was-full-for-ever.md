@@ -25,10 +25,15 @@ The node also asks whether the checkpoints fit one after another, oldest first, 
 
 Puts wait for those checkpoints just after such a restore. Not measured.
 
-## What is left
+## A second way: expiries on an overfilled disk
 
-Two other ways to a full disk are open, and each has a test that is expected to fail.
+`COPY` adds far more data than it logs, so a pipeline of copies can leave a node with no room for a checkpoint. Its log can then never be freed. A full disk still took changes of expiry,
+and overwrites that were one byte smaller. Those used up the reserve, and then even `FLUSHALL` could not be logged. Such a node also abandoned every snapshot, however small.
 
-- A full disk still takes changes of expiry. If no checkpoint fits, as after many `COPY`s, those use up the reserve, and then even `FLUSHALL` cannot be logged.
-  A fix must tell the leaders that a replica takes only deletes, which the reports between replicas cannot yet say.
-- Under a quota, the node forgets the limit as soon as one allocation succeeds, and so meets it again and again.
+The node now reports that it is *stuck*. The shards that need it take a write only if it deletes keys, or frees as many bytes as it logs. A snapshot that shrinks its shard continues while it fits.
+
+Tests: `flushall_frees_a_disk_after_a_stream_of_expiries_while_it_was_full`, `a_stuck_disk_that_commits_need_takes_no_write_that_logs_more_than_it_frees`, and
+`a_follower_that_copies_have_overfilled_catches_up_after_flushall`.
+
+The cost: a stuck disk refuses `EXPIRE`, and an `HDEL` or `ZREM` whose key is longer than what it removes. Those writes are bounded by the size of the data, and not by the space that is left.
+So data that are many times the disk's size, removed a few bytes at a time, could still use that space up. Delete whole keys there.

@@ -149,7 +149,7 @@ impl Membership {
     }
 
     /// Whether the voters that `agree` have a majority of the votes.
-    pub(crate) fn is_majority(&self, agrees: impl Fn(&Member) -> bool) -> bool {
+    pub fn is_majority(&self, agrees: impl Fn(&Member) -> bool) -> bool {
         self.majority_value(|member| agrees(member).then_some(())).is_some()
     }
 

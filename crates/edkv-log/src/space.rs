@@ -12,6 +12,7 @@
 //! | Condition | Response |
 //! |---|---|
 //! | Headroom is less than a snapshot of the largest group, plus a margin | The host refuses writes that add data |
+//! | The checkpoints that would free the log do not fit | The host refuses writes that log more than they free |
 //! | The log passes a third of the headroom | Checkpoints at an even pace, sooner than usual |
 //! | Garbage passes half of the headroom | No file is kept for recycling |
 //! | Garbage passes two thirds of the headroom | Every group is checkpointed |
@@ -34,6 +35,8 @@ pub struct StateSize {
     pub uncommitted: u64,
     /// Whether the group is receiving a snapshot into its records, and so cannot take a checkpoint.
     pub is_receiving: bool,
+    /// The size of that snapshot, if it is smaller than the data that it will replace.
+    pub smaller_snapshot: Option<u64>,
 }
 
 /// What [`Log::review_space`](crate::Log::review_space) found, and what the host should do.
@@ -52,6 +55,13 @@ pub struct Space {
     /// Whether the data may not grow, or only by what is [to come](StateSize::to_come). The host should then accept
     /// only writes that delete.
     pub is_full: bool,
+    /// Whether the checkpoints that would free the log do not fit until data are deleted. The host should then accept
+    /// only writes that free as much as they log.
+    pub is_stuck: bool,
+    /// The most bytes that can pass through the log at once, such as a snapshot's, and leave room for every checkpoint.
+    pub passing_bytes: u64,
+    /// The most bytes that can be written before any file is freed.
+    pub left_bytes: u64,
     /// The host should delay all writes while its unflushed writes add up to this many bytes.
     pub credit_bytes: u64,
     /// The most bytes that other hosts should have in flight to this host, since they learn late that the disk is full.
@@ -190,7 +200,8 @@ impl<'a> Review<'a> {
             // by one flush.
             spare => (spare / 4).min(self.most_credit()).max(self.least_garbage()),
         };
-        let growth_bytes = if is_stuck && !is_deleting { 0 } else { self.growth() };
+        let is_stuck = is_stuck && !is_deleting;
+        let (growth_bytes, usable) = if is_stuck { (0, self.room) } else { (self.growth(), self.headroom) };
         let space = Space {
             total_bytes: self.measured.capacity.total,
             free_bytes: self.measured.capacity.free,
@@ -198,8 +209,11 @@ impl<'a> Review<'a> {
             reserved_bytes: self.measured.reserved,
             growth_bytes,
             is_full: growth_bytes == 0 || self.is_full_once_caught_up(),
+            is_stuck,
+            passing_bytes: if is_stuck { 0 } else { self.headroom - low_water },
+            left_bytes: self.room,
             credit_bytes,
-            in_flight_bytes: (self.growth() + self.margin / 2) / 4,
+            in_flight_bytes: (self.growth() + self.margin / 2).min(usable) / 4,
             checkpoints_due,
             checkpoints_postponed,
             snapshots_to_abandon: self.snapshots_to_abandon(low_water),
@@ -305,6 +319,7 @@ impl<'a> Review<'a> {
     }
 
     /// When space is short, only the snapshot that is furthest along continues. When space is nearly gone, none does.
+    /// But one that shrinks its group may be the only way to free the disk, so the smallest continues while it fits.
     fn snapshots_to_abandon(&self, low_water: u64) -> Vec<Group> {
         let mut receiving: Vec<_> = self.groups.iter().filter(|it| it.size.is_receiving).collect();
         receiving.sort_by_key(|it| std::cmp::Reverse(it.size.data));
@@ -313,7 +328,9 @@ impl<'a> Review<'a> {
             spare if spare <= 2 * low_water => 1,
             _ => usize::MAX,
         };
-        receiving.iter().skip(kept).map(|it| it.group).collect()
+        let smallest = receiving.iter().filter_map(|it| Some((it.size.smaller_snapshot?, it.group))).min();
+        let freeing = smallest.filter(|&(bytes, _)| bytes <= self.room / 3 * 2).map(|(_, group)| group);
+        receiving.iter().skip(kept).map(|it| it.group).filter(|&group| Some(group) != freeing).collect()
     }
 
     fn limits(&self) -> Limits {

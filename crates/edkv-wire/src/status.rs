@@ -140,8 +140,9 @@ pub struct DiskStatus {
 
 impl DiskStatus {
     /// The advice for an operator when the disk [is full](Self::is_full).
-    pub const ADVICE: &str = "the disk is too full for more data, so this node's shards take only writes that delete: \
-                              delete keys, free some of the disk, or drain the node";
+    pub const ADVICE: &str = "the disk is too full for more data, so this node falls behind, and a shard with no \
+                              majority of other nodes takes only writes that delete: delete keys, free some of the \
+                              disk, or drain the node";
 }
 
 /// The count and the total duration of some event since the node started.

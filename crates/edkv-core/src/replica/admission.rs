@@ -190,7 +190,9 @@ impl Shard {
             }
             stream.packets.begin_round(now.time, follower, &config);
             let limit = limits.bytes(follower.id, *traffic).map(|limit| limit.max(share));
-            self.replica.limit_in_flight(follower.id, if stream.packets.is_paused() { Some(0) } else { limit });
+            let limit = if stream.packets.is_paused() { Some(0) } else { limit };
+            let limit = limit.into_iter().chain(self.disk_limit_in_flight(now, follower)).min();
+            self.replica.limit_in_flight(follower.id, limit);
         }
 
         self.replica.poll_messages(now.time, &mut self.output.messages);

@@ -6,7 +6,7 @@
 use ed_raft::{AppendEntries, Body, Entry, Message, Payload};
 use edkv_store::{Growth, OUT_OF_MEMORY};
 
-use super::{DISK_FULL, Now, Shard};
+use super::{Now, Shard};
 
 /// A member's report expires after this many leases. A member that crashed while full must not block writes for ever.
 pub(super) const REPORT_LEASES: u32 = 5;
@@ -109,8 +109,8 @@ impl Shard {
     /// followers' limits. But a follower that has stopped storing the log is as good as dead: no delete could free its
     /// memory, and no write takes any.
     pub(super) fn growth(&self, now: Now) -> Growth {
-        if self.is_short_of_disk(now) {
-            return Growth::MustShrink(DISK_FULL);
+        if let Some(growth) = self.growth_on_disk(now) {
+            return growth;
         }
         let longest = self.replica.config().lease * REPORT_LEASES;
         let is_advancing = |id| self.replica.advanced_at(id).is_none_or(|at| now.time - at < longest);

@@ -1,27 +1,86 @@
 //! A replica's behaviour when its own node, or another member's, is short of disk space.
 //!
-//! The node decides, with [`edkv_log::Log::review_space`]. A *short* disk is reported to the leader, which then accepts
-//! only writes that shrink the data. A *paused* log accepts no data until checkpoints have freed space.
+//! The node decides, with [`edkv_log::Log::review_space`]. A *paused* log accepts no data until checkpoints have freed
+//! space. A *short* disk is reported to the leader.
+//!
+//! While a quorum has room, short disks do no more harm than dead nodes: a short leader hands over, and a short follower
+//! is *left behind*, unless catching up would shrink its data. Otherwise the leader accepts only writes that shrink the
+//! data, and sends those to short followers too. Either way a short follower is sent only what it has room for, so that
+//! it can always take the snapshot that follows enough deletes.
 
 use std::time::Duration;
 
+use ed_raft::{FollowerState, Index, NodeId, Time};
 use edkv_log::StateSize;
+use edkv_store::Growth;
+use serde::{Deserialize, Serialize};
 
 use super::budget::REPORT_LEASES;
-use super::{Now, Shard, Shortage};
+use super::{Now, Shard};
 
-/// The error for a write that some replica has no disk space for.
-pub const DISK_FULL: &str = "DISKFULL a replica of this shard is short of disk space, so only writes that delete are \
-                             taken; `edkv status` names the node";
+/// The error for a write that no quorum has disk space for.
+pub const DISK_FULL: &str = "DISKFULL too few replicas of this shard have disk space, so only writes that delete are \
+                             taken; `edkv status` names the nodes";
+/// On a short leader, writes wait at most this many leases for a handover. Then deletes are taken again.
+const LEASES_TO_AWAIT_A_HANDOVER: u32 = 15;
 /// Upper bounds on a checkpoint's size: for its headers and membership, and (below) for each epoch.
 const CHECKPOINT_OVERHEAD_BYTES: u64 = 512;
 const EPOCH_BYTES: u64 = 32;
+
+/// What a short disk can still take, for all of its node's replicas together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskRoom {
+    /// See [`edkv_log::Space::is_stuck`].
+    pub is_stuck: bool,
+    /// See [`edkv_log::Space::passing_bytes`].
+    pub passing_bytes: u64,
+    /// See [`edkv_log::Space::left_bytes`].
+    pub left_bytes: u64,
+}
+
+impl DiskRoom {
+    /// New data are stored in the log and in a checkpoint, and need room for the checkpoint after that.
+    fn fits_entries(self, bytes: u64) -> bool {
+        bytes <= if self.is_stuck { self.left_bytes } else { self.passing_bytes } / 3
+    }
+
+    /// Whether a snapshot of `new` bytes may replace `old` bytes. A smaller one can use the room that is kept for a
+    /// checkpoint of the old data. A stuck disk has nothing back from that until much is gone, so few such may come.
+    fn fits_snapshot(self, old: u64, new: u64) -> bool {
+        new.saturating_add(new.saturating_sub(old).saturating_mul(2)) <= self.passing_bytes
+            || (new <= old / 4 * 3 && new <= self.left_bytes / 3)
+    }
+}
+
+/// The times that a leader's decisions about short disks depend on.
+#[derive(Default)]
+pub(super) struct DiskWatch {
+    /// Since when this leader has been short of disk while a quorum had room.
+    leaving_since: Option<Time>,
+    /// The commit index, and since when later entries have waited for it to advance.
+    commit_wait: Option<(Index, Time)>,
+}
+
+/// What a leader sends to a follower.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Supply {
+    /// Entries, or else a snapshot.
+    Any,
+    /// Entries, but no snapshot.
+    Entries,
+    /// A snapshot, because the entries would not fit.
+    Snapshot,
+    /// Only heartbeats: the follower is left behind.
+    Nothing,
+}
 
 /// The limits that the node's disk space imposes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskLimits {
     /// There is no room for more data.
     pub is_short: bool,
+    /// What the disk can still take if it is short.
+    pub room: DiskRoom,
     /// Set while the log has no room until a flush or a reclamation. Holds the age of the node's oldest unflushed
     /// write, or zero.
     pub pause: Option<Duration>,
@@ -32,7 +91,7 @@ pub struct DiskLimits {
 
 impl Default for DiskLimits {
     fn default() -> Self {
-        Self { is_short: false, pause: None, window: u64::MAX }
+        Self { is_short: false, room: DiskRoom::default(), pause: None, window: u64::MAX }
     }
 }
 
@@ -60,6 +119,11 @@ impl Shard {
             to_come: leader.and_then(|it| self.reports.data_bytes_of(it)).map_or(0, |it| it.saturating_sub(data)),
             uncommitted: self.replica.uncommitted_bytes() + self.store.undo_memory() as u64,
             is_receiving: self.incoming.is_some(),
+            smaller_snapshot: self
+                .incoming
+                .as_ref()
+                .map(|it| it.expected_bytes.max(it.store.memory() as u64))
+                .filter(|&bytes| bytes < data),
         }
     }
 
@@ -68,22 +132,135 @@ impl Shard {
         self.output.garbage.extend(self.incoming.take().map(|incoming| Box::new(incoming) as _));
     }
 
-    /// Whether this node or a voter is short of disk.
-    pub(super) fn is_short_of_disk(&self, now: Now) -> bool {
-        self.disk_limits.is_short || self.any_voter(now, |shortage| shortage.disk)
+    /// The room that member `id` last reported, if its disk was short.
+    pub(super) fn short_disk_of(&self, id: NodeId) -> Option<DiskRoom> {
+        self.reports.shortage_of(id)?.disk
     }
 
-    /// Whether a write must wait, because the local log is paused or the tail exceeds a voter's disk window.
+    /// Whether a majority of the voters have room, and are storing the log.
+    fn has_quorum_with_room(&self, now: Now) -> bool {
+        let longest = self.replica.config().lease * REPORT_LEASES;
+        let has_room = |id| match self.replica.advanced_at(id) {
+            Some(at) => self.short_disk_of(id).is_none() && now.time - at < longest,
+            None => !self.disk_limits.is_short,
+        };
+        self.replica.membership().is_majority(|member| has_room(member.id))
+    }
+
+    /// Whether this replica should hand over to one that has room.
+    pub(super) fn should_leave_short_disk(&self, now: Now) -> bool {
+        self.disk_limits.is_short && self.replica.leading().is_some() && self.has_quorum_with_room(now)
+    }
+
+    /// Whether a handover to `id` would take the lead from a disk with room, or from a quorum of such, to a short one.
+    pub(super) fn is_too_short_to_lead(&self, now: Now, id: NodeId) -> bool {
+        self.short_disk_of(id).is_some() && (!self.disk_limits.is_short || self.has_quorum_with_room(now))
+    }
+
+    /// What the disk of `follower` lets this leader send.
+    fn supply(&self, now: Now, follower: &FollowerState) -> Supply {
+        let Some(room) = self.short_disk_of(follower.id) else { return Supply::Any };
+        let (theirs, ours) = (self.reports.data_bytes_of(follower.id).unwrap_or(0), self.data_bytes());
+        // A voter with room may be of no use: its disk has hung, or it has yet to be admitted.
+        let longest = self.replica.config().lease * REPORT_LEASES;
+        let is_stalled = self.disk_watch.commit_wait.is_some_and(|(_, since)| now.time - since >= longest);
+        let is_needed =
+            self.replica.membership().is_voter(follower.id) && (is_stalled || !self.has_quorum_with_room(now));
+        if !is_needed && ours >= theirs {
+            return Supply::Nothing;
+        }
+        // A stuck disk never frees the log, so it takes only the entries that cannot commit without it.
+        let fits_entries = self.backlog(follower).is_some_and(|bytes| room.fits_entries(bytes));
+        match (fits_entries && (is_needed || !room.is_stuck), room.fits_snapshot(theirs, ours)) {
+            (true, _) => Supply::Entries,
+            (false, true) => Supply::Snapshot,
+            (false, false) => Supply::Nothing,
+        }
+    }
+
+    /// The size of the committed entries that `follower` has not been sent, if those are still in memory.
+    fn backlog(&self, follower: &FollowerState) -> Option<u64> {
+        follower.unsent_bytes.map(|bytes| bytes.saturating_sub(self.replica.uncommitted_bytes()))
+    }
+
+    /// The most bytes of entries that the disk of `follower` allows in flight.
+    pub(super) fn disk_limit_in_flight(&self, now: Now, follower: &FollowerState) -> Option<u64> {
+        match self.supply(now, follower) {
+            Supply::Any => None,
+            Supply::Entries => self.reports.shortage_of(follower.id)?.disk_window.map(|bytes| bytes.max(1)),
+            Supply::Snapshot | Supply::Nothing => Some(0),
+        }
+    }
+
+    /// Whether follower `id` may be sent a snapshot, if it needs one.
+    pub(super) fn has_disk_for_snapshot(&self, now: Now, id: NodeId) -> bool {
+        let follower = self.replica.followers().find(|it| it.id == id);
+        follower.is_some_and(|it| matches!(self.supply(now, &it), Supply::Any | Supply::Snapshot))
+    }
+
+    /// Updates the [`DiskWatch`], and keeps no entries for a follower that cannot take them.
+    pub(super) fn review_disks(&mut self, now: Now) {
+        let DiskWatch { leaving_since, commit_wait } = self.disk_watch;
+        let commit = self.replica.committed_meta().last().index;
+        let is_waiting = self.replica.leading().is_some() && !self.replica.is_all_committed();
+        self.disk_watch = DiskWatch {
+            leaving_since: self.should_leave_short_disk(now).then(|| leaving_since.unwrap_or(now.time)),
+            commit_wait: is_waiting.then(|| commit_wait.filter(|it| it.0 == commit).unwrap_or((commit, now.time))),
+        };
+        let short: Vec<_> = self.replica.followers().filter(|it| self.short_disk_of(it.id).is_some()).collect();
+        for follower in short {
+            let supply = self.supply(now, &follower);
+            if supply != Supply::Entries && !self.replica.is_awaiting_snapshot(follower.id) {
+                self.replica.abandon_snapshot(follower.id);
+            }
+            // The protocol sends a snapshot only once the entries are gone.
+            if let Some(bytes) = self.backlog(&follower).and_then(|bytes| bytes.checked_sub(1))
+                && supply == Supply::Snapshot
+                && !self.replica.has_transfer()
+            {
+                self.replica.limit_retained(bytes);
+            }
+        }
+    }
+
+    /// Whether writes wait for the handover from a short disk, after which they will be taken.
+    fn awaits_handover(&self, now: Now) -> bool {
+        let waited = self.disk_watch.leaving_since.map_or(Duration::ZERO, |since| now.time - since);
+        waited < self.replica.config().lease * LEASES_TO_AWAIT_A_HANDOVER && self.should_leave_short_disk(now)
+    }
+
+    /// The limit on writes, if this node's disk is short, or a disk that a commit needs.
+    pub(super) fn growth_on_disk(&self, now: Now) -> Option<Growth> {
+        let own = Some(self.disk_limits.room).filter(|_| self.disk_limits.is_short && !self.awaits_handover(now));
+        let longest = self.replica.config().lease * REPORT_LEASES;
+        let voters = self.shortages(now).filter(|&(id, shortage, age)| {
+            shortage.disk.is_some() && age < longest && self.replica.membership().is_voter(id)
+        });
+        let needed = voters.filter(|_| !self.has_quorum_with_room(now));
+        let theirs = needed
+            .map(|(id, shortage, _)| shortage.disk.is_some_and(|room| room.is_stuck) && self.is_sent_entries(now, id));
+        let is_any_stuck = own.map(|room| room.is_stuck).into_iter().chain(theirs).max()?;
+        Some(if is_any_stuck { Growth::MustRepay(DISK_FULL) } else { Growth::MustShrink(DISK_FULL) })
+    }
+
+    fn is_sent_entries(&self, now: Now, id: NodeId) -> bool {
+        self.replica.followers().any(|it| it.id == id && self.supply(now, &it) == Supply::Entries)
+    }
+
+    /// Whether a write must wait: the local log is paused, the lead is leaving a short disk, or the tail exceeds the
+    /// disk window of a voter that has room or that a commit needs.
     pub(super) fn must_wait_for_disk(&self, now: Now) -> bool {
+        let is_waited_for = |id| {
+            self.replica.membership().is_voter(id)
+                && (self.short_disk_of(id).is_none()
+                    || (!self.has_quorum_with_room(now) && self.is_sent_entries(now, id)))
+        };
         let is_beyond = |window| self.replica.uncommitted_bytes() > window;
-        self.disk_limits.pause.is_some() || self.any_voter(now, |shortage| shortage.disk_window.is_some_and(is_beyond))
-    }
-
-    /// Whether any voter recently reported such a shortage. Learners are ignored: a full learner delays only its own
-    /// move.
-    fn any_voter(&self, now: Now, has: impl Fn(Shortage) -> bool) -> bool {
-        let is_voter = |id| self.replica.membership().member(id).is_some_and(|member| member.is_voter());
         let is_recent = |age| age < self.replica.config().lease * REPORT_LEASES;
-        self.shortages(now).any(|(id, shortage, age)| has(shortage) && is_recent(age) && is_voter(id))
+        self.disk_limits.pause.is_some()
+            || (self.disk_limits.is_short && self.awaits_handover(now))
+            || self.shortages(now).any(|(id, shortage, age)| {
+                shortage.disk_window.is_some_and(is_beyond) && is_recent(age) && is_waited_for(id)
+            })
     }
 }

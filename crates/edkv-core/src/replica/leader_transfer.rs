@@ -1,5 +1,5 @@
 //! When to transfer leadership, and to whom. Leadership returns to the home node when that is safe. It also leaves a
-//! node that is stopping, or that the shard is [moving](super::moving) from.
+//! node that is stopping, that is [short of disk](super::disk_space), or that the shard is [moving](super::moving) from.
 
 use ed_raft::{Config, Fate, Index, Message, NodeId, Phase, Receipt, Refusal, Release, Term, Time};
 
@@ -110,7 +110,11 @@ impl Shard {
         }
         let is_due =
             self.leader_transfer.homecoming.is_due(now.time) && !self.would_be_outrun(self.reports.loads(home)[1]);
-        if !is_overloaded || !is_due || now.time >= self.leader_transfer.drain_until {
+        if !is_overloaded
+            || !is_due
+            || self.short_disk_of(home).is_some()
+            || now.time >= self.leader_transfer.drain_until
+        {
             return None;
         }
         let follower = self.replica.followers().find(|it| it.id == home)?;
@@ -253,6 +257,9 @@ impl Shard {
         }
         let pause = self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
         let may_try = last_handover.is_none_or(|last| now.time >= last + pause);
+        if may_try && self.should_leave_short_disk(now) {
+            return true;
+        }
         let elsewhere = home.filter(|&home| home != self.replica.id() && may_try);
         elsewhere.is_some_and(|home| {
             blocks_move_since.is_some()
@@ -274,7 +281,7 @@ impl Shard {
     }
 
     /// The home node, if it is fit and has not just failed to take over. Otherwise any fit voter: at once during a
-    /// shutdown, and after a delay during a move.
+    /// shutdown, and after a delay during a move. A voter whose disk is too short is only such a last resort.
     fn successor(&self, now: Now) -> Option<NodeId> {
         let LeaderTransfer { home, stage, blocks_move_since, .. } = self.leader_transfer;
         let fit = self.replica.successors(now.time);
@@ -282,8 +289,12 @@ impl Shard {
         // A home that is still a learner cannot be promoted until this leader has gone.
         let is_home_voter = home.is_some_and(|home| self.replica.membership().is_voter(home));
         let has_waited = blocks_move_since.is_some_and(|since| !is_home_voter || now.time - since >= timeout);
-        let anyone = fit.first().copied().filter(|_| stage != Stage::Running || has_waited);
-        home.filter(|home| fit.contains(home) && self.leader_transfer.homecoming.is_due(now.time)).or(anyone)
+        let has_room = |id: &NodeId| !self.is_too_short_to_lead(now, *id);
+        let must_leave = stage != Stage::Running || has_waited;
+        let anyone = fit.iter().copied().find(has_room).filter(|_| must_leave || self.should_leave_short_disk(now));
+        home.filter(|home| fit.contains(home) && has_room(home) && self.leader_transfer.homecoming.is_due(now.time))
+            .or(anyone)
+            .or(fit.first().copied().filter(|_| must_leave))
     }
 
     /// Whether `home` has just flushed an entry within half a lease of its commit. A successor must flush its own vote

@@ -41,7 +41,8 @@ use self::admission::Flow;
 pub use self::admission::Throttled;
 pub use self::budget::{Budget, Usage};
 pub use self::checkpoint::Checkpoint;
-pub use self::disk_space::{DISK_FULL, DiskLimits};
+use self::disk_space::DiskWatch;
+pub use self::disk_space::{DISK_FULL, DiskLimits, DiskRoom};
 pub use self::feed::FeedError;
 use self::feed::FeedState;
 use self::fence::Fence;
@@ -241,6 +242,7 @@ pub struct Shard {
     /// The memory room when a write was last blocked for memory. Blocked writes are woken once the room is larger.
     refused_memory_room: Option<usize>,
     disk_limits: DiskLimits,
+    disk_watch: DiskWatch,
     rng: fastrand::Rng,
 }
 
@@ -430,6 +432,7 @@ impl Shard {
             self.replica.note_disk_wait(self.disk_limits.pause.unwrap_or_default());
             self.replica.tick(now.time);
         }
+        self.review_disks(now);
         self.transfer_leadership(now);
         self.update_store(self.slice(false));
         self.log_feed_setting(now);

@@ -29,8 +29,8 @@ impl Credits {
 impl Shard {
     /// The backlog at which writers wait for follower `id`, if they are paced to that follower.
     pub(super) fn paced_limit(&self, id: NodeId, limits: &Limits) -> Option<u64> {
-        let limit =
-            self.flow.limit.filter(|_| limits.pacing.applies_to(id) && self.replica.membership().is_voter(id))?;
+        let can_keep_up = || self.replica.membership().is_voter(id) && self.short_disk_of(id).is_none();
+        let limit = self.flow.limit.filter(|_| limits.pacing.applies_to(id) && can_keep_up())?;
         Some(limit.min(limits.bytes(id, Traffic::Live).unwrap_or(limit)))
     }
 

@@ -279,6 +279,7 @@ impl Shard {
             budget: Budget::default(),
             refused_memory_room: None,
             disk_limits: DiskLimits::default(),
+            disk_watch: Default::default(),
             rng,
         };
         // An old copy of a disk may restore a fence that was lifted long ago. Dropping the fence is as safe as a wiped

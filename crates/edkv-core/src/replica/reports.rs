@@ -10,7 +10,7 @@ use ed_raft::{NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
 
 use super::wall_clock::{ClockBounds, MajorityClock};
-use super::{DiskLimits, Now, Shard};
+use super::{DiskLimits, DiskRoom, Now, Shard};
 use crate::flow::Load;
 
 /// The resources that a node is short of. The host passes this to [`Shard::set_shortage`].
@@ -18,8 +18,8 @@ use crate::flow::Load;
 pub struct Shortage {
     /// How many more bytes the node's keys may take, if there is a limit.
     pub free_for_keys: Option<u64>,
-    /// The node has no disk space for more data.
-    pub disk: bool,
+    /// Set if the node has no disk space for more data.
+    pub disk: Option<DiskRoom>,
     /// Set if disk space is so low that the leader should keep at most these bytes uncommitted.
     pub disk_window: Option<u64>,
     /// The node has just started, and its links, threads and disk are busy catching up replicas.
@@ -113,6 +113,11 @@ impl Reports {
         [self.load, theirs.unwrap_or_default()]
     }
 
+    /// The shortage that `member` last reported.
+    pub(super) fn shortage_of(&self, member: NodeId) -> Option<Shortage> {
+        self.heard.iter().find(|heard| heard.from == member).map(|heard| heard.report.shortage)
+    }
+
     /// The size of the data that `member` last reported.
     pub(super) fn data_bytes_of(&self, member: NodeId) -> Option<u64> {
         self.heard.iter().find(|heard| heard.from == member).map(|heard| heard.report.data_bytes)
@@ -131,9 +136,9 @@ impl Reports {
 impl Shard {
     /// Sets the shortage that this replica reports, combined with its [disk limits](Shard::set_disk_limits).
     pub fn set_shortage(&mut self, shortage: Shortage) {
-        let DiskLimits { is_short, window, .. } = self.disk_limits;
+        let DiskLimits { is_short, room, window, .. } = self.disk_limits;
         let disk_window = (window < self.replica.config().window.bytes).then_some(window);
-        self.reports.shortage = Shortage { disk: shortage.disk || is_short, disk_window, ..shortage };
+        self.reports.shortage = Shortage { disk: shortage.disk.or(is_short.then_some(room)), disk_window, ..shortage };
         self.reports.data_bytes = self.data_bytes();
     }
 

@@ -228,7 +228,7 @@ impl Shard {
         // A transfer that has just ended is not begun again at once, so that another shard can take its permit.
         if may_start && self.is_store_current() {
             let mut wanted = self.replica.snapshots_wanted(now.time);
-            wanted.retain(|&to| over.iter().all(|it| it.source.to != to));
+            wanted.retain(|&to| over.iter().all(|it| it.source.to != to) && self.has_disk_for_snapshot(now, to));
             wanted.into_iter().for_each(|to| self.start_transfer(now, to, limits));
         }
         for Outgoing { source, .. } in over {

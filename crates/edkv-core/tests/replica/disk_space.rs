@@ -1,6 +1,10 @@
 //! A minority of full disks should do no more harm than a minority of dead nodes.
 
-use edkv_core::replica::{DiskLimits, Shortage};
+use std::time::Duration;
+
+use ed_raft::Refusal;
+use edkv_core::replica::{DiskLimits, DiskRoom, Shortage};
+use edkv_wire::resp::Writer;
 
 use crate::group::Group;
 
@@ -16,13 +20,154 @@ fn grows_beside_a_full_disk(node: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full follower stops the shard")]
 fn a_shard_takes_puts_while_one_followers_disk_is_full() {
-    assert!(grows_beside_a_full_disk(2), "known issue: a full follower stops the shard");
+    assert!(grows_beside_a_full_disk(2), "a full follower stops the shard");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full leader keeps the lead")]
 fn a_shard_takes_puts_while_the_disk_of_its_home_is_full() {
-    assert!(grows_beside_a_full_disk(0), "known issue: a full leader keeps the lead");
+    assert!(grows_beside_a_full_disk(0), "a full leader keeps the lead");
+}
+
+const MIB: u64 = 1 << 20;
+
+/// Makes the disk of `node` short with `room`, or else ample, and lets its leader hear of that.
+fn set_disk(group: &mut Group, node: usize, room: Option<DiskRoom>) {
+    let limits = DiskLimits { is_short: room.is_some(), room: room.unwrap_or_default(), ..DiskLimits::default() };
+    group.shards[node].set_disk_limits(limits);
+    wait(group);
+}
+
+fn with_room(bytes: u64) -> Option<DiskRoom> {
+    Some(DiskRoom { is_stuck: false, passing_bytes: bytes, left_bytes: bytes })
+}
+
+/// Lets ten leases pass, in which every replica reports its size as a node would.
+fn wait(group: &mut Group) {
+    for _ in 0..2_000 {
+        tick(group);
+    }
+}
+
+fn tick(group: &mut Group) {
+    group.shards.iter_mut().for_each(|shard| shard.set_shortage(Shortage::default()));
+    group.tick();
+}
+
+/// Whether a command on the leader gets `DISKFULL`.
+fn is_refused(group: &mut Group, args: &[&[u8]]) -> bool {
+    let (command, mut out) = (edkv_store::lookup(args[0]).unwrap(), Writer::default());
+    let leader = group.serving()[0] as usize;
+    group.shards[leader].execute(group.now, &mut out, |keys, out| keys.run(command, args, out)).unwrap();
+    out.as_bytes().starts_with(b"-DISKFULL")
+}
+
+fn delete(group: &mut Group, keys: std::ops::Range<u32>) {
+    keys.for_each(|key| assert!(!is_refused(group, &[b"del", &key.to_le_bytes()])));
+}
+
+fn counts(group: &Group) -> Vec<usize> {
+    group.shards[..3].iter().map(|shard| shard.store().len()).collect()
+}
+
+#[test]
+fn a_full_follower_is_sent_nothing_until_it_has_room() {
+    let mut group = Group::new();
+    set_disk(&mut group, 2, with_room(100 * MIB));
+    group.fill(3);
+    assert_eq!(counts(&group), [3, 3, 0]);
+    set_disk(&mut group, 2, None);
+    assert_eq!(counts(&group), [3, 3, 3]);
+}
+
+#[test]
+fn the_lead_leaves_a_full_home_with_no_refusal_and_returns_once_it_has_room() {
+    let mut group = Group::new();
+    group.shards[0].set_disk_limits(DiskLimits { is_short: true, ..DiskLimits::default() });
+    assert_eq!(group.set(0, b"k", b"v"), Err(Refusal::WindowFull));
+    wait(&mut group);
+    let term = group.shards[0].replica().term();
+    (0..5).for_each(|_| wait(&mut group));
+    assert!(matches!(group.serving()[..], [1 | 2]) && group.shards[0].replica().term() == term);
+    set_disk(&mut group, 0, None);
+    assert_eq!(group.serving(), [0]);
+}
+
+#[test]
+fn puts_are_refused_and_deletes_commit_once_no_quorum_has_room() {
+    for (full, dead) in [(&[0, 1, 2][..], None), (&[2, 1], None), (&[2, 0], None), (&[2], Some(1))] {
+        let mut group = Group::new();
+        group.fill(3);
+        let limits = DiskLimits { is_short: true, room: with_room(MIB).unwrap(), ..DiskLimits::default() };
+        full.iter().for_each(|&node| group.shards[node].set_disk_limits(limits));
+        group.shards.iter_mut().for_each(|shard| shard.set_shortage(Shortage::default()));
+        group.cut_off.extend(dead);
+        wait(&mut group);
+        wait(&mut group);
+        assert!(is_refused(&mut group, &[b"set", b"k", b"v"]), "{full:?}");
+        delete(&mut group, 0..3);
+        wait(&mut group);
+        assert_eq!(counts(&group), [0, if dead.is_some() { 3 } else { 0 }, 0], "{full:?}");
+    }
+}
+
+#[test]
+fn a_follower_that_was_left_behind_takes_the_entries_that_a_commit_needs_only_if_they_fit() {
+    for (room, is_hung) in [(30 * MIB, false), (30 * MIB, true), (MIB, false), (MIB, true)] {
+        let mut group = Group::new();
+        set_disk(&mut group, 2, with_room(room));
+        group.fill(3);
+        if is_hung {
+            group.slow_disks.insert(1, Duration::from_secs(3600));
+        } else {
+            group.cut_off.insert(1);
+        }
+        delete(&mut group, 0..1);
+        wait(&mut group);
+        let outcome = (group.shards[0].replica().is_all_committed(), group.shards[2].store().len());
+        assert_eq!(outcome, if room > MIB { (true, 2) } else { (false, 0) });
+    }
+}
+
+#[test]
+fn a_full_follower_catches_up_after_deletes_without_storing_what_was_deleted() {
+    let stuck = DiskRoom { is_stuck: true, passing_bytes: 0, left_bytes: 6 * MIB };
+    for room in [with_room(3 * MIB), Some(stuck)] {
+        let mut group = Group::new();
+        group.fill(3);
+        set_disk(&mut group, 2, room);
+        group.fill(8);
+        delete(&mut group, 0..7);
+        let mut stored = 0;
+        for _ in 0..2_000 {
+            tick(&mut group);
+            stored = stored.max(group.shards[2].replica().log_bytes());
+        }
+        assert_eq!(counts(&group), [1, 1, 1]);
+        assert!(stored < MIB, "{stored} bytes of entries were sent");
+    }
+}
+
+#[test]
+fn a_stuck_disk_that_commits_need_takes_no_write_that_logs_more_than_it_frees() {
+    let mut group = Group::new();
+    group.fill(2);
+    set_disk(&mut group, 1, with_room(MIB));
+    set_disk(&mut group, 2, with_room(MIB));
+    let key = 0u32.to_le_bytes();
+    assert!(!is_refused(&mut group, &[b"expire", &key, b"1000"]));
+    set_disk(&mut group, 2, with_room(MIB).map(|room| DiskRoom { is_stuck: true, ..room }));
+    assert!(is_refused(&mut group, &[b"expire", &key, b"2000"]));
+    assert!(is_refused(&mut group, &[b"set", &key, &[0; 1_000_000]]));
+    assert!(!is_refused(&mut group, &[b"set", &key, b"small"]));
+    delete(&mut group, 0..2);
+}
+
+#[test]
+fn a_replica_that_was_left_behind_can_be_moved() {
+    let mut group = Group::new();
+    set_disk(&mut group, 2, with_room(0));
+    group.fill(3);
+    assert!(group.waits_for_a_move().is_some());
+    assert_eq!((group.voters(), group.shards[3].store().len()), (vec![0, 1, 3], 3));
 }

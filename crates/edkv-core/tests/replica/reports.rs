@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use ed_raft::NodeId;
-use edkv_core::replica::Shortage;
+use edkv_core::replica::{DiskRoom, Shortage};
 
 use crate::group::Group;
 
 #[test]
 fn a_leader_knows_what_each_follower_is_short_of_and_how_long_ago_it_said_so() {
     let mut group = Group::new();
-    let short_of_disk = Shortage { disk: true, ..Shortage::default() };
+    let short_of_disk = Shortage { disk: Some(DiskRoom::default()), ..Shortage::default() };
     group.shards[1].set_shortage(short_of_disk);
     group.cut_off.insert(2);
     group.wait();

@@ -3,7 +3,7 @@
 //! Workers report the size of each replica. The log thread turns those sizes into limits (`storage/space.rs`), and a
 //! replica is given the limits each time its lock is taken.
 
-use edkv_core::replica::DiskLimits;
+use edkv_core::replica::{DiskLimits, DiskRoom};
 use edkv_log::StateSize;
 use edkv_wire::status::DiskStatus;
 use parking_lot::Mutex;
@@ -18,17 +18,20 @@ pub(crate) struct DiskSpace {
     /// Each replica's equal part of [`edkv_log::Space::in_flight_bytes`].
     pub(crate) window: AtomicU64,
     pub(crate) is_short: AtomicBool,
+    /// Read only while `is_short` is set, and written before that.
+    pub(crate) room: Mutex<DiskRoom>,
     pub(crate) status: Mutex<DiskStatus>,
 }
 
 impl DiskSpace {
     pub(crate) fn new(groups: usize) -> Self {
-        let (is_short, status) = Default::default();
+        let (is_short, room, status) = Default::default();
         Self {
             sizes: (0..groups).map(|_| Mutex::default()).collect(),
             credit: AtomicU64::new(u64::MAX),
             window: AtomicU64::new(u64::MAX),
             is_short,
+            room,
             status,
         }
     }
@@ -42,7 +45,8 @@ impl DiskSpace {
     pub(crate) fn limits(&self, unflushed: u64, backlog: impl FnOnce() -> Option<Duration>) -> DiskLimits {
         let (is_short, window) = (self.is_short.load(Relaxed), self.window.load(Relaxed));
         let pause = (unflushed >= self.credit.load(Relaxed)).then(|| backlog().unwrap_or_default());
-        DiskLimits { is_short, pause, window }
+        let room = if is_short { *self.room.lock() } else { DiskRoom::default() };
+        DiskLimits { is_short, room, pause, window }
     }
 
     pub(crate) fn status(&self) -> DiskStatus {

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use edkv_core::replica::{Shard, Urgency};
+use edkv_core::replica::{DiskRoom, Shard, Urgency};
 use edkv_log::{Log, Space};
 use edkv_wire::status::DiskStatus;
 
@@ -79,8 +79,15 @@ impl SpaceMonitor {
         let size_of = |group: u32| *disk.sizes.get(group as usize)?.lock();
         let Some(space) = log.review_space(size_of, self.busy_at.elapsed() > IDLE_AFTER)? else { return Ok(None) };
         // A checkpoint must write two records to the log, so none can start while the log is blocked.
-        let blocked =
-            Space { growth_bytes: 0, is_full: true, credit_bytes: 0, checkpoints_due: Vec::new(), ..space.clone() };
+        let blocked = Space {
+            growth_bytes: 0,
+            is_full: true,
+            passing_bytes: 0,
+            left_bytes: 0,
+            credit_bytes: 0,
+            checkpoints_due: Vec::new(),
+            ..space.clone()
+        };
         (self.space, self.reviewed_at) = (if is_blocked { blocked } else { space }, Instant::now());
         self.bytes_since_review = 0;
         self.storage.metrics.log_bytes.store(log.log_bytes(), Relaxed);
@@ -106,6 +113,8 @@ impl SpaceMonitor {
         *disk.status.lock() = status;
         let replicas = disk.sizes.iter().filter(|size| size.lock().is_some()).count() as u64;
         disk.window.store(self.space.in_flight_bytes / replicas.max(1), Relaxed);
+        let Space { is_stuck, passing_bytes, left_bytes, .. } = self.space;
+        *disk.room.lock() = DiskRoom { is_stuck, passing_bytes, left_bytes };
         let was_short = disk.is_short.swap(status.is_full, Relaxed);
         let was_paused = disk.credit.swap(self.space.credit_bytes, Relaxed) == 0;
         if was_short != status.is_full || (was_paused && self.space.credit_bytes > 0) {

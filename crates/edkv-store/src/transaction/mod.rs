@@ -88,9 +88,11 @@ pub struct Transaction<'a> {
     /// The bytes of old versions of hashes that this transaction's undos keep alive.
     old_versions: usize,
     memory_at_start: usize,
-    /// `growth` and `has_stored_value` are not tracked under [`Growth::UpTo`].
+    /// `growth`, `has_stored_value` and `has_edited` are not tracked under [`Growth::UpTo`].
     growth: isize,
     has_stored_value: bool,
+    /// Whether a key was changed other than by deleting it.
+    has_edited: bool,
     /// The record of the last string written. If that is the only change, the record is also the effect.
     last_string: Option<Effect>,
     abort: Option<Abort>,
@@ -118,6 +120,7 @@ impl<'a> Transaction<'a> {
             memory_at_start,
             growth: 0,
             has_stored_value: false,
+            has_edited: false,
             last_string: None,
             abort: None,
             lookups_to_count: 0,
@@ -300,7 +303,7 @@ impl<'a> Transaction<'a> {
             return Err(Abort::Version(change.kind.version()));
         }
         // Fail at once. Waiting for the window could hide the error for as long as the disk is full.
-        if let Growth::MustShrink(error) = self.context.growth
+        if let Growth::MustShrink(error) | Growth::MustRepay(error) = self.context.growth
             && self.context.room == 0
             && change.stores_value()
         {
@@ -348,6 +351,7 @@ impl<'a> Transaction<'a> {
             let undo = change.apply(table, key, encoded);
             self.growth += size(table) - size_before;
             self.has_stored_value |= change.stores_value();
+            self.has_edited |= !matches!(change.kind, Kind::Delete | Kind::Clear | Kind::Feed);
             undo
         };
         let kept_before = undos.last().map_or(0, Undo::memory);
@@ -375,6 +379,11 @@ impl<'a> Transaction<'a> {
             Growth::UpTo(bytes) => (grown.saturating_sub(GROWTH_SLACK) > bytes).then_some(Abort::Growth(OUT_OF_MEMORY)),
             Growth::Refused(error) => (self.growth > 0).then_some(Abort::Growth(error)),
             Growth::MustShrink(error) => (self.has_stored_value && self.growth >= 0).then_some(Abort::Growth(error)),
+            // A read may remove expired members, and must not fail for that.
+            Growth::MustRepay(error) => {
+                let owed = self.growth + self.scratch.effect.len() as isize;
+                (self.has_write && self.has_edited && owed > 0).then_some(Abort::Growth(error))
+            }
         }
     }
 

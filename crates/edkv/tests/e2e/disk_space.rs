@@ -112,23 +112,71 @@ fn deletes_expiry_and_flushall_each_free_the_disk_of_a_node_that_then_goes_idle(
 }
 
 #[test]
-fn a_follower_that_is_short_of_disk_shows_and_stops_growth_only_while_it_runs() -> Result<()> {
+fn one_full_disk_shows_stops_no_put_and_catches_up_once_keys_are_deleted() -> Result<()> {
+    for id in ["c0", "a0"] {
+        let cluster = start(led_by_a0())?;
+        let (node, other, mut router) = (cluster.node(id), cluster.node("b0"), Router::new(&cluster));
+        node.set_disk_size(SMALL_DISK, 0)?;
+        router.save(&large(0..1500))?;
+
+        assert_eq!((node.metric("edkv_disk_full")?, other.metric("edkv_disk_full")?), (1.0, 0.0));
+        let status = cluster.tool(&["status"])?.output()?;
+        let printed = String::from_utf8(status.stdout)?;
+        assert!(!status.status.success() && printed.contains(&format!("On {id}, the disk is too full")), "{printed}");
+        router.check(&large(0..1500))?;
+
+        delete(&mut router, &large(0..1400))?;
+        wait_until("the disk to have room", || Ok(!node.status()?.disk.is_full))?;
+        cluster.wait_ready()?;
+        cluster.check_none_exited()?;
+        // Commits now need the node that was full.
+        other.kill();
+        wait_for_puts(&mut router, true)?;
+        router.check(&large(1400..1500))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_full_follower_stops_growth_only_while_commits_need_it() -> Result<()> {
     let cluster = start(led_by_a0())?;
-    let (follower, mut router) = (cluster.node("c0"), Router::new(&cluster));
-    follower.set_disk_size(SMALL_DISK, 0)?;
-    let records = fill(&mut router)?;
-    follower.set_disk_size(SMALL_DISK, 2 * MIB)?;
+    let (mut router, records) = (Router::new(&cluster), large(0..100));
+    router.save(&records)?;
+    cluster.node("c0").take_free_space(LARGE_DISK)?;
+    wait_until("the follower to be full", || Ok(cluster.node("c0").status()?.disk.is_full))?;
+    wait_for_puts(&mut router, true)?;
+
+    cluster.node("b0").kill();
+    wait_for("a put to be refused", || {
+        let reply = router.call(&["SET", "probe", "x"])?;
+        ensure!(is_disk_full(&reply), "{reply:?}");
+        Ok(())
+    })?;
     wait_for_puts(&mut router, false)?;
+    delete(&mut router, &large(0..50))?;
+    router.check(&large(50..100))?;
+    cluster.node("b0").start()?;
+    wait_for_puts(&mut router, true)?;
+    cluster.check_none_exited()
+}
 
-    assert_eq!((follower.metric("edkv_disk_full")?, cluster.node("a0").metric("edkv_disk_full")?), (1.0, 0.0));
-    let status = cluster.tool(&["status"])?.output()?;
-    let printed = String::from_utf8(status.stdout)?;
-    assert!(!status.status.success() && printed.contains("On c0, the disk is too full"), "{printed}");
-    router.check(&records)?;
+/// A copy adds far more data than its entry has bytes, so the follower's data outgrow its disk before it can say so.
+#[test]
+fn a_follower_that_copies_have_overfilled_catches_up_after_flushall() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let (follower, mut router, value) = (cluster.node("c0"), Router::new(&cluster), "x".repeat(64 << 10));
+    follower.set_disk_size(SMALL_DISK, 0)?;
+    (0..64).try_for_each(|field| router.call(&["HSET", "{0}template", &field.to_string(), &value]).map(drop))?;
+    let mut client = cluster.node("a0").connect()?;
+    client.send_raw((0..30).map(|it| format!("COPY {{0}}template {{0}}{it}\r\n")).collect::<String>().as_bytes())?;
+    (0..30).try_for_each(|_| client.receive().map(drop))?;
+    wait_until("the follower to be full", || Ok(follower.status()?.disk.is_full))?;
+    (1..=6).try_for_each(|version| router.save(&Records::large(version)))?;
 
-    cluster.check_none_exited()?;
-    follower.kill();
-    wait_for_puts(&mut router, true)
+    wait_until("FLUSHALL", || Ok(client.call(&["FLUSHALL"])? == ok()))?;
+    wait_until("the disk to have room", || Ok(!follower.status()?.disk.is_full))?;
+    cluster.wait_ready()?;
+    cluster.check_none_exited()
 }
 
 #[test]
@@ -229,7 +277,6 @@ fn a_node_that_starts_on_a_full_disk_waits_for_room() -> Result<()> {
 /// A copy adds far more data than its entry has bytes, so the data outgrow the disk and no checkpoint fits.
 #[test]
 #[ignore = "cargo xtask slow"]
-#[should_panic(expected = "known issue: expiries have used up the reserve")]
 fn flushall_frees_a_disk_after_a_stream_of_expiries_while_it_was_full() {
     let is_freed = || -> Result<bool> {
         let window = Window { age: Duration::from_secs(600), ..Window::default() };
@@ -264,7 +311,7 @@ fn flushall_frees_a_disk_after_a_stream_of_expiries_while_it_was_full() {
         }
         Ok(false)
     };
-    assert!(is_freed().unwrap(), "known issue: expiries have used up the reserve");
+    assert!(is_freed().unwrap(), "expiries have used up the reserve");
 }
 
 #[test]

@@ -12,8 +12,8 @@ use std::time::Duration;
 use ed_raft::{Boot, Change, Config, Cut, HistoryId, Index, Message, NodeId, Receipt, Refusal, Replica, Term, Time};
 use edkv_core::flow::{Limits, Load, WriteRate};
 use edkv_core::replica::{
-    Awaited, Checkpoint, DiskLimits, DurabilityQuery, DurabilityResult, FlushToken, Now, Output, PeerMessage, Shard,
-    Shortage, SnapshotChunk, Start, Target, Throttled, Wait, WallTime,
+    Awaited, Checkpoint, DiskLimits, DiskRoom, DurabilityQuery, DurabilityResult, FlushToken, Now, Output, PeerMessage,
+    Shard, Shortage, SnapshotChunk, Start, Target, Throttled, Wait, WallTime,
 };
 use edkv_core::stopping::Stopping;
 use edkv_log::{Batch, Log, Maintenance, Options, Space};
@@ -385,8 +385,10 @@ impl Node {
         }
         let unflushed: u64 = self.shards.iter().map(|(shard, _)| shard.usage().unflushed).sum();
         let backlog = self.flushing_since.or(self.batch_since).map(|since| io.now - since);
+        let Space { is_stuck, passing_bytes, left_bytes, .. } = self.space;
         DiskLimits {
             is_short: self.space.growth_bytes == 0,
+            room: DiskRoom { is_stuck, passing_bytes, left_bytes },
             pause: (unflushed >= self.space.credit_bytes).then(|| backlog.unwrap_or_default()),
             window: self.space.in_flight_bytes / self.shards.len() as u64,
         }

@@ -52,8 +52,8 @@ pub(super) fn full(harness: &mut Harness) -> Result<()> {
     })
 }
 
-/// Another program fills disks. No node may exit. Each time, the cluster must refuse puts, accept deletes, and recover
-/// by itself once there is space.
+/// Another program fills disks. No node may exit. With one full disk the cluster must refuse nothing. With all, it must
+/// refuse puts, accept deletes, and recover by itself once there is space.
 pub(super) fn filling(harness: &mut Harness) -> Result<()> {
     const DISK_BYTES: u64 = 64 << 30;
     let all: Vec<&Node> = harness.nodes().iter().collect();
@@ -75,7 +75,11 @@ pub(super) fn filling(harness: &mut Harness) -> Result<()> {
         }
         let what = format!("Another program has filled the disk of {}", names(victims));
         let span = harness.hold(what, WithoutMajority::Nobody, harness.period * 3)?;
-        harness.expect(expect::only_puts_are_refused(span));
+        if victims.len() < all.len() {
+            harness.expect(expect::nothing_is_refused(span));
+        } else {
+            harness.expect(expect::only_puts_are_refused(span));
+        }
         victims.iter().try_for_each(|node| node.set_disk_size(DISK_BYTES, 0))?;
         victims.iter().try_for_each(|node| wait_until_full(node, false))?;
         let from = harness.load.now();

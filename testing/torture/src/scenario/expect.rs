@@ -83,6 +83,24 @@ pub(super) fn only_puts_are_refused(span: Range<Nanos>) -> impl FnOnce(&Report) 
     }
 }
 
+pub(super) fn nothing_is_refused(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line {
+    move |report| {
+        let count = |wanted: fn(&Op) -> bool| report.count(|op| span.contains(&op.sent) && wanted(op));
+        let refused = count(|op| op.outcome == Outcome::Rejected);
+        let served = [
+            count(|op| is_put(op) && op.succeeded()),
+            count(|op| matches!(op.call, Call::Get(_)) && op.succeeded()),
+            count(|op| matches!(op.call, Call::Delete(_)) && op.succeeded()),
+            count(|op| matches!(op.call, Call::Sync(_)) && op.succeeded()),
+        ];
+        Line::new(
+            "With one full disk, puts, gets, deletes and syncs are served",
+            refused == 0 && !served.contains(&0),
+            format!("{refused} calls refused; served {served:?}"),
+        )
+    }
+}
+
 pub(super) fn puts_are_taken(span: Range<Nanos>) -> impl FnOnce(&Report) -> Line {
     move |report| {
         let taken = report.count(|op| span.contains(&op.sent) && is_put(op) && op.succeeded());
