@@ -283,6 +283,7 @@ impl Log {
         let space;
         let paced = self.due_within(review.log_budget(|bytes| self.usual_budget(bytes)));
         (space, self.limits) = review.decide(paced, can_delete);
+        self.disk.note_review(space.is_full);
         if self.limits.is_trimming && !self.poisoned {
             self.head.segment.trim()?;
             self.preallocated

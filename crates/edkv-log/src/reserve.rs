@@ -3,6 +3,10 @@
 //! [`Reserve`] wraps the real [`Disk`]. When a write fails for lack of space, the wrapper shrinks the reserve file and
 //! retries the write. The wrapper also counts the bytes that segments and checkpoints use. [`space`](crate::space)
 //! decides the size of the reserve.
+//!
+//! Under a quota, the file system refuses writes although it reports free space. The wrapper remembers how much it held
+//! at that point, and measures the disk as if that were its size. Now and then it *probes* whether the limit has been
+//! raised, by growing the reserve beyond it for a moment.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -15,6 +19,11 @@ use crate::disk::{Capacity, Disk, File, Lock};
 use crate::name::Name;
 
 const FILE_NAME: &str = "reserve";
+/// A quota is probed once in this many space reviews, and (below) so many times as often while the disk is full.
+const REVIEWS_BETWEEN_PROBES: u32 = 256;
+const HASTE_WHILE_FULL: u32 = 64;
+/// A quota is forgotten if a probe gets this many steps beyond it: a segment.
+const STEPS_TO_PROBE: u64 = 1 << 12;
 
 /// A data directory that falls back on its reserve when the disk is full. A file other than a segment or a checkpoint
 /// may use the whole reserve, so such files must be small. Clones share the reserve.
@@ -29,6 +38,8 @@ struct Shared {
     used: AtomicU64,
     /// Whether any of the reserve has been released since the last measurement.
     was_used: AtomicBool,
+    /// The number of probes that have ended. A probe takes all the space, so a write that fails meanwhile shows nothing.
+    probes: AtomicU64,
     /// Locked while the reserve file changes size.
     state: Mutex<State>,
 }
@@ -37,8 +48,14 @@ struct Shared {
 struct State {
     /// The part of the reserve that space reviews do not count on. See [`Kind`].
     minimum: u64,
-    /// Whether the file system refuses writes although it reports free space, as happens under a quota.
-    was_refused: bool,
+    quota: Option<Quota>,
+}
+
+#[derive(Clone, Copy)]
+struct Quota {
+    /// The most that the segments, the checkpoints and the reserve may take together.
+    bytes: u64,
+    reviews_until_probe: u32,
 }
 
 /// A measurement of a data directory's space.
@@ -48,7 +65,8 @@ pub(crate) struct Measurement {
     pub(crate) used: u64,
     /// The part of the reserve that segments and checkpoints may use.
     pub(crate) reserved: u64,
-    pub(crate) was_refused: bool,
+    /// Whether the next resize would probe a quota.
+    pub(crate) is_probe_due: bool,
 }
 
 impl Reserve {
@@ -59,6 +77,7 @@ impl Reserve {
             step,
             used: AtomicU64::new(0),
             was_used: AtomicBool::new(false),
+            probes: AtomicU64::new(0),
             state: Mutex::default(),
         }))
     }
@@ -87,43 +106,61 @@ impl Reserve {
         let (used_before, mut capacity) = (self.0.used.load(Relaxed), self.0.disk.capacity()?);
         let used = used_before.max(self.0.used.load(Relaxed));
         let size = self.0.disk.open(FILE_NAME).and_then(|file| file.size()).unwrap_or(0);
-        if state.was_refused {
-            capacity.free = 0;
+        if let Some(Quota { bytes, .. }) = state.quota {
+            capacity.total = capacity.total.min(bytes);
+            capacity.free = capacity.free.min(bytes.saturating_sub(used + size));
         }
         Ok(Some(Measurement {
             capacity,
             used,
             reserved: size.saturating_sub(state.minimum),
-            was_refused: state.was_refused,
+            is_probe_due: state.quota.is_some_and(|quota| quota.reviews_until_probe == 0),
         }))
     }
 
-    /// Resizes the reserve to `bytes` above its minimum, or as close to that as the disk allows.
+    /// Counts a space review towards the next probe.
+    pub(crate) fn note_review(&self, is_full: bool) {
+        if let Some(quota) = self.0.state.try_lock().as_mut().and_then(|state| state.quota.as_mut()) {
+            let reviews = if is_full { HASTE_WHILE_FULL } else { 1 };
+            quota.reviews_until_probe = quota.reviews_until_probe.saturating_sub(reviews);
+        }
+    }
+
+    /// Resizes the reserve to `bytes` above its minimum, or as close to that as the disk allows. Probes a quota first,
+    /// if that is due.
     pub(crate) fn resize(&self, bytes: u64) -> io::Result<()> {
-        let (Shared { disk, step, .. }, mut state) = (&*self.0, self.0.state.lock());
+        let (Shared { disk, step, used, probes, .. }, mut state) = (&*self.0, self.0.state.lock());
         let file = disk.edit(FILE_NAME).or_else(|_| disk.create(FILE_NAME))?;
-        let wanted = state.minimum + bytes;
+        let (wanted, used_before) = (state.minimum + bytes, used.load(Relaxed));
+        let probed = state.quota.filter(|quota| quota.reviews_until_probe == 0);
+        let beyond = probed.map_or(0, |quota| quota.bytes.saturating_sub(used_before) + STEPS_TO_PROBE * step);
+        if !self.extend(&*file, wanted.max(beyond))? {
+            let bytes = used_before.max(used.load(Relaxed)) + file.size()?;
+            let quota = Quota { bytes, reviews_until_probe: REVIEWS_BETWEEN_PROBES };
+            state.quota = self.reports_more_than(0)?.then_some(quota);
+        } else if probed.is_some() {
+            state.quota = None;
+        }
         if file.size()? > wanted {
             file.truncate(wanted)?;
         }
-        // After a refusal, only a successful allocation can show that there is space again.
-        let wanted = wanted + if state.was_refused { *step } else { 0 };
-        let mut most = disk.capacity()?.free;
-        while most >= *step {
+        probes.fetch_add(probed.is_some().into(), Relaxed);
+        Ok(())
+    }
+
+    /// Grows `file` towards the size `wanted`, and returns whether it got there.
+    fn extend(&self, file: &dyn File, wanted: u64) -> io::Result<bool> {
+        let mut most = self.0.disk.capacity()?.free;
+        while most >= self.0.step && file.size()? < wanted {
             let size = file.size()?;
-            let length = wanted.saturating_sub(size).min(most);
+            let length = (wanted - size).min(most);
             match file.allocate(size, length) {
                 Err(error) if is_full(&error) => most = length / 2,
                 Err(error) => return Err(error),
-                Ok(()) if size + length < wanted => most = most.min(disk.capacity()?.free),
-                Ok(()) => {
-                    state.was_refused = false;
-                    return Ok(());
-                }
+                Ok(()) => most = most.min(self.0.disk.capacity()?.free),
             }
         }
-        state.was_refused = self.reports_more_than(0)?;
-        Ok(())
+        Ok(file.size()? >= wanted)
     }
 
     /// Whether the reported free space exceeds `bytes` by more than file system overhead could explain.
@@ -136,23 +173,30 @@ impl Reserve {
     fn retry<T>(&self, bytes: u64, kind: Kind, mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         let mut bytes = bytes.max(1).next_multiple_of(self.0.step);
         loop {
-            match attempt() {
-                Err(error) if is_full(&error) && !self.release(bytes, kind)? => {
+            let probes = self.0.probes.load(Relaxed);
+            let error = match attempt() {
+                Err(error) if is_full(&error) => error,
+                outcome => return outcome,
+            };
+            let mut state = self.0.state.lock();
+            if self.0.probes.load(Relaxed) == probes {
+                if !self.release(&mut state, bytes, kind)? {
                     return Err(io::Error::new(ErrorKind::StorageFull, error));
                 }
-                Err(error) if is_full(&error) => bytes = bytes.saturating_mul(2),
-                outcome => return outcome,
+                bytes = bytes.saturating_mul(2);
             }
         }
     }
 
     /// Shrinks the reserve by up to `bytes`, and returns whether anything was released.
-    fn release(&self, bytes: u64, kind: Kind) -> io::Result<bool> {
-        let mut state = self.0.state.lock();
+    fn release(&self, state: &mut State, bytes: u64, kind: Kind) -> io::Result<bool> {
         self.0.was_used.store(true, Relaxed);
-        state.was_refused |= self.reports_more_than(bytes)?;
         let Ok(file) = self.0.disk.edit(FILE_NAME) else { return Ok(false) };
         let size = file.size()?;
+        // This figure includes the write that failed. A probe will find the exact one.
+        if self.reports_more_than(bytes)? {
+            state.quota = Some(Quota { bytes: self.0.used.load(Relaxed) + size, reviews_until_probe: 0 });
+        }
         let kept = match kind {
             Kind::Checkpoint => state.minimum,
             Kind::Segment => state.minimum / 2,

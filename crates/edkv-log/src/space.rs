@@ -347,7 +347,7 @@ impl<'a> Review<'a> {
             segment_bytes: segment_bytes.max(1),
             is_trimming: self.has_garbage_over(1, 2) || self.is_idle_and_wasteful(),
             max_recycled_checkpoint: self.largest + self.largest / 2,
-            new_reserve: (!is_right || self.measured.was_refused).then_some(wanted + wanted / 8),
+            new_reserve: (!is_right || self.measured.is_probe_due).then_some(wanted + wanted / 8),
         }
     }
 }
@@ -362,7 +362,7 @@ mod tests {
             let size = StateSize { data, to_come, ..StateSize::default() };
             let group = GroupUse { group: 0, size, checkpoint: 0, first_record: None, written: None, may_begin: true };
             let capacity = crate::Capacity { total: 64 << 20, free: 64 << 20 };
-            let measured = Measurement { capacity, used: 0, reserved: 0, was_refused: false };
+            let measured = Measurement { capacity, used: 0, reserved: 0, is_probe_due: false };
             Review::new(&[group], &[], measured, Options::default(), false).decide(Vec::new(), false).0.is_full
         };
         assert!(!is_full(1 << 20, 0) && is_full(40 << 20, 0));

@@ -168,14 +168,32 @@ fn a_log_that_takes_over_half_of_the_disk_is_checkpointed_a_segment_at_a_time() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: the quota is forgotten")]
 fn a_quota_that_has_been_met_is_remembered() {
     let (mut host, quota) = (Host::new(8, None, 0), 6 * SEGMENT);
     (0..SEGMENT / VALUE).for_each(|_| assert!(host.write(Write::Add)));
     host.disk.set_quota(quota);
     let mut refusals = |count| (0..count).filter(|_| !host.write(Write::Overwrite)).count();
     refusals(3 * quota / VALUE);
-    assert_eq!(refusals(5 * quota / VALUE), 0, "known issue: the quota is forgotten");
+    assert_eq!(refusals(5 * quota / VALUE), 0, "the quota is forgotten");
+}
+
+#[test]
+fn a_quota_is_filled_like_a_disk_and_is_forgotten_once_it_is_raised() {
+    each_layout(|groups, quota, seed| {
+        let mut host = Host::new(groups, None, seed);
+        host.disk.set_quota(quota);
+        while host.write(Write::Add) {}
+        host.settle(false);
+        host.disk.set_quota(4 * quota);
+        host.settle(false);
+        assert!(!host.space.is_full, "{:?}", host.space);
+        while host.write(Write::Add) {}
+        assert!(host.live() > quota, "refused at {} of {}", host.live(), 4 * quota);
+        host.restart();
+        while host.write(Write::Delete) {}
+        host.settle(true);
+        assert!(host.live() == 0 && !host.space.is_full, "{:?}", host.space);
+    });
 }
 
 #[test]
