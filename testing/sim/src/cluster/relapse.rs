@@ -14,6 +14,7 @@ use edkv_core::rebalance::Host;
 use edkv_core::recovery::{Options, QuorumStatus, Source, is_pending};
 
 use super::commands::Run;
+use super::faults::Fault;
 use super::operator::ZONES;
 use super::{Cluster, MachineId};
 use crate::Count;
@@ -27,16 +28,17 @@ impl Cluster {
         let (replicas, nodes_in_a_zone) = (self.rng.pick(&[3, 3, 5]), self.rng.pick(&[1, 2]));
         self.lay_out(replicas, 1, nodes_in_a_zone);
         (self.is_orderly, self.needless_command_rate) = (true, 0);
+        self.faults = vec![(Fault::Crash, 3), (Fault::Reboot, 3), (Fault::Pause, 3), (Fault::PowerCut, 1)];
         while !self.audit.as_ref().is_some_and(|audit| audit.has_served()) && self.now < Time::ZERO + LONGEST_STAGE {
             if self.placement().is_none() {
                 self.operate();
             }
             self.tick();
         }
-        let mut away = BTreeSet::new();
+        let (mut away, faults_in_a_thousand) = (BTreeSet::new(), self.rng.pick(&[0, 0, 3, 10]));
         for _ in 0..STAGES {
             away = self.draw_absentees(&away, nodes_in_a_zone);
-            self.play_stage(&away, nodes_in_a_zone > 1);
+            self.play_stage(&away, nodes_in_a_zone > 1, faults_in_a_thousand);
         }
         self.heal();
     }
@@ -79,7 +81,7 @@ impl Cluster {
         }
     }
 
-    fn play_stage(&mut self, away: &BTreeSet<MachineId>, has_spares: bool) {
+    fn play_stage(&mut self, away: &BTreeSet<MachineId>, has_spares: bool, faults_in_a_thousand: u32) {
         let (until, are_running) = (self.now + self.rng.scaled(LONGEST_STAGE, 1), self.rng.percent(70));
         let names = Vec::from_iter(away.iter().map(|&id| &self.machines[id].name));
         self.trace(format_args!("FAULT absence of {names:?} for {:?}, running {are_running}", until - self.now));
@@ -106,13 +108,20 @@ impl Cluster {
                     self.trace(format_args!("ADMIN {:?}", self.op));
                 }
             }
+            if self.rng.u32(..1_000) < faults_in_a_thousand {
+                self.inject_fault();
+            }
             self.give_admin_op();
             self.tick();
         }
     }
 
-    /// A move, or a change of home, which begins a term.
+    /// A move, a change of the lease, or a change of home, which begins a term.
     fn draw_change(&mut self, placement: &Placement, has_spares: bool) -> AdminOp {
+        if self.rng.percent(2) {
+            let value = self.rng.pick(&["200ms", "200ms", "200ms", "1s"]).to_owned();
+            return AdminOp::Set { name: "timing.lease".to_owned(), value };
+        }
         if has_spares && self.rng.percent(70) {
             return self.draw_move(placement);
         }
