@@ -5,6 +5,7 @@ mod dist;
 mod lint;
 mod mutants;
 mod previous;
+mod promises;
 mod shell;
 mod skipped;
 mod tiers;
@@ -22,7 +23,7 @@ use crate::tiers::{Selection, Tier};
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// All that CI runs besides `cargo test`: lint, slow, torture, compat, dist and mutants
+    /// All that CI runs besides `cargo test`: lint, slow, torture, compat, a few scenarios of promises, dist and mutants
     Ci,
     /// Formatting, clippy, rustdoc, licences and bans, and that the fuzzers and the server alone still build
     Lint,
@@ -35,6 +36,12 @@ enum Task {
         full: bool,
         #[command(flatten)]
         selection: Selection,
+    },
+    /// Check the promises from outside: break real clusters under load, and judge what their clients saw
+    Promises {
+        /// Scenarios, and flags such as `--seed N`, for testing/promises/run.py [default: a whole run, of 20 minutes]
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        args: Vec<String>,
     },
     /// Build an edkv that lacks the newest cluster version, as tests of upgrades need, and print its path
     Previous,
@@ -95,6 +102,7 @@ fn run(task: Task) -> Result<()> {
             lint::run()?;
             // One after the other: the mutants' builds would take the processor from tests that run real clusters.
             tiers::run(&[Tier::Slow, Tier::Torture, Tier::Compat], &Selection::default())?;
+            promises::run_in_ci()?;
             dist::run()?;
             mutants::run(&mutants::Args::default())
         }
@@ -105,6 +113,7 @@ fn run(task: Task) -> Result<()> {
             .args(selection.filters)
             .env(previous::VARIABLE, previous::prepare()?)
             .run(),
+        Task::Promises { args } => promises::run(&args),
         Task::Previous => previous::prepare().map(|path| println!("{}", path.display())),
         Task::Compat(selection) => tiers::run(&[Tier::Compat], &selection),
         Task::Dist => dist::run(),
