@@ -3,7 +3,7 @@
 2027-01-05
 
 The project's own tests were written with the code, and share its blind spots. This check was written from the documents alone, without reading
-the source or `edkv torture`. It is not in this repository. Its list of promises was fixed at `89a44e3`: a later document may promise more, and never less.
+the source or `edkv torture`. It is now in [`testing/promises/`](../testing/promises/README.md), and `cargo xtask promises` runs it. Its list of promises was fixed at `89a44e3`: a later document may promise more, and never less.
 
 ## How it works
 
@@ -20,7 +20,7 @@ A judge reads only that record. It works out each loss from the reads, and then 
 | Service | Durable writes resume within 5 s while a minority is down, and within 10 s while it is sick. The cluster heals within 30 s. No node exits by itself. Every request is answered. |
 | Operations | SIGTERM ends a node with 0, admin operations finish, and a backup is of one durable moment. |
 
-A run has 30 scenarios. A seed fixes their faults and requests, but not their timing, so one good run clears nothing.
+A run had 30 scenarios, until [nine were added](#scenarios-for-the-later-bugs). A seed fixes their faults and requests, but not their timing, so one good run clears nothing.
 
 | Faults | Scenarios |
 |---|---|
@@ -32,7 +32,7 @@ A run has 30 scenarios. A seed fixes their faults and requests, but not their ti
 | Mixtures | A minority that is down or sick in different ways. Random faults on any number of nodes, also during moves and changes of the lease. |
 | Aimed at known bugs | A leader dies during slow snapshots. A lease is shortened, and its granters are wiped. The home changes on slow disks. An old disk meets former members. 1,200 connections write to a stuttering leader. |
 
-**It does not check** speed, the clients in this repository, passwords and TLS, memory limits, upgrades, imports, `edkv recover`, searches, `ED.RESUME`,
+**It does not check** speed, the clients in this repository, passwords and TLS, memory limits, upgrades, imports, searches, `ED.RESUME`,
 a cluster without its meta group, or clocks that drift or stop. Of fifteen [seeded bugs](../testing/mutants) it caught ten, and missed five narrow races in handovers, syncs, snapshots
 and death notices. Those are the simulator's to find.
 
@@ -102,3 +102,17 @@ The five promises are worded as they were. But the documents now have limits tha
 - A scan's cursor must not be kept through a recovery or a restore.
 
 The first three are the costs of fixes. Many known issues also contradict the list, and lie outside what the scenarios do. So a run that is kept does not show that the list holds.
+
+## `40e5ed6c`
+
+All of these used a release build.
+
+| Run | Result |
+|---|---|
+| 22 of the 30 scenarios, with seed 90417 | All were kept. |
+| `edkv torture` at Kestrel's load: 7 scenarios with three replicas, and 4 with five. That is not the full set | All passed. |
+| All 30 scenarios, with seed 61583, on four cores of a busy machine | **All 34 rules were kept,** and each was put to the test. The clients made 15,200,282 calls, and failures lost 70,718 unsynced writes. No client stalled for over 0.05 s. |
+
+## Scenarios for the later bugs
+
+## By hand

@@ -39,6 +39,9 @@ enum Task {
     },
     /// Check the promises from outside: break real clusters under load, and judge what their clients saw
     Promises {
+        /// Run only what CI runs, with a development build
+        #[arg(long, conflicts_with = "args")]
+        short: bool,
         /// Scenarios, and flags such as `--seed N`, for testing/promises/run.py [default: a whole run, of 20 minutes]
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<String>,
@@ -113,7 +116,8 @@ fn run(task: Task) -> Result<()> {
             .args(selection.filters)
             .env(previous::VARIABLE, previous::prepare()?)
             .run(),
-        Task::Promises { args } => promises::run(&args),
+        Task::Promises { short: true, .. } => promises::run_in_ci(),
+        Task::Promises { short: false, args } => promises::run(&args),
         Task::Previous => previous::prepare().map(|path| println!("{}", path.display())),
         Task::Compat(selection) => tiers::run(&[Tier::Compat], &selection),
         Task::Dist => dist::run(),
