@@ -188,8 +188,8 @@ def racing_moves(lab):
 
 @scenario(default=[3])
 def replaced_machines(lab):
-    """181, 188: one machine, or a majority in turn, is replaced under its node's id. The old machines return, with their
-    disks and freshness markers, to a minority that has missed some writes."""
+    """181, 188: one machine, or a majority in turn, is replaced under its node's id. The old machines return, with
+    their disks and freshness markers, to a minority that has missed some writes."""
     for count in lab.rounds(1, lab.replicas // 2 + 1):
         behind, current = split(lab)
         replaced, rest = current[:count], current[count:]

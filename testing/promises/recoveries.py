@@ -1,7 +1,7 @@
 """Lets the judge read a record through `edkv recover`, which gives a shard a new history and disowns its receipts.
 
-The scenarios recover only from a replica that has every synced write. So all the rules hold, as through a failover. What
-is allowed besides is one new history for each recovery, an error for the earlier histories' receipts, and `LOST` for a
+The scenarios recover only from a replica that has every synced write. So all the rules hold, as through a failover.
+Allowed besides are one new history for each recovery, an error for the earlier histories' receipts, and `LOST` for a
 sync that has no receipt.
 """
 
