@@ -55,8 +55,9 @@ impl Candidate {
         if !core.disk.has_completed(self.own_vote) {
             return false;
         }
-        let vote_of = |id| if id == core.id { Some(core.disk_state()) } else { self.votes.get(&id).copied() };
         let membership = core.log.membership();
+        let own = membership.resolve(core.id, core.disk_state_for(core.log.last()));
+        let vote_of = |id| if id == core.id { Some(own) } else { self.votes.get(&id).copied() };
         if membership.quorum_value(|id| vote_of(id).map(|disk_state| (disk_state, ()))).is_none() {
             return false;
         }
@@ -101,9 +102,10 @@ pub(crate) fn grant_vote(core: &mut RaftCore, now: Time, candidate: Header, requ
     if !request.pre {
         core.hard.vote = Some(name);
     }
-    core.send(
+    core.send_vote(
         candidate.from,
         Body::VoteResponse { pre: request.pre, candidate: name.1, release: core.hard.releases.latest() },
+        request.last,
     );
     !request.pre || !std::mem::replace(&mut core.election.has_yielded, true)
 }

@@ -70,6 +70,9 @@ pub enum Status {
     /// Only in messages: the replica is unverified, and cannot rule out that its leader has been replaced. It counts
     /// in no quorum. See [`Replica::set_committed_elsewhere`](crate::Replica::set_committed_elsewhere).
     Abstaining,
+    /// Only in messages: the replica would abstain if it were not verified at this index. It may be a replaced machine,
+    /// which only the receiver can tell, so the receiver takes this as `Verified` or as `Abstaining`.
+    VerifiedOrAbstaining(Index),
 }
 
 impl Status {
@@ -132,6 +135,14 @@ impl Membership {
     /// Whether `id` is a voter.
     pub fn is_voter(&self, id: NodeId) -> bool {
         self.member(id).is_some_and(Member::is_voter)
+    }
+
+    /// How to count a message from `id` that claims `disk_state`.
+    pub(crate) fn resolve(&self, id: NodeId, disk_state: DiskState) -> DiskState {
+        let Status::VerifiedOrAbstaining(at) = disk_state.status else { return disk_state };
+        let verified = DiskState { status: Status::Verified(at), ..disk_state };
+        let is_verified = self.member(id).is_some_and(|member| member.is_verified_by(verified));
+        if is_verified { verified } else { DiskState { status: Status::Abstaining, ..disk_state } }
     }
 
     /// The quorum rule, used by elections, commits, leases and barriers. Returns the highest value reached by **a

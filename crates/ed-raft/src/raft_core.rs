@@ -427,18 +427,29 @@ impl RaftCore {
     /// Whether this replica must not help a log that ends at `last` to a quorum, because the log may lack committed
     /// entries that this replica's own disk no longer shows.
     pub(crate) fn abstains_from(&self, last: Position) -> bool {
-        !matches!(self.hard.disk_state.status, Status::Verified(_))
-            && self.committed_elsewhere.is_none_or(|committed| last < committed)
+        !matches!(self.hard.disk_state.status, Status::Verified(_)) && self.may_be_short(last)
+    }
+
+    fn may_be_short(&self, last: Position) -> bool {
+        self.committed_elsewhere.is_none_or(|committed| last < committed)
+    }
+
+    /// The disk state to report in support of a log that ends at `last`.
+    pub(crate) fn disk_state_for(&self, last: Position) -> DiskState {
+        let disk_state = self.disk_state();
+        let status = match disk_state.status {
+            status if !self.may_be_short(last) => status,
+            Status::Verified(at) => Status::VerifiedOrAbstaining(at),
+            _ => Status::Abstaining,
+        };
+        DiskState { status, ..disk_state }
     }
 
     // Messages.
 
     pub(crate) fn header(&self) -> Header {
-        let mut disk_state = self.disk_state();
         // A term's leader has every entry of that term, and every entry that was committed earlier.
-        if self.abstains_from(Position { term: self.term(), index: Index(u64::MAX) }) {
-            disk_state.status = Status::Abstaining;
-        }
+        let disk_state = self.disk_state_for(Position { term: self.term(), index: Index(u64::MAX) });
         Header { from: self.id, term: self.term(), disk_state, history: self.log.history() }
     }
 
@@ -448,7 +459,16 @@ impl RaftCore {
 
     /// Queues a message. A real vote or `RequestVote` waits until the term and the vote are on disk.
     pub(crate) fn send(&mut self, to: NodeId, body: Body) {
-        let needs = match &body {
+        self.queue(self.message(to, body));
+    }
+
+    /// Like [`Self::send`], for a vote for a log that ends at `last`.
+    pub(crate) fn send_vote(&mut self, to: NodeId, body: Body, last: Position) {
+        self.queue(Message { to, header: Header { disk_state: self.disk_state_for(last), ..self.header() }, body });
+    }
+
+    fn queue(&mut self, message: Message) {
+        let needs = match &message.body {
             Body::VoteResponse { pre: false, .. } | Body::EarlyVote { .. } => {
                 self.disk.write_for(&self.hard_to_store())
             }
@@ -456,7 +476,7 @@ impl RaftCore {
             _ => WriteId(0),
         };
         if self.outbox.len() < MAX_OUTBOX {
-            self.outbox.push((needs, self.message(to, body)));
+            self.outbox.push((needs, message));
         }
     }
 

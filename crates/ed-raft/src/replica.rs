@@ -319,8 +319,8 @@ impl Replica {
         within_term.wrapping_add(self.term().0)
     }
 
-    /// Reports the furthest entry that the group's present nodes have committed, or `None` while that is unknown. Until
-    /// it is verified, the replica helps no candidate or leader to a quorum whose log may lack that entry.
+    /// Reports the furthest entry that the group's present nodes have committed, or `None` while that is unknown. Unless
+    /// they count it as verified, the replica helps no candidate or leader to a quorum whose log may lack that entry.
     ///
     /// A unanimous quorum relies on one of its members to refuse a short log. A host that deletes a removed member's
     /// state, and later starts the member again, has taken that ability away, and must supply it with this call.

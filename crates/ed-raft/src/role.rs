@@ -27,7 +27,8 @@ pub(crate) enum Role {
 }
 
 impl Role {
-    pub(crate) fn step(&mut self, core: &mut RaftCore, now: Time, message: Message) {
+    pub(crate) fn step(&mut self, core: &mut RaftCore, now: Time, mut message: Message) {
+        message.header.disk_state = core.log.membership().resolve(message.header.from, message.header.disk_state);
         let header = message.header;
         if message.to != core.id || !shares_history(core, header) {
             return;

@@ -39,7 +39,7 @@ pub(crate) fn status(Process { replica, .. }: &Process) -> String {
         Status::Unverified => "unverified",
         Status::Empty => "empty",
         Status::Damaged => "damaged",
-        Status::Abstaining => "abstaining",
+        Status::Abstaining | Status::VerifiedOrAbstaining(_) => "abstaining",
     };
     let alarm = if replica.suspects_data_loss() { ", suspects data loss" } else { "" };
     let conflict = replica.conflicts_with().map(|id| format!(", conflicts with {}", name(id))).unwrap_or_default();

@@ -4,7 +4,8 @@
 //! [move](super::moving) deleted has lost that evidence without any fault, and an old disk may since have brought back
 //! an earlier copy. Its node is ready without the replica, so another disk may be lost next. That disk and one removed
 //! member could then elect a leader with its vote. A disk cannot show whether any of this has happened, so the rule
-//! covers every unverified replica that its target has at either end of a move, or does not list.
+//! covers every replica that its target has at either end of a move, or does not list. One that is verified may be a
+//! replaced machine that has returned. It needs the answers only with a candidate or leader that knows it as such.
 //!
 //! A [new history](super::new_history) begins with fewer voters than it should have. An old disk from that time has
 //! nobody to refuse it, or only a voter that missed the rest. So an unverified replica with such a membership is in the
@@ -51,19 +52,20 @@ pub(super) struct RollCall {
 impl Shard {
     /// Whether the replica counts in no quorum because a node has not answered.
     pub(super) fn awaits_roll_call(&self) -> bool {
-        self.needs_roll_call() && self.committed_elsewhere().is_none()
+        self.silent_in_roll_call().next().is_some()
     }
 
-    /// The nodes for whose answers the replica is waiting.
+    /// The nodes for whose answers the replica is waiting. One that takes itself for verified expects to count anyway.
     pub(super) fn silent_in_roll_call(&self) -> impl Iterator<Item = NodeId> {
-        self.other_holders().filter(|&id| self.needs_roll_call() && self.answer_of(id).is_none())
+        let abstains = self.needs_roll_call() && !matches!(self.replica.disk_state().status, Status::Verified(_));
+        self.other_holders().filter(move |&id| abstains && self.answer_of(id).is_none())
     }
 
     fn needs_roll_call(&self) -> bool {
         match self.replica.disk_state().status {
-            Status::Verified(_) => false,
             _ if self.roll_call.begun.is_some_and(|it| Some(it) == self.replica.committed_meta().history()) => false,
             _ if self.is_coming_or_going() => true,
+            Status::Verified(_) => false,
             _ => self.lacks_zones(self.replica.membership()),
         }
     }

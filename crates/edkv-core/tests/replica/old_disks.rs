@@ -169,6 +169,26 @@ fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit
     assert!(group.shards.iter_mut().all(|it| it.count(group.now) != Ok(0)), "the synced put is gone");
 }
 
+/// Node 1's old machine still takes itself for verified. The shard has left that node, so the node is ready.
+#[test]
+fn a_replaced_machine_that_returns_after_a_move_elects_nobody_with_the_next_old_disk() {
+    for target in [moving(&[0, 3, 4], &[], &[]), moving(&[0, 1, 2], &[1, 2], &[3, 4])] {
+        let (mut group, mut old) = (Group::new(), Group::new());
+        std::mem::swap(&mut group.shards[1], &mut old.shards[1]);
+        group.start(1, None);
+        group.wait();
+        group.move_away_from_two_nodes();
+
+        std::mem::swap(&mut group.shards[1], &mut old.shards[1]);
+        group.announce(target.clone());
+        assert!(!group.elects_with_another_old_disk(), "under {target:?}");
+        group.cut_off.clear();
+        (0..5).for_each(|_| group.wait());
+        let leader = group.serving()[0];
+        assert_eq!(group.shards[leader as usize].count(group.now), Ok(1));
+    }
+}
+
 impl Group {
     /// Node 1's old disk brings back its deleted replica, and a move names that replica before it is deleted again.
     fn move_back_to_an_old_disk(target: Target) -> Self {
