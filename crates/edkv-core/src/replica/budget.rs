@@ -7,11 +7,14 @@ use ed_raft::{AppendEntries, Body, Entry, Message, Payload};
 use edkv_store::{Growth, OUT_OF_MEMORY};
 
 use super::{Now, Shard};
+use crate::flow::Bottleneck;
 
 /// A member's report expires after this many leases. A member that crashed while full must not block writes for ever.
 pub(super) const REPORT_LEASES: u32 = 5;
 /// How much may commit before the commit index is worth a write of its own.
 const MAX_COMMIT_LAG_BYTES: u64 = 32 << 10;
+/// Over budget, writes may still add one part in so many of a shard's size to what its snapshots keep alive.
+const LEEWAY_DIVISOR: usize = 64;
 const FOLLOWER_OUT_OF_MEMORY: &str = "OOM command not allowed when a follower's used memory > 'maxmemory'.";
 
 /// A replica's memory use, in bytes. Memory that entries share with keys counts twice.
@@ -46,8 +49,8 @@ pub struct Budget {
     pub unflushed: Option<u64>,
     /// [`Usage::retained`] is reduced to this.
     pub retained: Option<u64>,
-    /// Writes are blocked while a snapshot of a shard larger than this is being read. The host sets this when the
-    /// process exceeds its total budget, usually because snapshots keep old values alive.
+    /// Writes are blocked, after a little leeway, while a snapshot of a shard larger than this is being read. The host
+    /// sets this when the process exceeds its total budget, usually because snapshots keep old values alive.
     pub snapshot: Option<u64>,
     /// What the snapshots that arrive at the node may take between them, beside the keys that they will replace.
     pub free_for_snapshots: u64,
@@ -126,10 +129,27 @@ impl Shard {
     /// The most bytes that a write may allocate. While a snapshot is being read, a write frees nothing. So over budget,
     /// writes proceed only as fast as the snapshot releases old values, and a slow follower's snapshot is abandoned.
     pub(super) fn memory_room(&self) -> usize {
-        if self.keeps_too_much_alive() {
-            return 0;
+        let room = self.budget.window.map_or(usize::MAX, |limit| limit.saturating_sub(self.usage().window) as usize);
+        room.min(self.leeway().unwrap_or(usize::MAX))
+    }
+
+    /// What writes may still keep alive, if that is limited. Something else may have taken the node over its budget. A
+    /// shard whose writes cost little then has no reason to stop them, or to give up a transfer.
+    pub(super) fn leeway(&self) -> Option<usize> {
+        self.keeps_too_much_alive().then(|| (self.store.memory() / LEEWAY_DIVISOR).saturating_sub(self.leeway_used))
+    }
+
+    /// Charges a write to the leeway. The shard counts as overloaded meanwhile, so that flow control hurries a transfer
+    /// and paces heavy writers to it.
+    pub(super) fn use_leeway(&mut self, bytes: usize) {
+        self.leeway_used += bytes;
+        self.flow.note_wait(Bottleneck::Quorum);
+    }
+
+    pub(super) fn renew_leeway(&mut self) {
+        if !self.keeps_too_much_alive() {
+            self.leeway_used = 0;
         }
-        self.budget.window.map_or(usize::MAX, |limit| limit.saturating_sub(self.usage().window) as usize)
     }
 
     pub(super) fn keeps_too_much_alive(&self) -> bool {

@@ -241,6 +241,8 @@ pub struct Shard {
     budget: Budget,
     /// The memory room when a write was last blocked for memory. Blocked writes are woken once the room is larger.
     refused_memory_room: Option<usize>,
+    /// The most that writes can have kept alive since the node went over its budget. See [`Shard::leeway`].
+    leeway_used: usize,
     disk_limits: DiskLimits,
     disk_watch: DiskWatch,
     rng: fastrand::Rng,
@@ -435,6 +437,7 @@ impl Shard {
         self.review_disks(now);
         self.transfer_leadership(now);
         self.update_store(self.slice(false));
+        self.renew_leeway();
         self.log_feed_setting(now);
         let expire_at = self.expire(now);
         let next_chunk_at = self.drive_transfers(now, may_transfer, limits);

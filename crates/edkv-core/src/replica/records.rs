@@ -278,6 +278,7 @@ impl Shard {
             is_making_room: false,
             budget: Budget::default(),
             refused_memory_room: None,
+            leeway_used: 0,
             disk_limits: DiskLimits::default(),
             disk_watch: Default::default(),
             rng,

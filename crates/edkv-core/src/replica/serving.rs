@@ -7,7 +7,6 @@ use edkv_store::{Context, MustWait, Scan, TooMuchWork, Transaction, Watch, Work}
 use edkv_wire::Receipt;
 use edkv_wire::resp::Writer;
 
-use super::snapshot_transfer::Outgoing;
 use super::{Now, Shard, WallTime};
 use crate::flow::Bottleneck;
 
@@ -47,8 +46,10 @@ impl Shard {
         let committed = self.serving(now)?;
         self.name_order(committed);
         let (context, version) = (self.context(now), self.cluster_version);
+        let window_before = self.keeps_too_much_alive().then(|| self.usage().window);
         let commands = |transaction: &mut Transaction, out: &mut Writer| {
             transaction.limit_version(version);
+            window_before.inspect(|_| transaction.count_shared_nodes());
             commands(transaction, out);
         };
         let reply_start = out.len();
@@ -59,10 +60,15 @@ impl Shard {
             out.truncate(reply_start);
             return Err(self.refuse_write(context, MustWait::Window));
         }
-        Ok(match outcome.effect {
-            Some(effect) => self.propose(now, effect),
-            None => Receipt { index: committed.index.max(outcome.depends_on), ..committed },
-        })
+        let Some(effect) = outcome.effect else {
+            return Ok(Receipt { index: committed.index.max(outcome.depends_on), ..committed });
+        };
+        let receipt = self.propose(now, effect);
+        // The entry is retained for the snapshot's follower, and the snapshot holds what the undo records hold.
+        if let Some(before) = window_before {
+            self.use_leeway(self.usage().window.saturating_sub(before) as usize + outcome.shared_nodes);
+        }
+        Ok(receipt)
     }
 
     /// One step of a scan. Returns the next cursor, and a receipt that covers every key that the step saw or skipped.
@@ -149,8 +155,8 @@ impl Shard {
         self.flow.note_wait(Bottleneck::Quorum);
         // Other shards use the same memory, so emptying this window would not help a write that was refused for memory.
         self.refused_memory_room = Some(refused.memory_room).filter(|&room| room < usize::MAX && refused.room > 0);
-        if self.refused_memory_room.is_some() && self.keeps_too_much_alive() {
-            self.outgoing.iter_mut().for_each(Outgoing::note_blocked_write);
+        if self.refused_memory_room.is_some() && self.refused_memory_room == self.leeway() {
+            self.outgoing.iter_mut().for_each(|it| it.note_blocked_write(self.reports.latest.time));
         }
         self.is_making_room |= refused.room > 0 && self.refused_memory_room.is_none();
         Refusal::WindowFull

@@ -137,7 +137,11 @@ impl Source {
 }
 
 impl Outgoing {
-    pub(super) fn note_blocked_write(&mut self) {
+    /// The first blocked write begins a period, so that what the follower stored earlier does not prolong the wait.
+    pub(super) fn note_blocked_write(&mut self, now: Time) {
+        if !self.has_blocked_a_write {
+            self.period = (now, self.stored);
+        }
         self.has_blocked_a_write = self.has_snapshot;
     }
 

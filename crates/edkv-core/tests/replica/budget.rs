@@ -220,9 +220,8 @@ fn a_full_follower_whose_disk_has_hung_stops_no_growth() {
     }
 }
 
-/// Each attempt is abandoned for the writers' sake, and the next begins again.
+/// The writes keep next to nothing alive, so no attempt need be abandoned for their sake.
 #[test]
-#[should_panic(expected = "known issue: the slow follower never catches up")]
 fn a_slow_follower_catches_up_while_its_leader_is_short_of_memory() {
     let mut group = Group::new();
     group.cut_off.insert(2);
@@ -241,5 +240,20 @@ fn a_slow_follower_catches_up_while_its_leader_is_short_of_memory() {
         }
         group.shards[2].store().len() >= 1024
     });
-    assert!(has_caught_up, "known issue: the slow follower never catches up");
+    assert!(has_caught_up, "the slow follower never catches up");
+}
+
+/// Each write is small, but copies a node of the table that the snapshot shares.
+#[test]
+fn past_the_budget_scattered_small_writes_soon_wait_for_a_snapshot() {
+    let mut group = Group::new();
+    for key in 0..50_000u32 {
+        group.set(0, &key.to_le_bytes(), b"1").unwrap();
+        (key % 100 == 0).then(|| group.tick());
+    }
+    group.wait();
+    let _snapshot = group.shards[0].store().snapshot();
+    group.shards[0].set_budget(Budget { snapshot: Some(0), ..Budget::default() });
+    let taken = (0..50_000u32).take_while(|key| group.set(0, &key.to_le_bytes(), b"2").is_ok()).count();
+    assert!((1..300).contains(&taken), "{taken} writes were taken");
 }

@@ -47,6 +47,10 @@ impl Leaf {
         self.buckets.as_deref().map_or(0, |buckets| allocation(size_of_val(buckets)))
     }
 
+    pub(crate) fn is_shared(&self) -> bool {
+        self.buckets.as_ref().is_some_and(|buckets| !buckets.is_unique())
+    }
+
     pub(crate) fn slots(&self) -> impl Iterator<Item = &Slot> {
         self.buckets().iter().flatten()
     }

@@ -111,6 +111,19 @@ impl Table {
         }
     }
 
+    /// The part of [`Self::path_memory`] that a clone shares now.
+    pub(crate) fn shared_path_memory(&self, key: Key) -> usize {
+        let (mut node, mut depth) = (&self.root, 0);
+        loop {
+            match &node.contents {
+                Contents::Leaf(leaf) if !leaf.is_shared() => return 0,
+                Contents::Branch(children) if children.is_unique() => node = &children[child(key.hash.get(), depth)],
+                _ => return self.path_memory(key) - depth as usize * BRANCH_MEMORY,
+            }
+            depth += 1;
+        }
+    }
+
     /// Sets `key` to `record`, or deletes it. Returns the old record.
     pub(crate) fn set(&mut self, key: Key, record: Option<Record>) -> Option<Record> {
         let old = match record {

@@ -28,6 +28,8 @@ const KEPT_EFFECT_BYTES: usize = 4 << 10;
 const KEPT_UNDOS: usize = 64;
 /// The bytes by which a write may exceed [`Growth::UpTo`]. Even an overwrite may split a leaf of the table.
 const GROWTH_SLACK: usize = 16 << 10;
+/// About the most bytes of a collection's nodes that are copied for one byte of an edit.
+const NODE_BYTES_PER_EDITED_BYTE: usize = 256;
 
 /// The result of a transaction whose reply has been written.
 #[derive(Clone, Debug)]
@@ -38,6 +40,8 @@ pub struct Outcome {
     pub depends_on: u64,
     /// Whether any of the commands was a write command, even one that changed nothing.
     pub has_write: bool,
+    /// See [`Transaction::count_shared_nodes`].
+    pub shared_nodes: usize,
 }
 
 /// How many keys read commands have found, and have not found: Redis's `keyspace_hits` and `keyspace_misses`.
@@ -87,6 +91,8 @@ pub struct Transaction<'a> {
     copied: usize,
     /// The bytes of old versions of hashes that this transaction's undos keep alive.
     old_versions: usize,
+    /// If they are being counted, the bytes of nodes that were copied because a snapshot shares them.
+    shared_nodes: Option<usize>,
     memory_at_start: usize,
     /// `growth`, `has_stored_value` and `has_edited` are not tracked under [`Growth::UpTo`].
     growth: isize,
@@ -117,6 +123,7 @@ impl<'a> Transaction<'a> {
             has_write: false,
             copied: 0,
             old_versions: 0,
+            shared_nodes: None,
             memory_at_start,
             growth: 0,
             has_stored_value: false,
@@ -155,6 +162,12 @@ impl<'a> Transaction<'a> {
     /// Refuses any change that a cluster at `version` may not store. Call this before the first command.
     pub fn limit_version(&mut self, version: Version) {
         self.version = version;
+    }
+
+    /// Has the table's nodes count towards [`Context::memory_room`], where a write must copy them because a snapshot
+    /// shares them. Call this before the first command.
+    pub fn count_shared_nodes(&mut self) {
+        self.shared_nodes = Some(0);
     }
 
     /// See [`Store::name_order`](crate::Store::name_order).
@@ -319,16 +332,20 @@ impl<'a> Transaction<'a> {
             return Err(Abort::Effect);
         }
         self.pay(change.cost(&self.keyspace.table))?;
+        if let Some(bytes) = &mut self.shared_nodes {
+            *bytes += shared_nodes(&self.keyspace.table, &change);
+        }
         self.append(change);
         if matches!(change.kind, Kind::Expiry | Kind::Copy)
             && let Some(Record::Packed(copy)) = self.keyspace.table.get(self.keyspace.table.key(change.key))
         {
             self.copied += copy.len();
         }
+        let unlogged = self.copied + self.old_versions + self.shared_nodes.unwrap_or(0);
         match self.scratch.effect.len() {
             size if size + self.copied > MAX_EFFECT_BYTES => Err(Abort::Effect),
             size if size > self.context.room => Err(Abort::Wait(MustWait::Window)),
-            size if size + self.copied + self.old_versions > memory_room => Err(Abort::Wait(MustWait::Window)),
+            size if size + unlogged > memory_room => Err(Abort::Wait(MustWait::Window)),
             _ => Ok(()),
         }
     }
@@ -395,7 +412,8 @@ impl<'a> Transaction<'a> {
         self.scratch.effect.clear();
         self.scratch.effect.shrink_to(KEPT_EFFECT_BYTES);
         self.scratch.undos.shrink_to(KEPT_UNDOS);
-        Ok(Outcome { effect: effect?, depends_on: self.depends_on, has_write: self.has_write })
+        let Self { depends_on, has_write, shared_nodes, .. } = self;
+        Ok(Outcome { effect: effect?, depends_on, has_write, shared_nodes: shared_nodes.unwrap_or(0) })
     }
 
     fn keep(&mut self) -> Option<Effect> {
@@ -417,4 +435,16 @@ impl<'a> Transaction<'a> {
         out.error(abort);
         Ok(())
     }
+}
+
+/// The bytes of the nodes that `change` will copy. A collection's own nodes are estimated, and taken to be shared.
+fn shared_nodes(table: &Table, change: &Change) -> usize {
+    let key = table.key(change.key);
+    let within = match (change.kind, table.get(key)) {
+        (Kind::Fields | Kind::Members, Some(Record::Indexed(indexed))) => {
+            indexed.collection.memory().min(change.body.len() * NODE_BYTES_PER_EDITED_BYTE)
+        }
+        _ => 0,
+    };
+    table.shared_path_memory(key) + within
 }
