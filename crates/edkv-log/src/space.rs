@@ -50,6 +50,8 @@ pub struct Space {
     pub used_bytes: u64,
     /// The part of the reserve that segments and checkpoints may use.
     pub reserved_bytes: u64,
+    /// How much data fit in all, even in one group, beside what other programs now use.
+    pub capacity_bytes: u64,
     /// How much the data may still grow.
     pub growth_bytes: u64,
     /// Whether the data may not grow, or only by what is [to come](StateSize::to_come). The host should then accept
@@ -207,6 +209,9 @@ impl<'a> Review<'a> {
             free_bytes: self.measured.capacity.free,
             used_bytes: self.measured.used,
             reserved_bytes: self.measured.reserved,
+            capacity_bytes: (self.measured.capacity.free + self.measured.reserved + self.measured.used)
+                .saturating_sub(self.margin)
+                / 3,
             growth_bytes,
             is_full: growth_bytes == 0 || self.is_full_once_caught_up(),
             is_stuck,

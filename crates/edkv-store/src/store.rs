@@ -265,6 +265,11 @@ impl Store {
         self.feed.limit(part);
     }
 
+    /// Drops the feed's oldest changes until it fits in `part`, even the newest change. A few blocks always fit.
+    pub fn shrink_feed(&mut self, part: usize, garbage: &mut Garbage) {
+        self.feed.shrink(part, garbage);
+    }
+
     /// Starts to watch `key`.
     pub fn watch(&mut self, key: &[u8], now_ms: u64) -> Watch {
         let table = &self.keyspace.table;

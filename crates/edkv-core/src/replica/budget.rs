@@ -22,6 +22,8 @@ const FOLLOWER_OUT_OF_MEMORY: &str = "OOM command not allowed when a follower's 
 pub struct Usage {
     /// The keys and values, and the changes that the feed keeps.
     pub keys: u64,
+    /// The part of `keys` that the feed takes.
+    pub feed: u64,
     /// On a leader, the entries that are speculative or unflushed, and their undo records.
     pub window: u64,
     /// In any role, the entries that are not on disk yet. A deleted or superseded replica will flush none.
@@ -40,9 +42,11 @@ pub struct Usage {
 pub struct Budget {
     /// How many more bytes the node's keys may take.
     pub free_for_keys: u64,
-    /// The most that a leader lets its shard's feed keep, whatever `feed.keep` says. On a full node, also the most
-    /// that any feed holds.
+    /// The most that this node wants a feed to keep, whatever `feed.keep` says. On a full node, also the most that any
+    /// feed holds.
     pub feed: u64,
+    /// A feed is reduced to this. The host sets this while the feeds together exceed their share of memory or disk.
+    pub crowded_feed: Option<u64>,
     /// A write that would raise [`Usage::window`] above this is blocked.
     pub window: Option<u64>,
     /// Incoming entries that would raise [`Usage::unflushed`] above this are dropped. The leader resends them.
@@ -64,6 +68,7 @@ impl Default for Budget {
         Self {
             free_for_keys: u64::MAX,
             feed: u64::MAX,
+            crowded_feed: None,
             window,
             unflushed,
             retained,
@@ -80,6 +85,7 @@ impl Shard {
         let (keys, retained) = (self.store.memory() as u64, self.replica.retained_bytes());
         Usage {
             keys,
+            feed: self.store.feed().memory() as u64,
             window: self.leading.map_or(0, |_| self.replica.log_bytes() - retained + self.store.undo_memory() as u64),
             unflushed: if self.is_halted() { 0 } else { self.replica.unflushed_bytes() },
             retained,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use ed_raft::{Index, Refusal, Time};
-use edkv_store::{FeedChanges, FeedSetting, Stale};
+use edkv_store::{FeedChanges, FeedSetting, Garbage, Stale};
 use edkv_wire::FeedId;
 
 use super::{Now, Shard};
@@ -36,6 +36,8 @@ pub(super) struct FeedState {
     /// The log entry of the last setting that this replica proposed in its current term.
     pub(super) proposed: Index,
     followed_until: Time,
+    /// Since when the feed has exceeded [`Budget::crowded_feed`](super::Budget::crowded_feed).
+    crowded_since: Option<Time>,
 }
 
 impl Shard {
@@ -84,10 +86,26 @@ impl Shard {
         }
     }
 
-    /// On a leader, logs the setting if it differs from the committed one. A leader that has just restarted may have an
-    /// old placement, which must not switch the feed off.
+    /// Shrinks a feed that exceeds its part of a crowded node, as one large change makes it do. A consumer that is
+    /// following the shard first gets time to read that change.
+    pub(super) fn shrink_crowded_feed(&mut self, garbage: &mut Garbage) {
+        let now = self.reports.latest;
+        let part = self.budget.crowded_feed.map(|part| part as usize).filter(|&part| self.store.feed().exceeds(part));
+        let since = self.feed.crowded_since.take().unwrap_or(now.time);
+        match part {
+            Some(_) if self.is_followed(now) && now.time - since < FOLLOWED_FOR => {
+                self.feed.crowded_since = Some(since)
+            }
+            Some(part) => self.store.shrink_feed(part, garbage),
+            None => {}
+        }
+    }
+
+    /// On a leader, logs the setting, or as much as every member has room for, if that differs from the committed one. A
+    /// leader that has just restarted may have an old placement, which must not switch the feed off.
     pub(super) fn log_feed_setting(&mut self, now: Now) {
-        let wanted = FeedSetting { keep: self.feed.wanted.keep.min(self.budget.feed), ..self.feed.wanted };
+        let most = self.shortages(now).filter_map(|(_, shortage, _)| shortage.feed).fold(self.budget.feed, u64::min);
+        let wanted = FeedSetting { keep: self.feed.wanted.keep.min(most.max(1)), ..self.feed.wanted };
         let current = self.store.feed().setting();
         let is_pending = self.feed.proposed > self.replica.committed_meta().last().index;
         if wanted.keep == current.keep || wanted.version < current.version || is_pending || self.writable(now).is_err()

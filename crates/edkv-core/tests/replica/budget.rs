@@ -257,3 +257,45 @@ fn past_the_budget_scattered_small_writes_soon_wait_for_a_snapshot() {
     let taken = (0..50_000u32).take_while(|key| group.set(0, &key.to_le_bytes(), b"2").is_ok()).count();
     assert!((1..300).contains(&taken), "{taken} writes were taken");
 }
+
+impl Group {
+    fn with_feed(keep: u64) -> Self {
+        let mut group = Self::new();
+        for shard in &mut group.shards {
+            shard.set_cluster_version(edkv_wire::Version::SECOND);
+            shard.configure_feed(edkv_store::FeedSetting { keep, version: 1 });
+        }
+        group.wait();
+        group
+    }
+}
+
+/// The follower's node holds more replicas than the leader's, so each feed's part is smaller there.
+#[test]
+fn a_feed_keeps_no_more_than_a_follower_has_room_for() {
+    let mut group = Group::with_feed(8 << 20);
+    (0..30).for_each(|_| group.set(0, b"k", &LARGE).unwrap());
+    group.wait();
+    assert!(group.shards[..3].iter().all(|shard| shard.usage().feed > 3_000_000));
+    group.shards[2].set_shortage(Shortage { feed: Some(500_000), ..Shortage::default() });
+    group.wait();
+    assert!(group.shards[..3].iter().all(|shard| (500_000..700_000).contains(&shard.usage().feed)));
+}
+
+#[test]
+fn a_crowded_node_drops_a_large_change_once_a_consumer_has_had_time_to_read_it() {
+    let mut group = Group::with_feed(1000);
+    let (history, start) = group.shards[0].feed_end(group.now).unwrap().unwrap();
+    group.shards.iter_mut().for_each(|it| it.set_budget(Budget { crowded_feed: Some(1000), ..Budget::default() }));
+    group.set(0, b"k", &LARGE).unwrap();
+    let is_kept = |group: &mut Group, millis| {
+        (0..millis).all(|_| {
+            let is_kept = group.shards[0].read_feed(group.now, history, start).unwrap().is_ok();
+            group.tick();
+            is_kept
+        })
+    };
+    assert!(is_kept(&mut group, 500));
+    assert_eq!([1, 2].map(|node| group.shards[node].usage().feed), [0, 0]);
+    assert!(!is_kept(&mut group, 1000));
+}

@@ -78,6 +78,8 @@ pub(crate) struct Memory {
     /// The largest [`Usage::replaceable`], and the address of that replica's cell. If the replica shrinks, the next largest
     /// takes over when it is next charged, within a heartbeat.
     largest: (AtomicU64, AtomicUsize),
+    /// See [`Self::set_disk_for_feeds`].
+    disk_for_feeds: [AtomicU64; 2],
     accounts: Accounts,
     /// Values for the garbage thread to drop. The queue stays short, because dropping a value is far quicker than
     /// building it.
@@ -89,12 +91,12 @@ pub(crate) struct Memory {
 /// A [`Usage`] that threads share.
 #[derive(Default)]
 #[repr(align(64))]
-pub(crate) struct UsageCell([AtomicU64; 5]);
+pub(crate) struct UsageCell([AtomicU64; 6]);
 
 impl UsageCell {
     fn get(&self) -> Usage {
-        let [keys, window, unflushed, retained, incoming] = self.0.each_ref().map(|part| part.load(Relaxed));
-        Usage { keys, window, unflushed, retained, incoming, replaceable: 0 }
+        let [keys, feed, window, unflushed, retained, incoming] = self.0.each_ref().map(|part| part.load(Relaxed));
+        Usage { keys, feed, window, unflushed, retained, incoming, replaceable: 0 }
     }
 }
 
@@ -102,8 +104,19 @@ impl Memory {
     pub(crate) fn new(allocator: Allocator, max_memory: Option<u64>) -> Self {
         let default_limit = monitor::default_limit();
         let (limit, replica_count, replicas, largest, accounts, garbage, is_freeing) = Default::default();
-        let memory =
-            Self { allocator, default_limit, limit, replica_count, replicas, largest, accounts, garbage, is_freeing };
+        let disk_for_feeds = [u64::MAX; 2].map(AtomicU64::new);
+        let memory = Self {
+            allocator,
+            default_limit,
+            limit,
+            replica_count,
+            replicas,
+            largest,
+            disk_for_feeds,
+            accounts,
+            garbage,
+            is_freeing,
+        };
         memory.set_limit(max_memory);
         memory
     }
@@ -117,6 +130,16 @@ impl Memory {
         self.allocator.gauges.ceiling.store(self.shares().ceiling(), Relaxed);
     }
 
+    /// Feeds are also kept on disk. Sets what they may take there as `usual`, by the disk's size, and what they may take
+    /// `now`, beside other programs' files. Only the first affects other nodes' replicas.
+    pub(crate) fn set_disk_for_feeds(&self, usual: u64, now: u64) {
+        for (limit, bytes) in self.disk_for_feeds.iter().zip([usual, now]) {
+            if limit.load(Relaxed) != bytes {
+                limit.store(bytes, Relaxed);
+            }
+        }
+    }
+
     /// Adds `change` to the number of replicas on the node.
     pub(crate) fn count_replicas(&self, change: i64) {
         self.replica_count.fetch_add(change as u64, Relaxed);
@@ -126,13 +149,13 @@ impl Memory {
     /// lock.
     #[inline]
     pub(crate) fn charge(&self, counted: &UsageCell, usage: Usage, uncounted: u64) {
-        let Usage { keys, window, unflushed, retained, incoming, replaceable } = usage;
+        let Usage { keys, feed, window, unflushed, retained, incoming, replaceable } = usage;
         let (largest, me) = (self.largest.0.load(Relaxed), std::ptr::from_ref(counted).addr());
         if replaceable.abs_diff(largest) > uncounted && (replaceable > largest || self.largest.1.load(Relaxed) == me) {
             self.largest.0.store(replaceable, Relaxed);
             self.largest.1.store(me, Relaxed);
         }
-        for (place, bytes) in [keys, window, unflushed, retained, incoming].into_iter().enumerate() {
+        for (place, bytes) in [keys, feed, window, unflushed, retained, incoming].into_iter().enumerate() {
             let before = counted.0[place].load(Relaxed);
             if bytes.abs_diff(before) > uncounted {
                 counted.0[place].store(bytes, Relaxed);
@@ -150,7 +173,8 @@ impl Memory {
     /// The current limits on each replica.
     #[inline]
     pub(crate) fn budget(&self) -> Budget {
-        self.shares().budget(Totals {
+        let [usual, now] = self.disk_for_feeds.each_ref().map(|limit| limit.load(Relaxed));
+        self.shares().with_disk_for_feeds(usual, now).budget(Totals {
             usage: self.replicas.get(),
             replicas: self.replica_count.load(Relaxed),
             // Connections are evicted for their own memory, so theirs must not block other clients' writes.

@@ -173,13 +173,24 @@ impl Replicas {
 
     /// The state of this node that its replica of `group` reports to the leader.
     pub(crate) fn shortage(&self, group: u32) -> Shortage {
-        let free_for_keys = (group != self.shards).then(|| self.memory.budget().free_for_keys);
-        Shortage { free_for_keys, is_catching_up: self.is_catching_up.load(Ordering::Relaxed), ..Shortage::default() }
+        let budget = (group != self.shards).then(|| self.memory.budget());
+        let (free_for_keys, feed) = budget.map(|it| (it.free_for_keys, it.feed)).unzip();
+        Shortage {
+            free_for_keys,
+            feed,
+            is_catching_up: self.is_catching_up.load(Ordering::Relaxed),
+            ..Shortage::default()
+        }
     }
 
     /// The Unix time in milliseconds, by the first group here that knows a majority's time, or else by this node's clock.
     pub(crate) fn shard_time(&self, now: Now) -> u64 {
         self.each_group(|shard| shard.shard_time(now)).flatten().next().unwrap_or(now.unix_ms)
+    }
+
+    /// See [`Memory::set_disk_for_feeds`].
+    pub(crate) fn set_disk_for_feeds(&self, usual: u64, now: u64) {
+        self.memory.set_disk_for_feeds(usual, now);
     }
 
     pub(super) fn capacity(&self) -> u64 {

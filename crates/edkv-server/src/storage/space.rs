@@ -111,6 +111,8 @@ impl SpaceMonitor {
             is_full: self.full_at.is_some_and(|at| self.reviewed_at - at < FULL_FOR),
         };
         *disk.status.lock() = status;
+        // A disk holds at least a quarter of its size in data, if no other program uses it. Feeds get half of that.
+        self.storage.replicas.set_disk_for_feeds(total_bytes / 8, self.space.capacity_bytes / 2);
         let replicas = disk.sizes.iter().filter(|size| size.lock().is_some()).count() as u64;
         disk.window.store(self.space.in_flight_bytes / replicas.max(1), Relaxed);
         let Space { is_stuck, passing_bytes, left_bytes, .. } = self.space;

@@ -206,10 +206,24 @@ impl Feed {
 
     /// Drops the oldest blocks that the setting does not need, or that exceed the ceiling.
     pub(crate) fn trim(&mut self, garbage: &mut Garbage) {
-        while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
-            (self.bytes - oldest.entries.len()) as u64 >= self.setting.keep
-                || self.ceiling.is_some_and(|ceiling| self.bytes > ceiling)
-        }) {
+        self.shrink_to(self.ceiling.unwrap_or(usize::MAX), garbage);
+    }
+
+    /// Whether [`Store::shrink_feed`](crate::Store::shrink_feed) would drop anything.
+    pub fn exceeds(&self, part: usize) -> bool {
+        self.bytes > part.max(GRACE_BYTES)
+    }
+
+    /// See [`Store::shrink_feed`](crate::Store::shrink_feed).
+    pub(crate) fn shrink(&mut self, part: usize, garbage: &mut Garbage) {
+        self.shrink_to(part.max(GRACE_BYTES), garbage);
+    }
+
+    fn shrink_to(&mut self, most: usize, garbage: &mut Garbage) {
+        while let Some(oldest) = self
+            .blocks
+            .pop_front_if(|oldest| (self.bytes - oldest.entries.len()) as u64 >= self.setting.keep || self.bytes > most)
+        {
             (self.start, self.bytes) = (oldest.last, self.bytes - oldest.entries.len());
             garbage.keep_block(oldest);
         }

@@ -309,7 +309,6 @@ fn put_and_delete(cluster: &Cluster, shard: u32, value: &str) -> Result<bool> {
 /// The feeds do shrink once no byte is free, so the test stops short of that. Under a much smaller `max_memory`,
 /// fragmentation could take the last bytes.
 #[test]
-#[should_panic(expected = "known issue: feeds keep a node with no keys at OOM")]
 fn a_node_with_no_keys_takes_a_large_put_whatever_its_feeds_hold() {
     let cluster = start(Options { max_memory: Some(384 << 20), shards: 80, ..with_feed(64 << 10, single()) }).unwrap();
     let (large, small) = ("x".repeat(4_000_000), "x".repeat(1_000_000));
@@ -323,17 +322,16 @@ fn a_node_with_no_keys_takes_a_large_put_whatever_its_feeds_hold() {
         assert!(put_and_delete(&cluster, shard, value).unwrap());
     }
     let is_taken = holds_within(3, || put_and_delete(&cluster, 0, &large));
-    assert!(is_taken, "known issue: feeds keep a node with no keys at OOM");
+    assert!(is_taken, "feeds keep a node with no keys at OOM");
 }
 
 #[test]
-#[should_panic(expected = "known issue: feeds keep a node with no keys at DISKFULL")]
 fn a_node_with_no_keys_takes_puts_although_its_feeds_are_set_larger_than_its_disk() {
     let cluster = start(Options { shards: 4, ..with_feed(32 << 20, single()) }).unwrap();
     cluster.node("a0").set_disk_size(64 << 20, 0).unwrap();
     let value = "x".repeat(256 << 10);
     for shard in (0..4).cycle().take(512) {
         let is_taken = holds_within(10, || put_and_delete(&cluster, shard, &value));
-        assert!(is_taken, "known issue: feeds keep a node with no keys at DISKFULL");
+        assert!(is_taken, "feeds keep a node with no keys at DISKFULL");
     }
 }
