@@ -9,6 +9,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+/// What rustls holds, at most, of a write that the socket has no room for: 64 KiB, in records.
+const UNSENT_BYTES: usize = 72 << 10;
+/// What rustls holds, at most, of input that has not been read: a record, and the plain text of another.
+const UNREAD_BYTES: usize = 36 << 10;
+
 /// A TCP connection, with or without TLS. Without TLS, the overhead is one branch on each read and write.
 ///
 /// TLS may buffer the end of a write, so every write must be followed by a flush.
@@ -26,6 +31,13 @@ impl Stream {
             Self::Plain(tcp) => tcp,
             Self::Tls(tls) => tls.get_ref().0,
         }
+    }
+
+    /// An upper bound on the bytes that wait in TLS's buffers, for the socket or for the reader.
+    pub fn memory(&self) -> usize {
+        let Self::Tls(tls) = self else { return 0 };
+        let state = tls.get_ref().1;
+        usize::from(state.wants_write()) * UNSENT_BYTES + usize::from(!state.wants_read()) * UNREAD_BYTES
     }
 
     /// Moves the socket from the tokio runtime that opened it to the current thread's runtime.

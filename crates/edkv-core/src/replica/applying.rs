@@ -28,7 +28,7 @@ impl Shard {
         let leading = self.replica.leading();
         let has_stepped_down = std::mem::replace(&mut self.leading, leading).is_some_and(|led| Some(led) != leading);
         if has_stepped_down {
-            (self.flow, self.feed.proposed) = Default::default();
+            (self.flow, self.feed.proposed, self.unreported) = Default::default();
         }
         self.is_undoing = (self.is_undoing || has_stepped_down) && !self.store.undo(&mut work);
         if !self.is_undoing {

@@ -6,7 +6,7 @@
 use ed_raft::{AppendEntries, Body, Entry, Message, Payload};
 use edkv_store::{Growth, OUT_OF_MEMORY};
 
-use super::{Now, Shard};
+use super::{Now, Shard, Shortage};
 use crate::flow::Bottleneck;
 
 /// A member's report expires after this many leases. A member that crashed while full must not block writes for ever.
@@ -115,26 +115,33 @@ impl Shard {
     }
 
     /// How much a write may grow the keys. A follower must apply every committed entry, so the leader also enforces the
-    /// followers' limits. But a follower that has stopped storing the log is as good as dead: no delete could free its
-    /// memory, and no write takes any.
+    /// followers' limits.
     pub(super) fn growth(&self, now: Now) -> Growth {
         if let Some(growth) = self.growth_on_disk(now) {
             return growth;
         }
-        let longest = self.replica.config().lease * REPORT_LEASES;
-        let is_advancing = |id| self.replica.advanced_at(id).is_none_or(|at| now.time - at < longest);
-        let current = self.shortages(now).filter(|&(id, _, age)| age < longest && is_advancing(id));
-        let followers_free = current.filter_map(|(_, shortage, _)| shortage.free_for_keys).min().unwrap_or(u64::MAX);
+        let followers_free = self.limiting_shortages(now).filter_map(|it| it.free_for_keys).min().unwrap_or(u64::MAX);
         match (self.budget.free_for_keys, followers_free) {
             (0, _) => Growth::Refused(OUT_OF_MEMORY),
             (_, 0) => Growth::Refused(FOLLOWER_OUT_OF_MEMORY),
-            (own, theirs) => Growth::UpTo(own.min(theirs) as usize),
+            (own, theirs) => Growth::UpTo(own.min(theirs.saturating_sub(self.unreported.bytes())) as usize),
         }
+    }
+
+    /// The reports of the followers whose memory limits writes. A follower that has stopped storing the log is as good as
+    /// dead: no delete could free its memory, and no write takes any.
+    pub(super) fn limiting_shortages(&self, now: Now) -> impl Iterator<Item = Shortage> {
+        let longest = self.replica.config().lease * REPORT_LEASES;
+        let is_advancing = move |id| self.replica.advanced_at(id).is_none_or(|at| now.time - at < longest);
+        self.shortages(now).filter(move |&(id, _, age)| age < longest && is_advancing(id)).map(|(_, it, _)| it)
     }
 
     /// The most bytes that a write may allocate. While a snapshot is being read, a write frees nothing. So over budget,
     /// writes proceed only as fast as the snapshot releases old values, and a slow follower's snapshot is abandoned.
-    pub(super) fn memory_room(&self) -> usize {
+    pub(super) fn memory_room(&self, now: Now) -> usize {
+        if self.awaits_reports(now) {
+            return 0;
+        }
         let room = self.budget.window.map_or(usize::MAX, |limit| limit.saturating_sub(self.usage().window) as usize);
         room.min(self.leeway().unwrap_or(usize::MAX))
     }

@@ -6,6 +6,7 @@
 //! like etcd's `Ready`, releases the shard's lock, and calls [`Output::deliver`].
 
 mod admission;
+mod amplified;
 mod applying;
 mod budget;
 mod checkpoint;
@@ -39,6 +40,7 @@ use serde::{Deserialize, Serialize};
 
 use self::admission::Flow;
 pub use self::admission::Throttled;
+use self::amplified::Unreported;
 pub use self::budget::{Budget, Usage};
 pub use self::checkpoint::Checkpoint;
 use self::disk_space::DiskWatch;
@@ -243,6 +245,7 @@ pub struct Shard {
     refused_memory_room: Option<usize>,
     /// The most that writes can have kept alive since the node went over its budget. See [`Shard::leeway`].
     leeway_used: usize,
+    unreported: Unreported,
     disk_limits: DiskLimits,
     disk_watch: DiskWatch,
     rng: fastrand::Rng,
@@ -438,6 +441,7 @@ impl Shard {
         self.transfer_leadership(now);
         self.update_store(self.slice(false));
         self.renew_leeway();
+        self.review_unreported(now);
         self.log_feed_setting(now);
         let expire_at = self.expire(now);
         let next_chunk_at = self.drive_transfers(now, may_transfer, limits);

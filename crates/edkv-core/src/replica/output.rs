@@ -47,7 +47,7 @@ impl Output {
         batch: &mut Batch,
         mut send: impl FnMut(NodeId, PeerMessage),
     ) -> Option<FlushToken> {
-        self.woken.drain(..).for_each(Waker::wake);
+        std::mem::take(&mut self.woken).into_iter().for_each(Waker::wake);
         let chunks = self.chunks.drain(..).filter_map(|source| source.next_chunk());
         self.peer_messages.drain(..).chain(chunks).for_each(|(to, peer_message)| send(to, peer_message));
         for entry in self.log.drain(..) {

@@ -279,6 +279,7 @@ impl Shard {
             budget: Budget::default(),
             refused_memory_room: None,
             leeway_used: 0,
+            unreported: Default::default(),
             disk_limits: DiskLimits::default(),
             disk_watch: Default::default(),
             rng,

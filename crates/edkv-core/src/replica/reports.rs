@@ -18,6 +18,8 @@ use crate::flow::Load;
 pub struct Shortage {
     /// How many more bytes the node's keys may take, if there is a limit.
     pub free_for_keys: Option<u64>,
+    /// How many replicas share those bytes.
+    pub replicas: u64,
     /// The most that the node wants one feed to keep, if there is a limit.
     pub feed: Option<u64>,
     /// Set if the node has no disk space for more data.

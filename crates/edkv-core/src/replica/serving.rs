@@ -52,7 +52,7 @@ impl Shard {
             window_before.inspect(|_| transaction.count_shared_nodes());
             commands(transaction, out);
         };
-        let reply_start = out.len();
+        let (reply_start, memory_before) = (out.len(), self.store.memory());
         let outcome =
             self.store.execute_all(context, out, commands).map_err(|reason| self.refuse_write(context, reason))?;
         // A write that a speculative one has made needless is lost with that one, so the window bounds it too.
@@ -63,6 +63,7 @@ impl Shard {
         let Some(effect) = outcome.effect else {
             return Ok(Receipt { index: committed.index.max(outcome.depends_on), ..committed });
         };
+        self.unreported.count(memory_before, self.store.memory(), effect.len());
         let receipt = self.propose(now, effect);
         // The entry is retained for the snapshot's follower, and the snapshot holds what the undo records hold.
         if let Some(before) = window_before {
@@ -143,7 +144,7 @@ impl Shard {
 
     /// Whether a blocked write may fit now.
     pub(super) fn has_new_room(&self, now: Now) -> bool {
-        self.room(now) > 0 && Some(self.memory_room()) > self.refused_memory_room
+        self.room(now) > 0 && Some(self.memory_room(now)) > self.refused_memory_room
     }
 
     fn refuse_write(&mut self, refused: Context, reason: MustWait) -> Refusal {
@@ -170,7 +171,7 @@ impl Shard {
             uncertainty_ms: latest_ms.saturating_sub(earliest_ms),
             index: index.0,
             room: self.room(now),
-            memory_room: self.memory_room(),
+            memory_room: self.memory_room(now),
             growth: self.growth(now),
         }
     }

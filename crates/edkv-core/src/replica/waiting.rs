@@ -11,6 +11,9 @@ use edkv_wire::{FeedId, Loss, Receipt};
 use super::serving::for_protocol;
 use super::{Now, Shard, Urgency};
 
+/// The capacity that the list of waiters keeps after a crowd has gone. No connection is charged for it by then.
+const KEPT_WAITERS: usize = 64;
+
 /// A client's query. Any receipt in the query must be from this shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DurabilityQuery {
@@ -125,6 +128,9 @@ impl Shard {
             now.time >= it.until || cancelled.contains(&it.client) || self.is_wait_over(now, it.awaited)
         });
         woken.extend(over.map(|waiter| waiter.waker));
+        if waiters.len() < waiters.capacity() / 4 {
+            waiters.shrink_to(KEPT_WAITERS.max(2 * waiters.len()));
+        }
         (self.waiters, self.output.woken) = (waiters, woken);
         self.waiters.iter().map(|waiter| waiter.until).min().unwrap_or(Time::NEVER)
     }

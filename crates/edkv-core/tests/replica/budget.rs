@@ -26,7 +26,6 @@ fn a_full_follower_stops_growth_for_as_long_as_it_is_heard_from() {
 
 /// The copies are pipelined, so all of them run before the followers can report again.
 #[test]
-#[should_panic(expected = "known issue: copies pass the followers' limit")]
 fn many_copies_together_take_no_more_than_the_followers_have_free() {
     const LIMIT: u64 = 500_000;
     let mut group = Group::new();
@@ -50,7 +49,7 @@ fn many_copies_together_take_no_more_than_the_followers_have_free() {
     wait_within_limit(&mut group);
     let bytes = group.shards[1].usage().keys;
     assert!(group.shards[1].store().len() > 1, "no copy was made");
-    assert!(bytes <= LIMIT, "known issue: copies pass the followers' limit, to {bytes} bytes");
+    assert!(bytes <= LIMIT, "copies pass the followers' limit, to {bytes} bytes");
 }
 
 #[test]
@@ -298,4 +297,18 @@ fn a_crowded_node_drops_a_large_change_once_a_consumer_has_had_time_to_read_it()
     assert!(is_kept(&mut group, 500));
     assert_eq!([1, 2].map(|node| group.shards[node].usage().feed), [0, 0]);
     assert!(!is_kept(&mut group, 1000));
+}
+
+/// Other shards' leaders are told of the same free memory.
+#[test]
+fn a_copy_beyond_the_shards_part_of_a_followers_memory_holds_the_next_write_briefly() {
+    let mut group = Group::new();
+    group.shards[1].set_shortage(Shortage { free_for_keys: Some(1 << 20), replicas: 16, ..Shortage::default() });
+    group.set(0, b"k", &LARGE).unwrap();
+    group.wait();
+    let (copy, args): (_, [&[u8]; 3]) = (edkv_store::lookup(b"copy").unwrap(), [b"copy", b"k", b"copy"]);
+    group.shards[0].execute(group.now, &mut Writer::default(), |keys, out| keys.run(copy, &args, out)).unwrap();
+    assert_eq!(group.set(0, b"next", b"v"), Err(Refusal::WindowFull));
+    (0..100).for_each(|_| group.tick());
+    assert_eq!(group.set(0, b"next", b"v"), Ok(()));
 }

@@ -122,7 +122,7 @@ impl<'a> Connection<'a> {
     }
 
     fn memory(&self) -> usize {
-        self.input.memory() + self.session.memory()
+        self.input.memory() + self.session.memory() + self.stream.memory()
     }
 
     fn drop_for_memory(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {

@@ -145,6 +145,10 @@ impl Memory {
         self.replica_count.fetch_add(change as u64, Relaxed);
     }
 
+    pub(crate) fn replica_count(&self) -> u64 {
+        self.replica_count.load(Relaxed)
+    }
+
     /// Updates one replica's part of the totals, where that is off by more than `uncounted`. Call under the replica's
     /// lock.
     #[inline]
@@ -176,7 +180,7 @@ impl Memory {
         let [usual, now] = self.disk_for_feeds.each_ref().map(|limit| limit.load(Relaxed));
         self.shares().with_disk_for_feeds(usual, now).budget(Totals {
             usage: self.replicas.get(),
-            replicas: self.replica_count.load(Relaxed),
+            replicas: self.replica_count(),
             // Connections are evicted for their own memory, so theirs must not block other clients' writes.
             heap: self.heap_bytes().saturating_sub(self.accounts.total()),
             is_freeing: self.is_freeing.load(Relaxed),

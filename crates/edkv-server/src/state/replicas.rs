@@ -177,6 +177,7 @@ impl Replicas {
         let (free_for_keys, feed) = budget.map(|it| (it.free_for_keys, it.feed)).unzip();
         Shortage {
             free_for_keys,
+            replicas: self.memory.replica_count(),
             feed,
             is_catching_up: self.is_catching_up.load(Ordering::Relaxed),
             ..Shortage::default()

@@ -249,19 +249,17 @@ fn sync_in_a_crowd(cluster: &Cluster, key: &str) -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: finished syncs keep memory")]
 fn syncs_that_have_been_answered_keep_no_memory() {
     let cluster = start(Options { max_memory: LIMIT, shards: 16, ..single() }).unwrap();
     let before = uncharged_bytes(&cluster).unwrap();
     (0..16).for_each(|shard| sync_in_a_crowd(&cluster, &key_for_shard(shard, 16)).unwrap());
     let grown = || Ok(uncharged_bytes(&cluster)?.saturating_sub(before));
     let is_freed = holds_within(5, || grown().map(|bytes| bytes < 8 << 20));
-    assert!(is_freed, "known issue: finished syncs keep memory: {:?} bytes", grown());
+    assert!(is_freed, "finished syncs keep memory: {:?} bytes", grown());
 }
 
-/// Thousands of such clients take a node past `max_memory`.
+/// Thousands of such clients would otherwise take a node past `max_memory`.
 #[test]
-#[should_panic(expected = "known issue: unread TLS replies are not charged")]
 fn a_tls_client_that_does_not_read_is_charged_for_all_that_it_holds() {
     const CLIENTS: u64 = 200;
     let cluster = start(Options { max_memory: Some(1 << 30), secure: true, ..single() }).unwrap();
@@ -271,7 +269,7 @@ fn a_tls_client_that_does_not_read_is_charged_for_all_that_it_holds() {
     clients.iter_mut().for_each(|client| client.send_raw(&requests(125, &["GET", "k"])).unwrap());
     let each = || Ok(uncharged_bytes(&cluster)?.saturating_sub(before) / CLIENTS);
     let is_uncharged = holds_within(60, || each().map(|bytes| bytes > 64 << 10));
-    assert!(!is_uncharged, "known issue: unread TLS replies are not charged: {:?} bytes each", each());
+    assert!(!is_uncharged, "unread TLS replies are not charged: {:?} bytes each", each());
 }
 
 #[test]
