@@ -57,6 +57,7 @@ pub use garbage::Garbage;
 pub use scan::{CURSOR_BITS, Scan};
 pub use snapshot::Snapshot;
 pub use store::{CommitError, Store};
+pub use table::Relocation;
 pub use table::prefetch::{PREFETCH_KEYS, Prefetch};
 pub use transaction::{Context, Growth, Lookups, MustWait, OUT_OF_MEMORY, Outcome, Transaction};
 pub use watch::Watch;

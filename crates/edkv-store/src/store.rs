@@ -15,7 +15,7 @@ use crate::record::Record;
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
 use crate::table::prefetch::{HEAD, PREFETCH_KEYS, Prefetch, WHOLE, fetch_shared, prefetch_keys};
-use crate::table::{Hasher, Key};
+use crate::table::{Hasher, Key, Relocation};
 use crate::transaction::{Context, MustWait, Outcome, Scratch, Transaction};
 use crate::watch::{Watch, Watches};
 use crate::work::{TooMuchWork, Work};
@@ -233,6 +233,12 @@ impl Store {
     /// Whether a snapshot is being read. If so, a write may not free the value that it replaces.
     pub fn has_snapshot(&self) -> bool {
         Arc::strong_count(&self.snapshots) > 1
+    }
+
+    /// Moves a few hundred records to new allocations, which changes no data. Returns where to go on, or `None` after
+    /// the last record.
+    pub fn relocate(&mut self, from: Relocation) -> Option<Relocation> {
+        self.keyspace.table.relocate(from)
     }
 
     /// The oldest cluster version that has every change that this store has read from a log or a snapshot.

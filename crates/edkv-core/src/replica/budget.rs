@@ -4,7 +4,7 @@
 //! limits a replica.
 
 use ed_raft::{AppendEntries, Body, Entry, Message, Payload};
-use edkv_store::{Growth, OUT_OF_MEMORY};
+use edkv_store::{Growth, OUT_OF_MEMORY, Relocation};
 
 use super::{Now, Shard, Shortage};
 use crate::flow::Bottleneck;
@@ -103,6 +103,11 @@ impl Shard {
         {
             self.replica.limit_retained(bytes);
         }
+    }
+
+    /// See [`Store::relocate`](edkv_store::Store::relocate).
+    pub fn relocate(&mut self, from: Relocation) -> Option<Relocation> {
+        self.store.relocate(from)
     }
 
     /// A start holds every entry beyond the stored commit index, and also the values that those entries replace. The

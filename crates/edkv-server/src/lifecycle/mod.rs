@@ -160,7 +160,8 @@ fn start(
     let replicas = leak(Replicas::new(cluster.shards, options.busy_poll, workers, control, log, disk, memory.clone()));
     let host = LocalHost { cluster, replicas };
 
-    threads::spawn("memory".into(), Slice::BACKGROUND, || monitor_for_ever(memory))?;
+    let relocate = |shard, from| replicas.with_shard(shard, |shard| shard.relocate(from)).flatten();
+    threads::spawn("memory".into(), Slice::BACKGROUND, move || monitor_for_ever(memory, cluster.shards, relocate))?;
     threads::spawn("garbage".into(), Slice::BACKGROUND, || memory.free_for_ever())?;
     let (reconciler, closer) = (recover(host, memory, options, &log_files, recovered)?, log_files.closer());
     let disk_failure = Storage { cluster, replicas, workers, log, disk, metrics }.start(log_files)?;

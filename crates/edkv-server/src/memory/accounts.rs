@@ -305,8 +305,10 @@ mod tests {
     /// Accounts that have 24 MiB between them.
     fn accounts<const N: usize>() -> [Arc<Account>; N] {
         static GAUGES: Gauges = Gauges::new();
-        let memory =
-            Arc::new(Memory::new(Allocator { gauges: &GAUGES, resident_bytes: || 0, release: || () }, Some(1)));
+        let memory = Arc::new(Memory::new(
+            Allocator { gauges: &GAUGES, resident_bytes: || 0, release: || (), bypass_cache: || () },
+            Some(1),
+        ));
         std::array::from_fn(|_| Account::open(&memory, false).unwrap())
     }
 

@@ -8,6 +8,7 @@
 //! A put reads these counters, and writes none until its shard's usage has changed by [`UNCOUNTED_BYTES`].
 
 mod accounts;
+mod defrag;
 mod monitor;
 mod shares;
 
@@ -38,6 +39,8 @@ pub struct Allocator {
     pub resident_bytes: fn() -> u64,
     /// Returns free memory to the operating system. This may take tens of milliseconds.
     pub release: fn(),
+    /// Stops the calling thread from reusing the blocks that were freed last, so that what it allocates lies together.
+    pub bypass_cache: fn(),
 }
 
 /// The counters that a node and its allocator share, in bytes.

@@ -5,7 +5,10 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use edkv_store::Relocation;
+
 use super::Memory;
+use super::defrag::Defrag;
 
 /// How often free memory is released while memory is plentiful. Reusing released memory costs a fault for each page.
 const RELEASE_EVERY: Duration = Duration::from_secs(10);
@@ -13,9 +16,10 @@ const RELEASE_EVERY: Duration = Duration::from_secs(10);
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
 /// Releases free memory, and evicts the connections that no longer fit because the keys have grown or `max_memory` was
-/// lowered.
-pub(crate) fn monitor_for_ever(memory: &Memory) {
-    let mut released_at = Instant::now();
+/// lowered. Defragments the keys of the `shards` with `relocate`, while fragmentation takes from their share.
+pub(crate) fn monitor_for_ever(memory: &Memory, shards: u32, relocate: impl Fn(u32, Relocation) -> Option<Relocation>) {
+    let (mut released_at, mut defrag) = (Instant::now(), Defrag::new(shards, relocate));
+    (memory.allocator.bypass_cache)();
     loop {
         memory.review_accounts();
         memory.update_ceiling();
@@ -25,7 +29,9 @@ pub(crate) fn monitor_for_ever(memory: &Memory) {
             (memory.allocator.release)();
             released_at = Instant::now();
         }
-        std::thread::sleep(REVIEW_EVERY);
+        if !defrag.step(memory.shares().fragmented) {
+            std::thread::sleep(REVIEW_EVERY);
+        }
     }
 }
 

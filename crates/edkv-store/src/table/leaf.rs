@@ -73,6 +73,12 @@ impl Leaf {
         slot.inspect(|slot| slot.record.prefetch(len));
     }
 
+    /// Moves the buckets to a new allocation, and returns the slots.
+    pub(crate) fn relocate(&mut self) -> impl Iterator<Item = &mut Slot> {
+        self.buckets = self.buckets.as_mut().map(|old| make_mut(old).iter_mut().map(Option::take).collect());
+        self.buckets.as_mut().map(make_mut).unwrap_or_default().iter_mut().flatten()
+    }
+
     /// Removes and returns every slot.
     pub(crate) fn drain(&mut self) -> impl Iterator<Item = Slot> {
         self.len = 0;

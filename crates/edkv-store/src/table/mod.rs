@@ -7,6 +7,7 @@
 
 mod leaf;
 pub(crate) mod prefetch;
+mod relocate;
 
 use std::num::NonZeroU64;
 
@@ -16,6 +17,7 @@ use triomphe::Arc;
 use self::leaf::Leaf;
 pub(crate) use self::leaf::Slot;
 use self::prefetch::{Prefetch, WHOLE, fetch};
+pub use self::relocate::Relocation;
 use crate::record::{Indexed, NEVER, Record, allocation};
 
 const BITS_PER_LEVEL: u32 = 4;

@@ -99,6 +99,17 @@ impl Collection {
         }
     }
 
+    /// Moves the elements of the leaf that covers `hash` to new allocations. Returns the first hash of the next leaf.
+    pub(crate) fn relocate(&mut self, hash: u64) -> Option<u64> {
+        match self {
+            Self::Hash(table) => {
+                table.relocate_leaf(hash, ..);
+                table.leaf(hash).1
+            }
+            Self::SortedSet(set) => set.relocate(hash),
+        }
+    }
+
     /// The elements, for a snapshot.
     pub(crate) fn reader(&self) -> Reader {
         match self {

@@ -8,6 +8,7 @@ mod leader;
 mod limits;
 mod model;
 mod reference;
+mod relocation;
 mod scanning;
 mod sorted_sets;
 mod specs;

@@ -41,7 +41,7 @@ static LOCAL: [Mutex<[LocalStack; SIZES]>; MAX_THREADS] = [const { Mutex::new([S
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
-    /// This thread's index in [`LOCAL`].
+    /// This thread's index in [`LOCAL`], or one beyond it after [`bypass`].
     static THREAD: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
@@ -85,7 +85,12 @@ const fn size_class(size: usize) -> usize {
 fn local_stacks() -> Option<MutexGuard<'static, [LocalStack; SIZES]>> {
     let thread = THREAD.get().unwrap_or_else(|| THREADS.fetch_add(1, Relaxed) % MAX_THREADS);
     THREAD.set(Some(thread));
-    LOCAL[thread].try_lock().ok()
+    LOCAL.get(thread)?.try_lock().ok()
+}
+
+/// Leaves the calling thread without a cache from now on.
+pub(super) fn bypass() {
+    THREAD.set(Some(MAX_THREADS));
 }
 
 /// Takes a cached block of `block_bytes(size)`, if there is one. `size` is at most [`MAX_BLOCK_BYTES`].

@@ -1,5 +1,5 @@
 //! The global allocator: mimalloc, behind a [`cache`] of small blocks, with a count of allocated bytes.
-//! Medium blocks come from [`pages`] instead.
+//! Medium and large blocks come from [`pages`] instead.
 //!
 //! [`tune`] changes two of mimalloc's defaults:
 //!
@@ -49,7 +49,7 @@ struct Counting;
 #[inline]
 fn block_bytes(size: usize) -> usize {
     let step = if pages::SIZES.contains(&size) {
-        pages::STEP_BYTES
+        pages::step_for(size)
     } else {
         (size.next_power_of_two() / 8).clamp(8, 64 << 10)
     };
@@ -130,6 +130,10 @@ unsafe impl GlobalAlloc for Counting {
 
     #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        if is_paged(layout.size(), layout) && is_paged(size, layout) && block_bytes(size) == block_bytes(layout.size())
+        {
+            return block;
+        }
         if is_paged(layout.size(), layout) || is_paged(size, layout) {
             let moved = unsafe { self.alloc(Layout::from_size_align_unchecked(size, layout.align())) };
             if !moved.is_null() {
@@ -161,7 +165,12 @@ pub(crate) fn tune() -> Allocator {
         mi_option_set(RECLAIM_ON_FREE, NEVER);
     }
     resident::open();
-    Allocator { gauges: &GAUGES, resident_bytes: resident::bytes, release: resident::release }
+    Allocator {
+        gauges: &GAUGES,
+        resident_bytes: resident::bytes,
+        release: resident::release,
+        bypass_cache: cache::bypass,
+    }
 }
 
 #[cfg(test)]

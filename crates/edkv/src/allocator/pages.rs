@@ -1,8 +1,11 @@
-//! Medium blocks, each made of whole pages, so that each can be released by itself.
+//! Medium and large blocks, each made of whole pages, so that each can be released by itself.
 //!
 //! mimalloc packs such blocks into runs of up to 4 MiB, one for each size and each thread, and releases only a run that is
 //! empty and that no thread owns. A buffer passes through many sizes as it grows, so a node's threads stranded a third of a
 //! small `max_memory` that way. Here all threads share one list of free blocks for each size.
+//!
+//! mimalloc gives a large block a run of its own, but reuses that memory for runs of small blocks. Each such run is then
+//! resident in full, however little of it is used, and a node's threads own hundreds between them.
 //!
 //! Addresses are kept for their size for good. To unmap blocks one by one would use up the kernel's limit on mappings.
 
@@ -13,9 +16,13 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
 /// Where the system's pages are larger, a release leaves those that a block shares with its neighbours.
 pub(super) const STEP_BYTES: usize = 4 << 10;
-/// Rounding would waste too much of a smaller block. mimalloc gives each larger one a run of its own.
-pub(super) const SIZES: std::ops::RangeInclusive<usize> = (16 << 10) + 1..=512 << 10;
-const CLASSES: usize = *SIZES.end() / STEP_BYTES + 1;
+/// Rounding would waste too much of a smaller block. A larger one is rare.
+pub(super) const SIZES: std::ops::RangeInclusive<usize> = (16 << 10) + 1..=32 << 20;
+/// Beyond this size, blocks differ by [`LARGE_STEP_BYTES`].
+const MEDIUM_BYTES: usize = 512 << 10;
+const LARGE_STEP_BYTES: usize = 64 << 10;
+const MEDIUM_CLASSES: usize = MEDIUM_BYTES / STEP_BYTES;
+const CLASSES: usize = class_of(*SIZES.end()) + 1;
 /// How much address space is mapped at a time.
 const REGION_BYTES: usize = 64 << 20;
 
@@ -62,9 +69,22 @@ impl List {
     }
 }
 
-/// A block of `bytes`, which is a multiple of [`STEP_BYTES`] within [`SIZES`]. It is null if the system has no more.
+/// What a `size` within [`SIZES`] is rounded up to a multiple of.
+pub(super) const fn step_for(size: usize) -> usize {
+    if size <= MEDIUM_BYTES { STEP_BYTES } else { LARGE_STEP_BYTES }
+}
+
+const fn class_of(bytes: usize) -> usize {
+    if bytes <= MEDIUM_BYTES { bytes / STEP_BYTES } else { MEDIUM_CLASSES + (bytes - MEDIUM_BYTES) / LARGE_STEP_BYTES }
+}
+
+fn bytes_of(class: usize) -> usize {
+    class.min(MEDIUM_CLASSES) * STEP_BYTES + class.saturating_sub(MEDIUM_CLASSES) * LARGE_STEP_BYTES
+}
+
+/// A block of `bytes`, which is a multiple of [its step](step_for) within [`SIZES`]. It is null if the system has no more.
 pub(super) fn take(bytes: usize) -> *mut u8 {
-    let free = FREE[bytes / STEP_BYTES].lock().ok().and_then(|mut lists| lists.iter_mut().find_map(List::pop));
+    let free = FREE[class_of(bytes)].lock().ok().and_then(|mut lists| lists.iter_mut().find_map(List::pop));
     ptr::with_exposed_provenance_mut(free.or_else(|| take_unused(bytes)).unwrap_or(0))
 }
 
@@ -89,7 +109,7 @@ fn take_unused(bytes: usize) -> Option<usize> {
 /// [`take`] must have returned it for `bytes`, and it must be used no more.
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
 pub(super) unsafe fn keep(block: *mut u8, bytes: usize) {
-    if let Ok(mut lists) = FREE[bytes / STEP_BYTES].lock() {
+    if let Ok(mut lists) = FREE[class_of(bytes)].lock() {
         lists[0].push(block.expose_provenance());
     }
 }
@@ -101,12 +121,25 @@ pub(super) fn release() {
     for (class, lists) in FREE.iter().enumerate() {
         let count = lists.lock().map_or(0, |lists| lists[0].len);
         for block in (0..count).map_while(|_| lists.lock().ok()?[0].pop()) {
-            let (start, end) = (block.next_multiple_of(page), (block + class * STEP_BYTES) / page * page);
+            let (start, end) = (block.next_multiple_of(page), (block + bytes_of(class)) / page * page);
             // SAFETY: the pages lie within a block that is free, and is on no list.
             _ = unsafe {
                 madvise(ptr::with_exposed_provenance_mut(start), end.saturating_sub(start), Advice::LinuxDontNeed)
             };
             _ = lists.lock().map(|mut lists| lists[1].push(block));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_size_of_block_has_a_class_of_its_own() {
+        for size in SIZES.step_by(1024).chain([*SIZES.end()]) {
+            let bytes = size.next_multiple_of(step_for(size));
+            assert!(class_of(bytes) < CLASSES && bytes_of(class_of(bytes)) == bytes, "{size}");
         }
     }
 }

@@ -294,7 +294,6 @@ fn leave_scattered_keys(router: &mut Router) -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: fragmentation takes the keys' share")]
 fn what_scattered_deletes_have_freed_can_hold_larger_values() {
     let cluster = start(limited(6, single())).unwrap();
     let (mut router, value) = (Router::new(&cluster), "x".repeat(MIB));
@@ -302,8 +301,55 @@ fn what_scattered_deletes_have_freed_can_hold_larger_values() {
     // The keys' share is 144 MiB, and the deletes have freed 126 of those.
     for number in 0..110 {
         let fits = holds_within(5, || is_taken(router.call(&["SET", &number.to_string(), &value])?));
-        assert!(fits, "known issue: fragmentation takes the keys' share, after {number} MiB");
+        assert!(fits, "fragmentation takes the keys' share, after {number} MiB");
     }
+}
+
+/// Fills the node with one collection, deletes seven of every eight elements, and then stores larger values.
+fn reuse_scattered_elements([add, remove]: [&str; 2], element: fn(String) -> [String; 2]) -> Result<()> {
+    let cluster = start(limited(1, single()))?;
+    let (mut router, value) = (Router::new(&cluster), "x".repeat(MIB));
+    let names = |batch: usize| (0..1000).map(move |number| format!("{batch}:{number:0>200}"));
+    let mut call = |name: &str, words: Vec<String>| {
+        is_taken(router.call(&[name, "k"].into_iter().chain(words.iter().map(String::as_str)).collect::<Vec<_>>())?)
+    };
+    let mut batches = 0;
+    while call(add, names(batches).flat_map(element).collect())? {
+        batches += 1;
+    }
+    for batch in 0..batches {
+        call(remove, names(batch).enumerate().filter(|(number, _)| number % 8 > 0).map(|(_, name)| name).collect())?;
+    }
+    (0..110).try_for_each(|key| wait_until("room", || is_taken(router.call(&["SET", &key.to_string(), &value])?)))?;
+    assert_bounded(&cluster)
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn what_scattered_fields_have_freed_can_hold_larger_values() -> Result<()> {
+    reuse_scattered_elements(["HSET", "HDEL"], |name| [name, "x".repeat(100)])
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn what_scattered_members_have_freed_can_hold_larger_values() -> Result<()> {
+    reuse_scattered_elements(["ZADD", "ZREM"], |name| [fastrand::u32(..).to_string(), name])
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn large_values_that_have_been_deleted_strand_no_memory() -> Result<()> {
+    let cluster = start(Options { max_memory: Some(64 << 20), ..limited(64, single()) })?;
+    let (mut router, value) = (Router::new(&cluster), "x".repeat(4_000_000));
+    for number in 0..640 {
+        let key = key_for_shard(number % 64, 64);
+        is_taken(router.call(&["SET", &key, &value[..if number % 3 == 0 { 4_000_000 } else { 1_000_000 }]])?)?;
+        router.call(&["DEL", &key])?;
+    }
+    wait_until("the memory to be released", || {
+        let memory = cluster.node("a0").status()?.memory;
+        Ok(memory.resident_bytes < memory.heap_bytes + (32 << 20) && memory.max_key_bytes == 36 << 20)
+    })
 }
 
 #[test]

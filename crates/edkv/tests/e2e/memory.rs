@@ -260,6 +260,7 @@ fn syncs_that_have_been_answered_keep_no_memory() {
 
 /// Thousands of such clients would otherwise take a node past `max_memory`.
 #[test]
+#[ignore = "cargo xtask slow"]
 fn a_tls_client_that_does_not_read_is_charged_for_all_that_it_holds() {
     const CLIENTS: u64 = 200;
     let cluster = start(Options { max_memory: Some(1 << 30), secure: true, ..single() }).unwrap();

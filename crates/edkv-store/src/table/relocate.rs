@@ -1,0 +1,78 @@
+//! Moving small records to new allocations, against fragmentation.
+//!
+//! After scattered deletes, a few records keep each of the allocator's pages from the system. New allocations fill
+//! one page after another, so once every record has been allocated again, most pages are empty.
+//!
+//! Whatever is shared stays where it is: a copy of it would free nothing.
+
+use triomphe::Arc;
+
+use super::{Contents, Key, Leaf, Table, child};
+use crate::record::Record;
+
+/// A larger record has its own pages.
+const LARGEST_BYTES: usize = 16 << 10;
+
+/// How far a pass of [`Store::relocate`](crate::Store::relocate) has come. The default is the beginning.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Relocation {
+    /// The hash of the next key.
+    key: u64,
+    /// If that key is a collection, the hash of its next element.
+    element: u64,
+}
+
+impl Record {
+    /// Whether moving this record would free part of a page, given that `holders` are expected to hold it.
+    pub(crate) fn is_movable(&self, holders: usize) -> bool {
+        matches!(self, Self::Packed(bytes) if bytes.len() <= LARGEST_BYTES && std::sync::Arc::strong_count(bytes) == holders)
+    }
+}
+
+impl Table {
+    /// Moves one leaf's records, or one leaf of a collection. Returns where to go on.
+    pub(crate) fn relocate(&mut self, from: Relocation) -> Option<Relocation> {
+        if from.element == 0 {
+            self.relocate_leaf(from.key, from.key..=self.next_collection(from.key).map_or(u64::MAX, |it| it.0.get()));
+        }
+        let Some((hash, name)) = self.next_collection(from.key) else {
+            return self.leaf(from.key).1.map(|key| Relocation { key, element: 0 });
+        };
+        let (key, element) = (Key { hash, bytes: &name }, if hash.get() == from.key { from.element } else { 0 });
+        let is_shared = self.shared_path_memory(key) > 0
+            || matches!(self.get(key), Some(Record::Indexed(it)) if std::sync::Arc::strong_count(it) > 1);
+        match (!is_shared).then(|| self.edit(key, |record| record.collection.relocate(element))).flatten().flatten() {
+            Some(element) => Some(Relocation { key: hash.get(), element }),
+            None => hash.get().checked_add(1).map(|key| Relocation { key, element: 0 }),
+        }
+    }
+
+    /// The first collection from `hash` on, within that leaf.
+    fn next_collection(&self, hash: u64) -> Option<(std::num::NonZeroU64, Box<[u8]>)> {
+        let later =
+            self.leaf(hash).0.slots().filter(|it| it.hash.get() >= hash && matches!(it.record, Record::Indexed(_)));
+        later.min_by_key(|slot| slot.hash).map(|slot| (slot.hash, slot.record.key().into()))
+    }
+
+    /// Moves the leaf that covers `hash`, and those of its records whose hashes are `within` the range.
+    pub(crate) fn relocate_leaf(&mut self, hash: u64, within: impl std::ops::RangeBounds<u64>) {
+        let Some(leaf) = self.unshared_leaf(hash) else { return };
+        for slot in leaf.relocate().filter(|slot| within.contains(&slot.hash.get()) && slot.record.is_movable(1)) {
+            if let Record::Packed(bytes) = &mut slot.record {
+                *bytes = bytes[..].into();
+            }
+        }
+    }
+
+    /// The leaf that covers `hash`, unless a clone shares it.
+    pub(crate) fn unshared_leaf(&mut self, hash: u64) -> Option<&mut Leaf> {
+        let (mut node, mut depth) = (&mut self.root, 0);
+        loop {
+            match &mut node.contents {
+                Contents::Leaf(leaf) => return (!leaf.is_shared()).then_some(leaf),
+                Contents::Branch(children) => node = &mut Arc::get_mut(children)?[child(hash, depth)],
+            }
+            depth += 1;
+        }
+    }
+}

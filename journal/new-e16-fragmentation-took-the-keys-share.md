@@ -1,0 +1,28 @@
+# Fragmentation took the keys' share
+
+2027-01-05
+
+## How it showed
+
+After seven of every eight small keys were deleted, larger puts got `OOM` with most of the share unused. And with a `max_memory` of 64 MiB, puts and deletes of 1 and 4 MB
+left 73 MiB resident for a heap of 6, and the keys no share at all. Only a restart helped.
+
+## The cause
+
+In the first case, the keys that were left kept every page from the system. In the second, as we read mimalloc, it reused freed large blocks for runs of small ones. Such a run is resident in full
+however little of it is used, and each thread owns a run for each size.
+
+## The fix
+
+While fragmentation takes from the keys' share, the memory thread allocates every small key, field and member again, a leaf at a time under the shard's lock. It bypasses the cache of
+freed blocks, so the new allocations fill whole pages. Large blocks, up to 32 MiB, now come from the same lists as medium ones, and never mix with mimalloc's runs.
+
+## The tests
+
+`what_scattered_deletes_have_freed_can_hold_larger_values` and its two siblings for fields and members. `large_values_that_have_been_deleted_strand_no_memory`.
+`a_pass_ends_and_changes_no_key_snapshot_or_undo`, in `edkv-store`.
+
+## The cost
+
+Puts can still get `OOM` during a pass, which uses a core. A pass that does not help is followed by a pause of twenty times its length. What a snapshot or a `COPY` shares is not moved.
+A freed large block is reused only for its own size, to within 64 KiB, until it is released. No format changed. No speed was measured.
