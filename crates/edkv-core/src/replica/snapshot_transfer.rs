@@ -27,6 +27,9 @@ use crate::flow::{Limits, Sample, Traffic, TransferPermit};
 
 /// The most chunks that may be sent and not yet flushed by the follower.
 pub(super) const CHUNKS_IN_FLIGHT: u64 = 4;
+/// A chunk holds at least one whole value, and the follower holds several copies of each chunk until its flush. So
+/// chunks are empty while the others that may be in flight hold this many bytes.
+const BYTES_IN_FLIGHT: u64 = 4 << 20;
 /// Either side abandons a transfer after this many leases without progress.
 const TIMEOUT_IN_LEASES: u32 = 10;
 /// Chunks and their acknowledgements queue behind other shards' entries, which may add so many leases to the timeout.
@@ -83,8 +86,8 @@ struct Rest {
     made: u64,
     /// The size of all the chunks produced.
     bytes: u64,
-    /// The size of the last chunk produced.
-    last_bytes: u64,
+    /// The sizes of the last chunks produced, newest first.
+    last_bytes: [u64; CHUNKS_IN_FLIGHT as usize - 1],
     /// The bytes produced since [`Shard::take_snapshot_bytes`].
     uncounted_bytes: u64,
     /// Set from the flush of the first chunk until the last chunk is produced.
@@ -122,10 +125,15 @@ impl Source {
     pub(super) fn next_chunk(&self) -> Option<(NodeId, PeerMessage)> {
         let rest = &mut *self.rest.lock();
         let mut keys = Vec::new();
-        let has_keys = rest.made > 0 && rest.snapshot.as_mut()?.0.next_chunk_of(self.chunk_bytes as usize, &mut keys);
-        rest.last_bytes = keys.len() as u64;
-        rest.bytes += rest.last_bytes;
-        rest.uncounted_bytes += rest.last_bytes;
+        let has_keys = rest.made > 0 && {
+            let (snapshot, _) = rest.snapshot.as_mut()?;
+            rest.last_bytes.iter().sum::<u64>() >= BYTES_IN_FLIGHT
+                || snapshot.next_chunk_of(self.chunk_bytes as usize, &mut keys)
+        };
+        rest.last_bytes.rotate_right(1);
+        rest.last_bytes[0] = keys.len() as u64;
+        rest.bytes += keys.len() as u64;
+        rest.uncounted_bytes += keys.len() as u64;
         let chunk = match rest.made {
             0 => SnapshotChunk::Begin,
             _ if has_keys => SnapshotChunk::Keys(keys),
@@ -171,7 +179,7 @@ impl Outgoing {
             // A chunk's size is known only after it is produced, so each pause is for the previous chunk. The minimum
             // pause ensures that the previous chunk has been produced.
             if let Some(rate) = self.rate {
-                let nanos = self.source.rest.lock().last_bytes * 1_000_000_000 / rate;
+                let nanos = self.source.rest.lock().last_bytes[0] * 1_000_000_000 / rate;
                 self.next_chunk_at = now + Duration::from_nanos(nanos.max(1));
             }
         }
@@ -253,7 +261,13 @@ impl Shard {
         // This call only registers the transfer with the protocol. The metadata to send is taken later, with the
         // snapshot.
         self.replica.begin_snapshot(to, 0);
-        let rest = Arc::new(Mutex::new(Rest { made: 0, bytes: 0, last_bytes: 0, uncounted_bytes: 0, snapshot: None }));
+        let rest = Arc::new(Mutex::new(Rest {
+            made: 0,
+            bytes: 0,
+            last_bytes: Default::default(),
+            uncounted_bytes: 0,
+            snapshot: None,
+        }));
         self.outgoing.push(Outgoing {
             source: Source { to, transfer: TransferId(self.rng.u64(..)), chunk_bytes: 0, rest },
             _permit: permit,

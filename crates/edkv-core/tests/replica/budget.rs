@@ -312,3 +312,23 @@ fn a_copy_beyond_the_shards_part_of_a_followers_memory_holds_the_next_write_brie
     (0..100).for_each(|_| group.tick());
     assert_eq!(group.set(0, b"next", b"v"), Ok(()));
 }
+
+#[test]
+fn a_follower_is_sent_one_of_the_largest_values_for_each_flush() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    for key in 0..6 {
+        group.set(0, &[key], &vec![0; edkv_wire::MAX_VALUE_BYTES]).unwrap();
+        (0..100).for_each(|_| group.tick());
+    }
+    group.wait();
+    group.cut_off.clear();
+    group.slow_disks.insert(2, Duration::from_millis(100));
+    let mut sizes = Vec::new();
+    for _ in 0..50 {
+        (0..50).for_each(|_| group.tick());
+        sizes.push(group.shards[2].state_size().data);
+    }
+    assert_eq!(group.shards[2].store().len(), 6);
+    assert!(sizes.windows(2).all(|pair| pair[1] < pair[0] + (5 << 20)), "{sizes:?}");
+}
