@@ -332,3 +332,17 @@ fn a_follower_is_sent_one_of_the_largest_values_for_each_flush() {
     assert_eq!(group.shards[2].store().len(), 6);
     assert!(sizes.windows(2).all(|pair| pair[1] < pair[0] + (5 << 20)), "{sizes:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a full follower stops the shard's growth")]
+fn a_shard_takes_new_keys_while_one_followers_memory_is_full() {
+    let mut group = Group::new();
+    group.shards[2].set_budget(Budget { free_for_keys: 0, free_for_snapshots: 0, ..Budget::default() });
+    group.shards[2].set_shortage(Shortage { free_for_keys: Some(0), ..Shortage::default() });
+    group.wait();
+    group.set(0, b"k", &LARGE).unwrap();
+    group.wait();
+    let keys = [0, 1, 2].map(|node| group.shards[node].store().len());
+    assert_eq!(keys[..2], [1, 1], "known issue: a full follower stops the shard's growth");
+    assert_eq!(keys[2], 0, "the full follower has grown");
+}
