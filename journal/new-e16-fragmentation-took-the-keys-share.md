@@ -16,6 +16,7 @@ however little of it is used, and each thread owns a run for each size.
 
 While fragmentation takes from the keys' share, the memory thread allocates every small key, field and member again, a leaf at a time under the shard's lock. It bypasses the cache of
 freed blocks, so the new allocations fill whole pages. Large blocks, up to 32 MiB, now come from the same lists as medium ones, and never mix with mimalloc's runs.
+Beyond 16 MiB, free large blocks of other sizes are released to make room for a new one. Without that rule, `a_start_with_several_values_in_each_shard` held 282 MiB of 256.
 
 ## The tests
 
@@ -25,4 +26,4 @@ freed blocks, so the new allocations fill whole pages. Large blocks, up to 32 Mi
 ## The cost
 
 Puts can still get `OOM` during a pass, which uses a core. A pass that does not help is followed by a pause of twenty times its length. What a snapshot or a `COPY` shares is not moved.
-A freed large block is reused only for its own size, to within 64 KiB, until it is released. No format changed. No speed was measured.
+A freed large block is reused only for its own size, to within 64 KiB, so large values of many sizes cost more page faults. No format changed. No speed was measured.

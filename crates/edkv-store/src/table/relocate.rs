@@ -22,13 +22,6 @@ pub struct Relocation {
     element: u64,
 }
 
-impl Record {
-    /// Whether moving this record would free part of a page, given that `holders` are expected to hold it.
-    pub(crate) fn is_movable(&self, holders: usize) -> bool {
-        matches!(self, Self::Packed(bytes) if bytes.len() <= LARGEST_BYTES && std::sync::Arc::strong_count(bytes) == holders)
-    }
-}
-
 impl Table {
     /// Moves one leaf's records, or one leaf of a collection. Returns where to go on.
     pub(crate) fn relocate(&mut self, from: Relocation) -> Option<Relocation> {
@@ -57,8 +50,11 @@ impl Table {
     /// Moves the leaf that covers `hash`, and those of its records whose hashes are `within` the range.
     pub(crate) fn relocate_leaf(&mut self, hash: u64, within: impl std::ops::RangeBounds<u64>) {
         let Some(leaf) = self.unshared_leaf(hash) else { return };
-        for slot in leaf.relocate().filter(|slot| within.contains(&slot.hash.get()) && slot.record.is_movable(1)) {
-            if let Record::Packed(bytes) = &mut slot.record {
+        for slot in leaf.relocate().filter(|slot| within.contains(&slot.hash.get())) {
+            if let Record::Packed(bytes) = &mut slot.record
+                && bytes.len() <= LARGEST_BYTES
+                && std::sync::Arc::strong_count(bytes) == 1
+            {
                 *bytes = bytes[..].into();
             }
         }

@@ -11,6 +11,7 @@
 
 use std::ptr;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
@@ -23,11 +24,16 @@ const MEDIUM_BYTES: usize = 512 << 10;
 const LARGE_STEP_BYTES: usize = 64 << 10;
 const MEDIUM_CLASSES: usize = MEDIUM_BYTES / STEP_BYTES;
 const CLASSES: usize = class_of(*SIZES.end()) + 1;
+/// Free large blocks of other sizes are released to make room for a new one, beyond this total. Otherwise each size
+/// would keep its own peak until the next [`release`], which only a running node calls.
+const SPARE_LARGE_BYTES: usize = 16 << 20;
 /// How much address space is mapped at a time.
 const REGION_BYTES: usize = 64 << 20;
 
 /// The free blocks of each size: those that are resident, and those that have been released.
 static FREE: [Mutex<[List; 2]>; CLASSES] = [const { Mutex::new([List::EMPTY; 2]) }; CLASSES];
+/// The size of the large blocks that are free and resident.
+static FREE_LARGE_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The addresses that no block has had yet.
 static UNUSED: Mutex<std::ops::Range<usize>> = Mutex::new(0..0);
 
@@ -84,8 +90,31 @@ fn bytes_of(class: usize) -> usize {
 
 /// A block of `bytes`, which is a multiple of [its step](step_for) within [`SIZES`]. It is null if the system has no more.
 pub(super) fn take(bytes: usize) -> *mut u8 {
-    let free = FREE[class_of(bytes)].lock().ok().and_then(|mut lists| lists.iter_mut().find_map(List::pop));
-    ptr::with_exposed_provenance_mut(free.or_else(|| take_unused(bytes)).unwrap_or(0))
+    let class = class_of(bytes);
+    let block = pop_resident(class).or_else(|| {
+        if bytes > MEDIUM_BYTES {
+            release_large(bytes);
+        }
+        FREE[class].lock().ok()?[1].pop()
+    });
+    ptr::with_exposed_provenance_mut(block.or_else(|| take_unused(bytes)).unwrap_or(0))
+}
+
+fn pop_resident(class: usize) -> Option<usize> {
+    let block = FREE[class].lock().ok()?[0].pop()?;
+    if class > MEDIUM_CLASSES {
+        FREE_LARGE_BYTES.fetch_sub(bytes_of(class), Relaxed);
+    }
+    Some(block)
+}
+
+/// Releases `bytes` of free large blocks, unless no more than [`SPARE_LARGE_BYTES`] are left.
+fn release_large(mut bytes: usize) {
+    for class in MEDIUM_CLASSES + 1..CLASSES {
+        while bytes > 0 && FREE_LARGE_BYTES.load(Relaxed) > SPARE_LARGE_BYTES && release_one(class) {
+            bytes = bytes.saturating_sub(bytes_of(class));
+        }
+    }
 }
 
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
@@ -110,25 +139,30 @@ fn take_unused(bytes: usize) -> Option<usize> {
 #[expect(unsafe_code, reason = "an allocator cannot be written without it")]
 pub(super) unsafe fn keep(block: *mut u8, bytes: usize) {
     if let Ok(mut lists) = FREE[class_of(bytes)].lock() {
+        if bytes > MEDIUM_BYTES {
+            FREE_LARGE_BYTES.fetch_add(bytes, Relaxed);
+        }
         lists[0].push(block.expose_provenance());
     }
 }
 
-/// Gives the memory of the free blocks back to the system. No list is locked during a call to the kernel.
-#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+/// Gives the memory of the free blocks back to the system.
 pub(super) fn release() {
-    let page = rustix::param::page_size();
     for (class, lists) in FREE.iter().enumerate() {
         let count = lists.lock().map_or(0, |lists| lists[0].len);
-        for block in (0..count).map_while(|_| lists.lock().ok()?[0].pop()) {
-            let (start, end) = (block.next_multiple_of(page), (block + bytes_of(class)) / page * page);
-            // SAFETY: the pages lie within a block that is free, and is on no list.
-            _ = unsafe {
-                madvise(ptr::with_exposed_provenance_mut(start), end.saturating_sub(start), Advice::LinuxDontNeed)
-            };
-            _ = lists.lock().map(|mut lists| lists[1].push(block));
-        }
+        _ = (0..count).all(|_| release_one(class));
     }
+}
+
+/// Returns whether the class had a block to release. No list is locked during the call to the kernel.
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+fn release_one(class: usize) -> bool {
+    let (Some(block), page) = (pop_resident(class), rustix::param::page_size()) else { return false };
+    let (start, end) = (block.next_multiple_of(page), (block + bytes_of(class)) / page * page);
+    // SAFETY: the pages lie within a block that is free, and is on no list.
+    _ = unsafe { madvise(ptr::with_exposed_provenance_mut(start), end.saturating_sub(start), Advice::LinuxDontNeed) };
+    _ = FREE[class].lock().map(|mut lists| lists[1].push(block));
+    true
 }
 
 #[cfg(test)]

@@ -78,6 +78,22 @@ impl Tree {
         });
     }
 
+    /// Moves the nodes that begin with `member` to new allocations.
+    pub(super) fn relocate(&mut self, member: &Member) {
+        let mut next = self.root.as_mut();
+        while let Some(Node { first, items, .. }) = next {
+            if member.compare(first).is_eq() {
+                *items = match &*items {
+                    Items::Leaf(members) => Items::Leaf(Arc::new(members.to_vec())),
+                    Items::Branch(children) => Items::Branch(Arc::new(children.to_vec())),
+                };
+            }
+            let Items::Branch(children) = items else { return };
+            let at = child_for(children, member);
+            next = Arc::make_mut(children).get_mut(at);
+        }
+    }
+
     /// The rank of the first member for which `is_before` is false, as in [`slice::partition_point`].
     pub(super) fn partition_point(&self, is_before: impl Fn(&Member) -> bool) -> usize {
         let Some(mut node) = self.root.as_ref() else { return 0 };

@@ -91,10 +91,10 @@ impl SortedSet {
     pub(crate) fn relocate(&mut self, hash: u64) -> Option<u64> {
         let next = self.by_name.leaf(hash).1;
         let Some(leaf) = self.by_name.unshared_leaf(hash) else { return next };
-        let movable = leaf.relocate().filter(|slot| slot.record.is_movable(2));
-        for member in movable.map(|slot| Member::from_record(slot.record.clone())).collect::<Vec<_>>() {
+        for member in leaf.relocate().map(|slot| Member::from_record(slot.record.clone())).collect::<Vec<_>>() {
             let expires_at = (member.expires_at != NEVER).then_some(member.expires_at);
             self.set(member.name(), Some(Member::new(member.name(), member.score, expires_at)));
+            self.by_score.relocate(&member);
         }
         next
     }
