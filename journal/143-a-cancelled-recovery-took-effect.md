@@ -19,7 +19,9 @@ A cancellation is refused if any replica has a complete history of the pending g
 both its data and the fence counts only if every node of the shard answers. The same holds for an unverified replica without the fence, which may run on an
 old copy of its disk (`a_node_that_may_have_an_old_disk_does_not_vouch_for_a_cancellation`).
 
-A copy that was made between the fence and the joining still counts. It looks like the disk of a node that never joined, which is the ordinary case for a cancellation.
+That rule still counted a copy that was made between the fence and the joining, and an empty disk that a second run had fenced. So the fence no longer matters: a cancellation needs a
+majority of verified replicas, or else every node. That is what the old history needs to elect a leader, so an earlier cancellation would have gained nothing. A cancellation that is
+bound to fail now lifts no fence, since the next one would otherwise find nothing pending, and succeed. `a_fence_on_a_disk_that_may_be_old_does_not_vouch_for_a_cancellation` shows both.
 
 ## The tests
 

@@ -22,7 +22,11 @@ The first version of this rule knew a cancelled recovery only by a later term of
 recovery went on from the cancelled one, which may have begun from nothing. A lifted fence now counts as well, and the operator is asked
 (`a_cancelled_history_is_not_taken_for_the_latest`). A later fence would hide the lifted one, so it counts too:
 `a_cancelled_history_is_not_taken_for_the_latest_after_an_interrupted_recovery`. With five replicas, the best replica of the first history may itself have missed the cancellation,
-so every replica is asked: `a_cancelled_history_is_not_taken_for_the_latest_when_a_replica_missed_the_cancellation`.
+so every replica is asked: `a_cancelled_history_is_not_taken_for_the_latest_when_a_replica_missed_the_cancellation`. Every replica that stored the cancellation may also
+be down or empty. So the operator is asked whenever such nodes are enough to have cancelled, and the same test shows that.
+
+One case is not told apart: a node that stored the cancellation, and then got a copy of its disk that shows only the fence. It looks like any interrupted recovery, so a new run offers to
+finish that. The plan names the other history, and its keys are set aside.
 
 ## The tests
 

@@ -151,25 +151,20 @@ impl<E: Environment> Command<E> {
             before.nodes_of(group).into_iter().map(move |node| (node, (group, generation, Step::LiftFence)))
         };
         // If a history begins before its replica's fence is lifted, the second poll shows that.
-        let is_cancellable = |&group: &u32| before.leader(group).is_some() || !has_begun(&before, &before, group);
+        // A cancellation that must fail lifts nothing, or the next would find no recovery pending.
+        let is_cancellable = |&group: &u32| {
+            before.leader(group).is_some()
+                || (!has_begun(&before, &before, group) && can_vouch(&before, group, &before.nodes_of(group)))
+        };
         let outcomes = self.take_steps(groups.iter().copied().filter(is_cancellable).flat_map(lift).collect()).await;
         self.poll_nodes().await?;
         let mut first_problem = None;
         for &group in &groups {
-            let (mut lifted, needed) = (succeeded(&outcomes, group), self.view.needed(group));
+            let mut lifted = succeeded(&outcomes, group);
             lifted.retain(|&node| self.view.replica(group, node).is_some_and(|it| !it.fenced));
-            if self.view.placement.group(group).holders().any(|node| !lifted.contains(&node)) {
-                // A node whose disk is empty or old may have lost its fence after helping a silent node's new history
-                // to serve.
-                let generation = before.fence_generation(group).0;
-                let may_have_forgotten =
-                    |it: &ReplicaStatus| (it.has_lost_data || !it.verified) && it.fence_generation < generation;
-                lifted.retain(|&node| before.replica(group, node).is_some_and(|it| !may_have_forgotten(it)));
-            }
-            let found = self.view.holders_among(group, &lifted);
             if has_begun(&before, &before, group) || has_begun(&before, &self.view, group) {
                 first_problem.get_or_insert(Problem::TooLateToCancel(group));
-            } else if found < needed {
+            } else if !can_vouch(&before, group, &lifted) || !can_vouch(&self.view, group, &lifted) {
                 first_problem.get_or_insert(Problem::TooFewToCancel(group));
             } else {
                 self.pending.remove(&group);
@@ -484,6 +479,16 @@ fn has_begun(before: &View, view: &View, group: u32) -> bool {
         true => view.leader(group).is_none(),
         false => earliest.is_some_and(|earliest| replica.recovery_generation >= Some(earliest)),
     })
+}
+
+/// Whether `nodes` are enough to show that no new history of `group` has served, given that none of them holds one.
+///
+/// A replica that is not verified may have joined that history and forgotten it, whatever fence it shows. So it counts
+/// only if no node is missing. The old history could not elect a leader on any easier terms.
+fn can_vouch(view: &View, group: u32, nodes: &BTreeSet<u32>) -> bool {
+    let verified = view.replicas(group).filter(|(node, it)| nodes.contains(node) && it.verified);
+    view.placement.group(group).holders().all(|node| nodes.contains(&node))
+        || view.holders_among(group, &verified.map(|(node, _)| node).collect()) >= view.needed(group)
 }
 
 /// The nodes that accepted the step for `group`.

@@ -206,7 +206,9 @@ impl Options {
     ) -> Result<Option<(u32, &'a ReplicaStatus)>, Problem> {
         let mut rivals = bests.to_vec();
         // The best replica of a history may have missed a cancellation, so every replica is asked.
-        let is_doubted = |new: &ReplicaStatus| view.replicas(group).any(|(_, it)| may_have_cancelled(it, new));
+        let is_doubted = |new: &ReplicaStatus| {
+            view.replicas(group).any(|(_, it)| may_have_cancelled(it, new)) || may_be_cancelled_unseen(view, group, new)
+        };
         rivals.retain(|(_, old)| !bests.iter().any(|(_, new)| has_replaced(new, old) && !is_doubted(new)));
         let held_by = |id: &String| {
             let held = view.replica(group, view.placement.node_named(id)?.number)?;
@@ -243,4 +245,13 @@ fn may_have_cancelled(other: &ReplicaStatus, new: &ReplicaStatus) -> bool {
     other.last_term >= generation
         || other.fence_generation > generation
         || (!other.fenced && other.fence_generation == generation)
+}
+
+/// Whether the nodes that are silent, or have lost all trace of the recovery, are enough to have cancelled the history of
+/// `new`.
+fn may_be_cancelled_unseen(view: &View, group: u32, new: &ReplicaStatus) -> bool {
+    let Some(generation) = new.recovery_generation.filter(|_| new.recovering) else { return false };
+    let cannot_tell =
+        |&node: &u32| view.replica(group, node).is_none_or(|it| it.has_lost_data && it.fence_generation < generation);
+    view.placement.group(group).holders().filter(cannot_tell).count() >= view.needed(group)
 }

@@ -56,6 +56,10 @@ impl Nodes {
         }
     }
 
+    fn reboot(&mut self) {
+        self.running.values_mut().flatten().for_each(|replica| replica.verified = false);
+    }
+
     fn cancel(&mut self) -> Result<(), Problem> {
         finish(self.command(Options::default()).cancel()).map(drop).map_err(|failure| failure.problem)
     }
@@ -136,6 +140,10 @@ fn replica(generation: Option<u64>, last_term: u64) -> ReplicaStatus {
     }
 }
 
+fn verified(replica: ReplicaStatus) -> ReplicaStatus {
+    ReplicaStatus { verified: true, ..replica }
+}
+
 fn empty() -> ReplicaStatus {
     ReplicaStatus { has_lost_data: true, ..ReplicaStatus::default() }
 }
@@ -151,14 +159,14 @@ fn a_recovery_cannot_be_cancelled_while_its_history_is_between_leaders() {
     assert!(nodes.running["a0"][0].fenced);
 
     // The next recovery of that history has not begun.
-    let mut nodes = Nodes::new(&[], [("a0", fenced(empty(), 7)), ("c0", fenced(replica(Some(5), 6), 7))]);
+    let mut nodes = Nodes::new(&[], ["a0", "c0"].map(|id| (id, fenced(verified(replica(Some(5), 6)), 7))));
     assert_eq!(nodes.cancel(), Ok(()));
 }
 
 /// b0 and c0 may have served the new history before c0 lost its disk.
 #[test]
 fn a_node_that_has_lost_its_disk_does_not_vouch_for_a_cancellation() {
-    let (a0, c0) = (("a0", fenced(replica(None, 2), 5)), ("c0", empty()));
+    let (a0, c0) = (("a0", fenced(verified(replica(None, 2)), 5)), ("c0", empty()));
     assert_eq!(Nodes::new(&[], [a0.clone(), c0.clone()]).cancel(), Err(Problem::TooFewToCancel(0)));
     assert_eq!(Nodes::new(&[], [a0, ("b0", empty()), c0]).cancel(), Ok(()));
 }
@@ -241,15 +249,34 @@ fn a_copy_of_a_backup_that_a_node_drops_is_sent_again_but_not_for_ever() {
 fn a_node_that_may_have_an_old_disk_does_not_vouch_for_a_cancellation() {
     for (verified, expected) in [(false, Err(Problem::TooFewToCancel(0))), (true, Ok(()))] {
         let c0 = ReplicaStatus { verified, ..replica(None, 2) };
-        assert_eq!(Nodes::new(&[], [("a0", fenced(replica(None, 2), 5)), ("c0", c0)]).cancel(), expected);
+        let a0 = fenced(self::verified(replica(None, 2)), 5);
+        assert_eq!(Nodes::new(&[], [("a0", a0), ("c0", c0)]).cancel(), expected);
+    }
+}
+
+/// c0 has served the new history with b0, which is down. Then c0 got a copy of its disk from just after the fence, with
+/// or without a reboot. Or it lost its disk, and a second run fenced it again.
+#[test]
+fn a_fence_on_a_disk_that_may_be_old_does_not_vouch_for_a_cancellation() {
+    let known_to_be_old = ReplicaStatus { has_lost_data: true, ..replica(None, 2) };
+    for (c0, generation) in [(replica(None, 2), 5), (known_to_be_old, 5), (empty(), 8)] {
+        let a0 = fenced(verified(replica(None, 2)), generation);
+        let mut nodes = Nodes::new(&[], [("a0", a0), ("c0", fenced(c0, generation))]);
+        for _ in 0..2 {
+            assert_eq!(nodes.cancel(), Err(Problem::TooFewToCancel(0)));
+        }
+        nodes.running.insert("b0", vec![replica(None, 1)]);
+        assert_eq!(nodes.cancel(), Ok(()));
     }
 }
 
 /// b0 began a history from nothing, and was down while that was cancelled. The first history has had no leader since.
 #[test]
 fn a_cancelled_history_is_not_taken_for_the_latest() {
-    let mut nodes = Nodes::new(&[], [("a0", fenced(replica(None, 6), 7)), ("c0", fenced(empty(), 7))]);
+    let mut nodes =
+        Nodes::new(&[], [("a0", 6), ("c0", 5)].map(|(id, term)| (id, fenced(verified(replica(None, term)), 7))));
     assert_eq!(nodes.cancel(), Ok(()));
+    nodes.reboot();
     nodes.running.insert("b0", vec![ReplicaStatus { recovering: true, ..replica(Some(7), 7) }]);
     assert!(matches!(nodes.source(Options::default()), Err(Problem::RivalHistories(0, _))));
     assert_eq!(nodes.source(Options { prefer: vec!["a0".into()], ..Options::default() }), Ok("a0".into()));
@@ -272,18 +299,23 @@ fn a_cancelled_history_is_not_taken_for_the_latest_after_an_interrupted_recovery
 fn a_cancelled_history_is_not_taken_for_the_latest_when_a_replica_missed_the_cancellation() {
     let ids = ["a0", "b0", "c0", "d0", "e0"];
     let first = ReplicaStatus { voters: ids.map(str::to_owned).to_vec(), verified: true, ..replica(None, 6) };
-    let mut nodes = Nodes::new(
-        &ids[3..],
-        [("a0", fenced(first.clone(), 7)), ("c0", fenced(empty(), 7)), ("d0", fenced(empty(), 7))],
-    );
+    let behind = || fenced(ReplicaStatus { last_index: 9, ..first.clone() }, 7);
+    let mut nodes = Nodes::new(&ids[3..], [("a0", fenced(first.clone(), 7)), ("c0", behind()), ("d0", behind())]);
     let node =
         |id: &&str| format!("[[node]]\nid = '{id}'\nzone = '{}'\nclient = '{id}:1'\npeer = '{id}:2'\n", &id[..1]);
     let file = format!("name = 'test'\nshards = 1\nreplicas = 5\n{}", ids.iter().map(node).collect::<String>());
     nodes.placement = Placement::initial(&file.parse().unwrap());
     assert_eq!(nodes.cancel(), Ok(()));
+    nodes.reboot();
     nodes.running.insert("b0", vec![ReplicaStatus { recovering: true, ..replica(Some(7), 7) }]);
     let options = || Options { prefer: vec!["a0".into()], ..Options::default() };
     assert_eq!(nodes.source(options()), Ok("a0".into()));
     nodes.running.insert("e0", vec![fenced(ReplicaStatus { last_index: 11, ..first }, 7)]);
     assert_eq!(nodes.source(options()), Ok("e0".into()));
+
+    // Every node that stored the cancellation is down or has lost its disk.
+    nodes.running.retain(|&id, _| id != "c0" && id != "d0");
+    nodes.running.get_mut("a0").unwrap()[0] = empty();
+    assert!(matches!(nodes.source(Options::default()), Err(Problem::RivalHistories(0, _))));
+    assert_eq!(nodes.source(Options { prefer: vec!["e0".into()], ..Options::default() }), Ok("e0".into()));
 }
