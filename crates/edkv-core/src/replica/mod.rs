@@ -123,6 +123,9 @@ pub enum PeerMessage {
     CommitQuery(CommitQuery),
     /// The response to a `CommitQuery`.
     CommitInfo(CommitInfo),
+    /// From a replica whose recovery, of this generation, can no longer be cancelled, to a replica of another history.
+    /// It shows that the shard's first history is over.
+    Recovered(Term),
 }
 
 impl PeerMessage {
@@ -303,6 +306,7 @@ impl Shard {
             PeerMessage::HistoryInfo(info) => self.on_history_info(now, from, info),
             PeerMessage::CommitQuery(query) => self.on_commit_query(from, query),
             PeerMessage::CommitInfo(info) => self.on_commit_info(from, info),
+            PeerMessage::Recovered(generation) => self.on_recovered(now, generation),
         }
         self.after_step(now, is_routine, slice);
     }

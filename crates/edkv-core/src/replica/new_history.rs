@@ -9,6 +9,10 @@
 //! A replica is **superseded** when it receives a message from the history that it is fenced for, or when a majority of
 //! the shard's nodes report another history. The host then saves the replica's [orphaned data](Shard::orphaned_data),
 //! and afterwards resets the replica to empty.
+//!
+//! A shard's first history is earlier than any other. So it is also superseded by the word of one replica whose
+//! recovery can no longer be cancelled, and that replica never yields to it. Machines that a recovery gave up may return as a
+//! majority.
 
 use std::collections::BTreeMap;
 
@@ -147,6 +151,7 @@ impl Shard {
     /// has data. Only a leader sends the first such message, so the new history is already on disk.
     pub(super) fn admits(&mut self, now: Now, sender: Header, is_under_replicated: bool) -> bool {
         let ours = self.replica.committed_meta().history();
+        self.announce_recovery(sender.from, sender.history);
         match self.awaited_history() {
             None => !is_under_replicated || sender.history == ours,
             Some(awaited) if sender.history != Some(awaited) => false,
@@ -175,6 +180,7 @@ impl Shard {
     }
 
     pub(super) fn on_history_query(&mut self, from: NodeId, asked_by: Option<HistoryId>) {
+        self.announce_recovery(from, asked_by);
         let committed_meta = self.replica.committed_meta();
         let Some(history) = committed_meta.history().filter(|&ours| Some(ours) != asked_by) else { return };
         if !self.is_fenced() {
@@ -188,6 +194,9 @@ impl Shard {
     /// later generation alone is not enough: nodes that lose their disks forget their fences, so a dead history may
     /// have a later generation than the serving history.
     pub(super) fn on_history_info(&mut self, now: Now, from: NodeId, info: HistoryInfo) {
+        if info.generation == Term(0) && self.announce_recovery(from, Some(info.history)) {
+            return;
+        }
         let committed_meta = self.replica.committed_meta();
         let (ours, generation) = (committed_meta.history(), committed_meta.recovery_generation().unwrap_or_default());
         if info.asked_by != ours || self.has_leader() || self.holders().all(|id| id != from) {
@@ -205,6 +214,26 @@ impl Shard {
         if has_majority && prevails {
             self.search.answers.clear();
             self.store_fence(Fence { generation: self.fence.generation.max(info.generation), history: None });
+            self.supersede(now);
+        }
+    }
+
+    /// Tells `to` that the shard has been recovered for good, if that is so and `theirs` is another history. Returns
+    /// whether it did.
+    fn announce_recovery(&mut self, to: NodeId, theirs: Option<HistoryId>) -> bool {
+        let committed_meta = self.replica.committed_meta();
+        let is_news = || theirs.is_some() && theirs != committed_meta.history() && !self.is_recovering();
+        let generation = committed_meta.recovery_generation().filter(|_| is_news());
+        self.output.peer_messages.extend(generation.map(|generation| (to, PeerMessage::Recovered(generation))));
+        generation.is_some()
+    }
+
+    /// Supersedes a replica of the first history, even one that leads. A fenced replica already takes no part in it, and
+    /// may be the source of another recovery.
+    pub(super) fn on_recovered(&mut self, now: Now, generation: Term) {
+        let committed_meta = self.replica.committed_meta();
+        if committed_meta.history().is_some() && committed_meta.recovery_generation().is_none() && !self.is_fenced() {
+            self.store_fence(Fence { generation: self.fence.generation.max(generation), history: None });
             self.supersede(now);
         }
     }

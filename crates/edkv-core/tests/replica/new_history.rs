@@ -107,6 +107,34 @@ fn an_abandoned_recovery_does_not_supersede_the_next_whatever_its_generation() {
     assert_eq!(group.shards[0].count(group.now), Ok(2));
 }
 
+/// Nodes 1 and 2 were given up, and node 0 has gone on with new machines of those ids. Then the old machines return, and
+/// may have elected a leader before they reach node 0.
+#[test]
+fn a_majority_that_a_recovery_gave_up_yields_to_one_replica_of_the_new_history() {
+    for has_elected in [false, true] {
+        let mut group = Group::leaderless(&[0, 1, 2], &[]);
+        let mut given_up = Group::leaderless(&[0, 1, 2], &[]);
+        [1, 2].into_iter().for_each(|node| group.start(node, None));
+        group.wait();
+        group.fence(&[0, 1, 2], 100);
+        group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+        group.reconnect(&[0, 1, 2]);
+        group.set(0, b"trip", b"paid").unwrap();
+        group.wait();
+        group.cut_off.extend(0..3);
+        group.wait();
+
+        group.shards[1..3].swap_with_slice(&mut given_up.shards[1..3]);
+        if has_elected {
+            group.reconnect(&[1, 2]);
+            assert_eq!(group.served_history(), Some(0));
+        }
+        assert_eq!(group.reconnect(&[0, 1, 2]), [1, 2]);
+        assert_ne!(group.served_history(), Some(0));
+        assert_eq!(group.shards[0].store().len(), 2);
+    }
+}
+
 #[test]
 fn a_replica_that_gives_way_while_its_node_is_stopping_goes_on_stopping() {
     let mut group = Group::leaderless(&[0, 1, 2], &[]);

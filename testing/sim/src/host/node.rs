@@ -475,6 +475,7 @@ impl fmt::Display for Packet {
             PeerMessage::ChunksStored { chunks, .. } => write!(f, "has stored {chunks} chunks of a snapshot"),
             PeerMessage::GcRequest => write!(f, "asks to go"),
             PeerMessage::GcAck(gc_ack) => write!(f, "{gc_ack:?}"),
+            PeerMessage::Recovered(generation) => write!(f, "Recovered({generation:?})"),
         }
     }
 }
