@@ -21,4 +21,4 @@ So a fix is another protocol, with other promises. Signing placements would narr
 ## What can be done
 
 The key of a node that is no member gets no such power over a node that has its placement. There is no revocation, so after a theft, change the authority, as
-[the security page](../docs/operations/security.md#renewing-a-certificate) describes. No test shows this limit, since every test of replication does: a node believes its peers.
+[the security page](../docs/operations/security.md#renewing-a-certificate) describes. `one_members_key_cannot_add_a_node` shows the limit, and is expected to fail.

@@ -19,6 +19,9 @@ pub struct Answer {
     pub node: String,
     /// That node's latest placement.
     pub placement: Placement,
+    /// The peer address that the node was started with. It may answer under other names too.
+    #[serde(default)]
+    pub peer: String,
 }
 
 /// How many more replies an empty node needs before it joins a cluster.
@@ -67,7 +70,7 @@ pub fn admit(placement: &Placement, id: ClusterId, node: &str, number: u32) -> A
 pub fn later_placement<'a>(known: &Placement, answers: &'a [Answer]) -> Option<&'a Placement> {
     let mut ours: Vec<_> = answers.iter().filter(|answer| answer.placement.cluster_id == known.cluster_id).collect();
     ours.sort_by_key(|answer| answer.placement.version);
-    ours.into_iter().fold(None, |taken, Answer { node, placement }| {
+    ours.into_iter().fold(None, |taken, Answer { node, placement, .. }| {
         let current = taken.unwrap_or(known);
         if placement.version > current.version && current.node_named(node).is_some() { Some(placement) } else { taken }
     })
@@ -77,6 +80,13 @@ pub fn later_placement<'a>(known: &Placement, answers: &'a [Answer]) -> Option<&
 pub fn is_in_touch(placement: &Placement, me: &str, answers: &[Answer]) -> bool {
     let heard = count_members(placement, me, answers);
     heard >= ENOUGH_ANSWERS || 2 * (heard + 1) > count_other_established(placement, me) + 1
+}
+
+/// The answers of the `named` nodes, and of the nodes that their placements list.
+pub(super) fn introduced_by(named: &BTreeSet<String>, answers: &[Answer]) -> Vec<Answer> {
+    let introducers: Vec<_> = answers.iter().filter(|answer| named.contains(&answer.node)).collect();
+    let is_introduced = |node: &str| introducers.iter().any(|it| it.placement.node_named(node).is_some());
+    answers.iter().filter(|answer| named.contains(&answer.node) || is_introduced(&answer.node)).cloned().collect()
 }
 
 /// The answers of the nodes that over half of the answering nodes list as members. A stranger or a removed node can put

@@ -3,7 +3,7 @@
 //! Every step reads the stage from the data directory, and nothing is cached. So a volume that is mounted while the
 //! node waits is noticed, and never overwritten.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use edkv_wire::{Version, Versions};
 use serde_bytes::ByteBuf;
 
 use super::files::{Identity, load_placement};
-use super::members::{agree, find_group_without_quorum, of_members};
+use super::members::{agree, find_group_without_quorum, introduced_by, of_members};
 use super::{Answer, Error, Request, Shortfall, Stage, Volume, owner};
 use crate::rebalance::feed_setting;
 use crate::replica::{FirstReplica, create_replicas};
@@ -28,6 +28,8 @@ pub struct Newcomer {
     room_for_keys: fn(Option<u64>) -> u64,
     /// The fewest replicas of each shard that the cluster can have, as far as the operator has said.
     copies: usize,
+    /// If given, the nodes that the operator has named. Others count only on the word of one of these.
+    named: Option<BTreeSet<String>>,
 }
 
 /// The backup keys received for one claim.
@@ -50,6 +52,7 @@ impl Newcomer {
             loaded: Loaded::default(),
             room_for_keys: |_| u64::MAX,
             copies: 1,
+            named: None,
         }
     }
 
@@ -61,6 +64,11 @@ impl Newcomer {
     /// Has it join only on as many replies as a cluster with `copies` of each shard needs, whatever the replies say.
     pub fn expecting(self, copies: usize) -> Self {
         Self { copies, ..self }
+    }
+
+    /// Has it hear only the `named` nodes, if any are given, and the nodes that those list as members.
+    pub fn trusting(self, named: Option<BTreeSet<String>>) -> Self {
+        Self { named, ..self }
     }
 
     /// The node's current stage. A sealed node starts with the placement from [`load_placement`].
@@ -125,7 +133,8 @@ impl Newcomer {
     /// Seals the node if `answers` has enough members of one cluster. Otherwise returns how many replies are missing.
     pub fn hear(&mut self, volume: &impl Volume, answers: &[Answer]) -> Result<Option<Shortfall>, Error> {
         let (stage, first) = self.read(volume)?;
-        let answers = &of_members(stage.cluster_id(), answers);
+        let answers = self.named.as_ref().map_or_else(|| answers.to_vec(), |named| introduced_by(named, answers));
+        let answers = &of_members(stage.cluster_id(), &answers);
         match agree(&self.node, first.as_deref(), self.copies, answers) {
             _ if matches!(stage, Stage::Sealed(_)) => Ok(None),
             Ok(placement) => match find_group_without_quorum(placement, &self.node, answers) {

@@ -80,7 +80,7 @@ impl Machine {
     }
 
     pub(crate) fn answer(&self) -> Answer {
-        Answer { node: self.id.clone(), placement: self.placement() }
+        Answer { node: self.id.clone(), placement: self.placement(), peer: String::new() }
     }
 
     /// The replicas that the node would start with, omitting empty ones.

@@ -10,7 +10,10 @@ fn placement(id: u64, nodes: &[&str]) -> Placement {
 }
 
 fn answers(placement: &Placement, nodes: &[&str]) -> Vec<Answer> {
-    nodes.iter().map(|node| Answer { node: (*node).to_owned(), placement: placement.clone() }).collect()
+    nodes
+        .iter()
+        .map(|node| Answer { node: (*node).to_owned(), placement: placement.clone(), peer: String::new() })
+        .collect()
 }
 
 /// The cluster that the empty node `me` joins on hearing `answers`.
@@ -157,12 +160,27 @@ fn two_removed_nodes_do_not_outvote_two_members() {
     assert_eq!(taken(3, &[answers(&lie, &["a0", "c0"]), answers(&real, &["a1", "c1"])].concat()), None);
 }
 
-/// To an empty node, they look like the nodes that have replaced the ones in its cluster file.
+/// The node was started with `--join`, and so has no names to go by.
 #[test]
 #[should_panic(expected = "known issue: an empty node that hears no member believes two strangers")]
 fn an_empty_node_that_hears_no_member_takes_no_placement_from_two_strangers() {
     let placement = taken(3, &answers(&forged(1, 3, &["a9", "b0", "c9"]), &["a9", "c9"]));
     assert!(placement.is_none(), "known issue: an empty node that hears no member believes two strangers");
+}
+
+#[test]
+fn an_empty_node_hears_only_the_nodes_of_its_cluster_file_and_those_that_they_list() {
+    let (real, lie) = (placement(1, &["a0", "b0", "c1"]), forged(1, 3, &["a9", "b0", "c9"]));
+    let taken = |answers: &[Answer]| {
+        let mut machine = machines(&file(1, 1, &["b0"])).remove("b0").unwrap();
+        machine.newcomer = Newcomer::new("b0", None, 0).expecting(3).trusting(Some(["a0".into(), "c0".into()].into()));
+        machine.newcomer.hear(&machine.volume, answers).unwrap();
+        machine.stage().cluster_id().map(|_| machine.placement())
+    };
+    let hear = |members| taken(&[answers(&lie, &["a9", "c9"]), answers(&real, members)].concat());
+    assert_eq!(hear(&[]), None);
+    assert_eq!(hear(&["a0"]), None);
+    assert_eq!(hear(&["a0", "c1"]), Some(real.clone()));
 }
 
 #[test]

@@ -3,12 +3,14 @@
 //! While the placement lists other addresses for this node, the node announces its own to the meta group's replicas.
 //! Meanwhile peers also dial the address in their cluster file, so the meta group can reach a majority even if every
 //! address has changed at once.
+//!
+//! Two machines may run with one id. The one that the placement lists keeps the id for as long as it answers.
 
 use std::io;
 use std::time::Duration;
 
 use ed_raft::NodeId;
-use edkv_cluster::{AdminOp, NodeEntry, Placement};
+use edkv_cluster::{AdminOp, Node, NodeEntry, Placement};
 use edkv_core::Frame;
 use edkv_core::rebalance;
 use tokio::io::AsyncWriteExt;
@@ -16,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::dial;
+use super::placement_query::PlacementQuery;
 use super::preamble::send;
 use crate::state::LocalHost;
 
@@ -29,7 +32,8 @@ pub(crate) async fn announce_addresses(host: LocalHost) {
         tracing::warn!(
             own.client,
             own.peer,
-            "the placement has other addresses for this node, which announces its own"
+            "the placement has other addresses for this node, which announces its own; if this lasts, check that no other \
+             machine runs with this node's id"
         );
         while is_wrong(&host.cluster.placement()) {
             let mut announcements = JoinSet::new();
@@ -55,7 +59,21 @@ async fn announce_to(host: LocalHost, holder: NodeId, own: NodeEntry) -> io::Res
 
 /// Submits the addresses of `caller` to the meta group, if this node leads it. A node may announce only its own.
 pub(super) fn take_announcement(host: LocalHost, caller: NodeId, entry: NodeEntry) {
-    if host.cluster.placement().node(caller.0).is_some_and(|known| known.id == entry.id) {
-        drop(rebalance::submit_admin_op(&host, &AdminOp::Announce(entry)));
-    }
+    let placement = host.cluster.placement();
+    let Some(listed) = placement.node(caller.0).filter(|known| known.id == entry.id).cloned() else { return };
+    // The query's timeout and `ANNOUNCE_EVERY` bound these tasks.
+    tokio::spawn(async move {
+        if listed.peer == entry.peer || !is_running(host, &placement, &listed).await {
+            drop(rebalance::submit_admin_op(&host, &AdminOp::Announce(entry)));
+        }
+    });
+}
+
+/// Whether a machine that was started as `listed` answers. One that has only renamed its address answers too, but with
+/// the new name.
+async fn is_running(host: LocalHost, placement: &Placement, listed: &Node) -> bool {
+    let (cluster, id, tls) = (Some(&*placement.name), Some(placement.cluster_id), host.cluster.peer_tls.as_ref());
+    let answers =
+        PlacementQuery { node: &host.cluster.me.id, cluster, id, tls }.ask_some([&listed.peer], 1).await.answers;
+    answers.iter().any(|answer| answer.node == listed.id && answer.peer == listed.peer)
 }

@@ -118,7 +118,8 @@ pub(super) async fn answer_query(
         return refuse(stream, format!("this cluster has no node {from:?}; waiting for `edkv node add {from}`")).await;
     }
     check_versions(cluster, stream, versions).await?;
-    let answer = Answer { node: cluster.me.id.clone(), placement: Placement::clone(&placement) };
+    let answer =
+        Answer { node: cluster.me.id.clone(), placement: Placement::clone(&placement), peer: cluster.me.peer.clone() };
     send(stream, format!("welcome {}\n", serde_json::to_string(&answer)?)).await
 }
 

@@ -5,11 +5,12 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::{AdminOp, NodeEntry, Placement};
+use edkv_core::Frame;
 use edkv_core::bootstrap::Answer;
 use edkv_lab::{Authority, Cluster, Issued, Options, PATIENCE};
 use edkv_secure::{Acceptor, Authorities, Connector, Identity};
 use edkv_wire::Versions;
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
@@ -183,7 +184,8 @@ async fn a_node_takes_no_placement_from_a_stranger_at_a_members_address() -> Res
         (TcpListener::bind(cluster.node("b0").addresses().listen_peer).await?, with_stranger(&cluster)?);
     let own = identity(&cluster.secrets().context("it is secure")?.authority.issue("z9.lab.edkv")?)?;
     for claimed in ["b0", "z9"] {
-        let answer = serde_json::to_string(&Answer { node: claimed.into(), placement: placement.clone() })?;
+        let answer =
+            serde_json::to_string(&Answer { node: claimed.into(), placement: placement.clone(), peer: String::new() })?;
         let answers = Cell::new(0);
         let answer_one = async |mut call: TcpStream| {
             ensure!(line(&mut call).await?.ends_with(" a0 *\n") && line(&mut call).await? == "starttls\n");
@@ -243,7 +245,8 @@ async fn one_certificate_does_not_pass_for_two_nodes_that_vouch_for_each_other()
                     break call;
                 }
             };
-            let answer = serde_json::to_string(&Answer { node: id.into(), placement: forged.clone() })?;
+            let answer =
+                serde_json::to_string(&Answer { node: id.into(), placement: forged.clone(), peer: String::new() })?;
             let answer_one = async {
                 line(&mut call).await?;
                 call.write_all(format!("proceed {id}\n").as_bytes()).await?;
@@ -262,6 +265,34 @@ async fn one_certificate_does_not_pass_for_two_nodes_that_vouch_for_each_other()
     cluster.wait_ready()?;
     assert!(b0.placement()?.node_named("z9").is_none());
     Ok(())
+}
+
+/// The meta group has never stored this placement.
+#[tokio::test]
+#[should_panic(expected = "known issue: one member's key gives a node a placement")]
+async fn one_members_key_cannot_add_a_node() {
+    let is_added = async || -> Result<bool> {
+        let cluster = start(Options { secure: true, ..small() })?;
+        let (a0, authority) = (cluster.node("a0"), &cluster.secrets().context("it is secure")?.authority);
+        let (forged, stolen) = (with_stranger(&cluster)?, identity(&authority.issue("b0.lab.edkv")?)?);
+        let connector = Connector::new(&Authorities::load(&authority.certificate())?, Some(&stolen));
+        let mut tcp = TcpStream::connect(a0.addresses().listen_peer).await?;
+        tcp.write_all(format!("edkv-peer {} lab b0 a0\nstarttls\n", Versions::OF_BUILD).as_bytes()).await?;
+        line(&mut tcp).await?;
+        let mut stream = connector.connect("a0.lab.edkv", tcp).await?;
+        stream.write_all(format!("{} 0 1\n", forged.cluster_id).as_bytes()).await?;
+        ensure!(line(&mut stream).await?.starts_with("welcome"), "the key is not accepted");
+
+        let gossip = serde_json::json!({ "Gossip": { "placement": forged.since(0), "leader_infos": [] } });
+        let mut packet = Vec::new();
+        serde_json::from_value::<Frame>(gossip)?.encode(&mut packet);
+        stream.write_all(&packet).await?;
+        // The node closes its end once it has read everything.
+        stream.shutdown().await?;
+        drop(timeout(PATIENCE, stream.read_u8()).await?);
+        Ok(a0.placement()?.node_named("z9").is_some())
+    };
+    assert!(!is_added().await.unwrap(), "known issue: one member's key gives a node a placement");
 }
 
 #[test]

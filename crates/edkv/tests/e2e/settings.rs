@@ -171,7 +171,7 @@ fn an_edited_file_is_named_in_the_log_and_not_used() -> Result<()> {
 }
 
 /// Restarts `node` with its own cluster file, whose nodes are `entries`.
-fn restart_with(cluster: &Cluster, node: &Node, entries: &[NodeEntry]) -> Result<()> {
+pub(crate) fn restart_with(cluster: &Cluster, node: &Node, entries: &[NodeEntry]) -> Result<()> {
     let file = cluster.dir().join(node.id()).with_extension("toml");
     fs::write(&file, ClusterFile { nodes: entries.to_vec(), ..cluster.file().clone() }.to_toml())?;
     let mut command = Command::new(EDKV);
@@ -180,7 +180,7 @@ fn restart_with(cluster: &Cluster, node: &Node, entries: &[NodeEntry]) -> Result
 }
 
 /// The entry of `node`, with the addresses that the lab has set aside for `other`.
-fn at_addresses_of(other: &Node, node: &Node) -> NodeEntry {
+pub(crate) fn at_addresses_of(other: &Node, node: &Node) -> NodeEntry {
     let NodeEntry { id, zone, .. } = node.entry();
     NodeEntry { id, zone, peer: other.addresses().listen_peer.to_string(), ..other.entry() }
 }
@@ -228,7 +228,7 @@ fn a_copy_of_a_running_node_does_not_start_at_other_addresses() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: two machines take one node's address in turn")]
+#[ignore = "cargo xtask slow"]
 fn the_placement_comes_to_rest_when_a_node_returns_beside_its_copy() {
     let cluster = start(Options { spares_per_zone: 1, ..small() }).unwrap();
     let (original, spare, file) = (cluster.node("c0"), cluster.node("c1"), cluster.dir().join("staging.toml"));
@@ -245,7 +245,7 @@ fn the_placement_comes_to_rest_when_a_node_returns_beside_its_copy() {
 
     original.resume();
     let is_restless = holds_within(60, || Ok(placement()?.version > 8));
-    assert!(!is_restless, "known issue: two machines take one node's address in turn");
+    assert!(!is_restless, "two machines take one node's address in turn");
 }
 
 #[test]

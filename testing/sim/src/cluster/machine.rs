@@ -167,8 +167,11 @@ impl Cluster {
         let answer = |(other, node): (MachineId, &super::Node)| {
             let placement = node.placement();
             let is_named = placement.node_named(name).is_some() || placement.has_removed(name);
-            is_named
-                .then(|| Answer { node: self.machines[other].name.clone(), placement: Placement::clone(&placement) })
+            is_named.then(|| Answer {
+                node: self.machines[other].name.clone(),
+                placement: Placement::clone(&placement),
+                peer: String::new(),
+            })
         };
         self.reachable_from(id).filter_map(answer).collect()
     }

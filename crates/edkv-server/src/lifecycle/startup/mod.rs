@@ -40,7 +40,7 @@ const ASK_PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::f
 pub(crate) struct Directories {
     data: PathBuf,
     runtime: PathBuf,
-    member_file: MemberFile,
+    pub(crate) member_file: MemberFile,
 }
 
 /// The state shared by the tasks of a node that is not yet sealed.
@@ -86,7 +86,8 @@ impl Volume for Directories {
 pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -> Result<Placement, Error> {
     let newcomer = Newcomer::new(&options.node, cluster_name(options), clock::entropy())
         .limited_by(crate::memory::room_for_restore)
-        .expecting(expected_copies(options));
+        .expecting(expected_copies(options))
+        .trusting(named_nodes(options));
     let (directories, unusable) = (Directories::of(options), |error: io::Error| options.data_error(error.into()));
     let is_sealed =
         matches!(newcomer.stage(&directories).map_err(|error| options.data_error(error))?, Stage::Sealed(_));
@@ -113,6 +114,12 @@ fn cluster_name(options: &Options) -> Option<&str> {
 fn expected_copies(options: &Options) -> usize {
     let assumed = if options.security.peer_tls.is_some() { 3 } else { 1 };
     options.origin.file().map_or(assumed, |file| file.replicas)
+}
+
+/// The other nodes in the cluster file, if nodes prove their ids.
+fn named_nodes(options: &Options) -> Option<BTreeSet<String>> {
+    let file = options.origin.file().filter(|_| options.security.peer_tls.is_some())?;
+    Some(file.nodes.iter().map(|node| node.id.clone()).filter(|id| *id != options.node).collect())
 }
 
 /// Fails at startup, and not later at `edkv init`, if the data directory cannot be created or written.
@@ -190,6 +197,10 @@ impl Unsealed {
                 answers.iter().find(|it| answers.iter().any(|other| other.placement.node_named(&it.node).is_none()));
             let disputed =
                 disputed.map(|it| format!("the nodes that answer disagree about whether {:?} is a member", it.node));
+            let is_unnamed = |named: BTreeSet<String>| answers.iter().all(|it| !named.contains(&it.node));
+            let unnamed = answers.first().filter(|_| named_nodes(&self.options).is_some_and(is_unnamed));
+            let disputed =
+                unnamed.map(|it| format!("{:?} answers, and is not in the cluster file", it.node)).or(disputed);
             let (shortfall, stage) =
                 self.step(move |it, volume| Ok((it.hear(volume, &answers)?, it.stage(volume)?))).await?;
             if let Stage::Sealed(_) = stage {
