@@ -10,7 +10,7 @@ Three cases remain in which nodes serve keys that the operator has left behind:
 2. A recovery went on from a placement that never listed some node, and that node returns with one more of the old voters.
 3. The disks of an earlier cluster are started at the present cluster's addresses, and enough of them to be a quorum.
 
-## Why no rule of the nodes can help
+## Why no rule of the nodes can close them
 
 In each case the returning nodes have taken no step since they stopped. Their disks, markers and messages are exactly those of a
 majority that crashed and restarted, which must serve again without waiting for anyone else. Only a message from outside tells the two apart,
@@ -19,20 +19,38 @@ and the nodes that could send it may be down or cut off.
 A copy of one disk, started elsewhere while its node is down, is likewise the same as that disk moved to a new machine, which is the way
 to rescue it. It is unverified, and so catches up before it counts. It loses no data, but it does become the member.
 
-## What was considered
+## What is done once somebody knows
 
-None of these was built, because each fails by the argument above.
+**The nodes.** A majority that returned used to win even with the network whole: the one replica of the new history had no leader, heard a majority with one, and set its own keys aside.
+But a shard's first history is earlier than any other, and cannot rightly serve once a recovery can no longer be cancelled. So such a replica now answers any other history with `Recovered`, and
+never yields to the first. On that one word, a replica of the first history sets its keys aside, even as leader. The shard then waits for `edkv recover`, as after any loss of two disks.
+The first version asked for a *committed* membership, which a replica may not have stored when it is killed. Two recovered histories are left as they were, since [nothing orders them](144-the-abandoned-history-won.md).
 
-- **Yield to any peer with a later history.** That shortens the first two cases when the network is whole, but the old quorum can confirm a put before it hears.
-- **Name the cluster in the member file, and refuse another's disk.** A reboot removes the file. It would also refuse the *right* disks after an init by mistake.
-- **Have a client keep the cluster id that it first saw.** Clients follow a restore without a restart, and a restore is another cluster at the same addresses. A
-  client that starts later has nothing to compare.
+**Our clients.** Each connection asks for `ED.ID`. A client keeps the id of the first cluster that answers a call, and sends nothing to another. A seed does not decide, or one stray node
+could bind a new client to a cluster that never serves. A shard's first history has the cluster's id. So once a shard has given a receipt of another history, the client takes none of the
+first. A reply without a receipt is not checked. No cluster ever confirmed another's receipts, which name their history.
 
-What would work is a fact from outside: the cluster's id and each shard's history, given to every client by the operator. That is a new
-feature. Until then the operator must keep such machines off, as `edkv recover` and the troubleshooting guide say.
+**Two machines with one id.** Each saw the other's address in the placement, and announced its own, for ever. The meta group's leader now asks at the listed address first, and changes
+nothing while a machine that was started with that address answers.
+
+## What it costs
+
+- Clients must be restarted after a restore. They used to follow it, and could not tell it from the return of an earlier cluster.
+- Puts that the returned majority confirmed before it heard are set aside with its keys. One history's puts must go, and before it was the new one's.
+- A change of peer address waits up to two seconds for a silent old address.
+- There is a new peer message, and a new command. Nothing was measured.
+
+## What is left
+
+A client that starts later has nothing to compare, and a Redis library does not compare. What would work is a fact from outside: the cluster's id and each shard's history, given to every
+client by the operator. That is a new feature. Naming the cluster in the member file would not do, since a reboot removes it, and it would refuse the *right* disks after an init by mistake.
 
 ## The tests
 
+`a_majority_that_a_recovery_gave_up_yields_to_one_replica_of_the_new_history`,
+`machines_that_were_given_up_mislead_no_client_of_the_new_history_and_yield_to_one_of_its_replicas`,
+`a_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address`, Python's `OldDisksThatReturn`, and `the_placement_comes_to_rest_when_a_node_returns_beside_its_copy`.
+
 `machines_that_were_given_up_in_a_recovery_do_not_serve_the_old_history_when_they_return`,
 `a_node_that_a_recovery_has_never_heard_of_keeps_no_old_history_alive` and
-`a_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address` are expected to fail.
+`a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address` are expected to fail.

@@ -25,6 +25,7 @@ class Cluster:
 
     def __init__(self, test):
         self.leader, self.epoch, self.silent = b"a", 1, set()
+        self.id, self.history, self.connections = b"f", b"f", []
         self.applied = []
         """The value of each put, in the order in which the puts were applied."""
         self.is_stalled, self.may_go_on, self.has_gone_on = threading.Event(), threading.Event(), threading.Event()
@@ -47,6 +48,7 @@ class Cluster:
 
     def _serve(self, node, connection):
         has_stalled = False
+        self.connections.append(connection)
         with suppress(OSError, ValueError), connection, connection.makefile("rb") as stream:
             while True:
                 words = []
@@ -72,8 +74,47 @@ class Cluster:
                 return [[0, 0, 16383, self.epoch, self.leader, b"a", [b"a", b"b"]]]
             case b"ED.SET", _, value, *_:
                 self.applied.append(value[:3])
-                return [b"OK", b"f-0-1-1"]
+                return [b"OK", self.history + b"-0-1-1"]
+            case b"ED.GET", *_:
+                return [b"value", self.history + b"-0-1-1"]
+            case [b"ED.ID"]:
+                return self.id
         return b"OK"
+
+    def restart_as(self, cluster):
+        self.id = self.history = cluster
+        for connection in self.connections:
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+
+class OldDisksThatReturn(unittest.TestCase):
+    def connect(self, cluster):
+        client = edkv.Client(cluster.seed, timeout=3, reply_timeout=PATIENCE, suspect_after=PATIENCE)
+        self.addCleanup(client.close)
+        return client
+
+    def test_a_client_keeps_to_the_first_cluster_that_has_answered_a_call(self):
+        cluster = Cluster(self)
+        cluster.restart_as(b"e")
+        client = self.connect(cluster)
+        cluster.restart_as(b"f")
+        client.get("key")
+        cluster.restart_as(b"e")
+        self.assertRaises(edkv.Unavailable, client.get, "key")
+        self.assertRaises(edkv.Unavailable, client.put, "key", "new")
+        self.assertEqual(cluster.applied, [])
+        cluster.restart_as(b"f")
+        client.get("key")
+
+    def test_a_client_does_not_go_back_to_the_history_from_before_a_recovery(self):
+        cluster = Cluster(self)
+        client = self.connect(cluster)
+        for cluster.history in (b"f", b"2", b"1"):
+            client.get("key")
+        cluster.history = b"f"
+        self.assertRaises(edkv.Unavailable, client.get, "key")
+        self.assertRaises(edkv.Unknown, client.put, "key", "new")
 
 
 class SlowNames(unittest.IsolatedAsyncioTestCase):

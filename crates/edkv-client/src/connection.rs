@@ -86,9 +86,15 @@ impl Connection {
     }
 
     /// Tells the node to refuse commands instead of blocking them, so that one stalled shard never stalls the
-    /// connection.
-    pub(crate) async fn forbid_holding(&mut self) -> io::Result<()> {
-        self.ask(&["ED.HOLD", "0"], |_| Some(())).await
+    /// connection. Returns the id of the node's cluster, unless the node is too old to give it.
+    pub(crate) async fn greet(&mut self) -> io::Result<Option<u64>> {
+        let mut requests = Vec::new();
+        encode_request(&mut requests, &["ED.HOLD", "0"]);
+        encode_request(&mut requests, &["ED.ID"]);
+        match &self.pipeline(&requests, 2).await?[..] {
+            [Reply::Error(error), _] => Err(io::Error::other(format!("ED.HOLD was answered with \"{error}\""))),
+            replies => Ok(replies[1].as_str().and_then(|id| u64::from_str_radix(id, 16).ok())),
+        }
     }
 
     async fn ask<T>(&mut self, args: &[&str], parse: impl FnOnce(&Reply) -> Option<T>) -> io::Result<T> {

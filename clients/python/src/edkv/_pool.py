@@ -15,8 +15,12 @@ import redis
 
 from ._names import Name
 from ._runtime import Args, Connection, Runtime
+from ._served import Served
 
 MAX_IDLE_PER_NODE = 128
+
+Dialled = tuple[Connection, int | None]
+"""A connection, and the id of its node's cluster."""
 
 GiveUp = Callable[[float], Awaitable[bool]]
 """Called periodically while a node is silent, with the length of the silence. Ends the wait by returning True."""
@@ -37,7 +41,8 @@ class Pool:
         self._runtime, self._password, self._tls_ca = runtime, password, tls_ca
         self._reply_timeout, self._suspect_after = reply_timeout, suspect_after
         self._lock = threading.Lock()
-        self._idle: dict[str, list[Connection]] = {}
+        self._idle: dict[str, list[Dialled]] = {}
+        self.served = Served()
         self._names: dict[str, Name] = {}
 
     async def call(
@@ -48,6 +53,7 @@ class Pool:
         blocks_for: float = 0.0,
         may_send: Callable[[], bool] = lambda: True,
         until: float = math.inf,
+        is_for_map: bool = False,
     ) -> list[Any]:
         """Sends the requests once, in one pipeline, and returns a reply for each. `may_send` is asked last of all.
 
@@ -55,7 +61,7 @@ class Pool:
         `blocks_for`. No wait goes on past the time `until`.
         """
         try:
-            connection = await self._reuse(address) or await self._dial(address, give_up, until)
+            connection, cluster = await self._reuse(address) or await self._dial(address, give_up, until)
         except redis.RedisError as error:
             return [NotApplied(f"{address}: {error}")] * len(requests)
         replies: list[Any] = []
@@ -70,10 +76,15 @@ class Pool:
             if not isinstance(error, redis.RedisError):
                 raise
             return replies + [Unanswered(f"{address}: {error}")] * (len(requests) - len(replies))
+        try:
+            self.served.check_cluster(cluster, not is_for_map and not isinstance(replies[-1], Exception))
+        except redis.RedisError as error:
+            await connection.close()
+            return [Unanswered(f"{address}: {error}")] * len(requests)
         with self._lock:
             idle = self._idle.setdefault(address, [])
             if len(idle) < MAX_IDLE_PER_NODE:
-                idle.append(connection)
+                idle.append((connection, cluster))
                 return replies
         await connection.close()
         return replies
@@ -83,10 +94,10 @@ class Pool:
         with self._lock:
             idle = [self._idle.pop(known) for known in list(self._idle) if address in (None, known)]
         for connections in idle:
-            for connection in connections:
+            for connection, _ in connections:
                 await connection.close()
 
-    async def _reuse(self, address: str) -> Connection | None:
+    async def _reuse(self, address: str) -> Dialled | None:
         """Returns an idle connection that is still open. A write sent on a closed connection would fail as
         `Unknown`.
         """
@@ -94,13 +105,14 @@ class Pool:
             with self._lock:
                 if not self._idle.get(address):
                     return None
-                connection = self._idle[address].pop()
+                connection, cluster = self._idle[address].pop()
             with suppress(redis.RedisError):
+                self.served.check_cluster(cluster)
                 if await connection.is_reusable():
-                    return connection
+                    return connection, cluster
             await connection.close()
 
-    async def _dial(self, address: str, give_up: GiveUp, until: float) -> Connection:
+    async def _dial(self, address: str, give_up: GiveUp, until: float) -> Dialled:
         host, _, port = address.rpartition(":")
         host = host.strip("[]")
         name = self._names.setdefault(host, Name(host))
@@ -113,7 +125,7 @@ class Pool:
                     raise
         return await self._dial_at(last, int(port), host, give_up, until)
 
-    async def _dial_at(self, route: str, port: int, name: str, give_up: GiveUp, until: float) -> Connection:
+    async def _dial_at(self, route: str, port: int, name: str, give_up: GiveUp, until: float) -> Dialled:
         # TCP and TLS may each take the whole of the connect timeout.
         time_left = (until - time.monotonic()) / (2 if self._tls_ca else 1)
         if time_left <= 0:
@@ -132,12 +144,19 @@ class Pool:
         # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,
         # receives no write.
         replies: list[Any] = []
-        await self._exchange(connection, [*login, ("ED.HOLD", 0)], replies, give_up, until)
-        for reply in replies:
-            if isinstance(reply, redis.ResponseError):
-                await connection.close()
-                raise reply
-        return connection
+        await self._exchange(connection, [*login, ("ED.HOLD", 0), ("ED.ID",)], replies, give_up, until)
+        cluster = None
+        with suppress(TypeError, ValueError):
+            cluster = int(replies.pop(), 16)
+        try:
+            for reply in replies:
+                if isinstance(reply, redis.ResponseError):
+                    raise reply
+            self.served.check_cluster(cluster)
+        except redis.RedisError:
+            await connection.close()
+            raise
+        return connection, cluster
 
     async def _exchange(
         self,

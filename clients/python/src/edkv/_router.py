@@ -21,6 +21,7 @@ from ._errors import Unreachable
 from ._map import Map
 from ._pool import NotApplied, Pool, Unanswered
 from ._runtime import Runtime
+from ._types import Receipt
 
 PAUSES = 0.005, 0.1
 """The bounds of the backoff before a retry, which is an eighth of the time spent so far."""
@@ -191,6 +192,10 @@ class Router:
                     # No node redirects to itself, so another node answered: the name was stale when dialled.
                     await self._pool.close(address)
             call.conclude(reply)
+            receipt = call.outcome if isinstance(call.outcome, Receipt) else call.receipt
+            if receipt and self._pool.served.is_replaced(receipt):
+                call.receipt = None
+                call.outcome = Unanswered("the answer is from a history that a recovery has replaced")
             if not isinstance(call.outcome, NotApplied | Unanswered):
                 self._map.note_served(call.shard)
         if not isinstance(replies[-1], Exception):

@@ -45,7 +45,7 @@ pub(crate) struct Dial {
     /// The address to dial.
     pub(crate) route: String,
     pub(crate) credentials: Credentials,
-    /// How long to wait for TLS and `AUTH`, and then for the reply to the greeting, `ED.HOLD 0`.
+    /// How long to wait for TLS and `AUTH`, and then for the reply to the greeting.
     pub(crate) time_limit: Duration,
     /// Notified when the link has requests to send, and when the router closes the link.
     pub(crate) wakeup: Arc<Notify>,
@@ -70,6 +70,8 @@ impl Awaited {
 pub(super) struct Link {
     pub(super) kind: CallKind,
     pub(super) greeted: bool,
+    /// The id of the node's cluster.
+    pub(super) cluster: Option<u64>,
     /// Whether the link has sent an `ED.RESUME`. The first one tells the node to refuse every write that follows a
     /// refused write.
     has_resumed: bool,
@@ -276,6 +278,7 @@ impl Links {
             Link {
                 kind,
                 greeted: false,
+                cluster: None,
                 has_resumed: false,
                 batching: false,
                 min_round_trip: Duration::MAX,

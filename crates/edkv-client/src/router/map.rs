@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use edkv_wire::{ErrorReply, NodeInfo, SLOTS, ShardInfo};
 
+use super::served::Served;
 use crate::Cause;
 
 /// An index into [`Map::nodes`]. Nodes are never removed, so the index stays valid.
@@ -20,6 +21,7 @@ pub(crate) struct Map {
     unreached_leaders: HashMap<u32, (NodeId, NodeId)>,
     /// Whether a reply has named an unknown node since the node list was last fetched.
     pub(super) lacks_a_node: bool,
+    pub(super) served: Served,
 }
 
 #[derive(Clone)]

@@ -10,6 +10,7 @@ mod dropped;
 mod link;
 mod map;
 mod queue;
+mod served;
 mod watch;
 
 use std::sync::Arc;
@@ -174,6 +175,12 @@ impl Router {
         QueueId::all(self.map.shard_count()).for_each(|id| self.dispatch(id, now));
     }
 
+    /// Notes the id of the cluster that a link has reached. Fails if the link must not be used.
+    pub(crate) fn identify(&mut self, id: LinkId, cluster: Option<u64>) -> Result<(), String> {
+        self.links.get_mut(id).into_iter().for_each(|link| link.cluster = cluster);
+        self.map.served.check_cluster(cluster)
+    }
+
     /// Handles the node's reply to the link's greeting.
     pub(crate) fn greeted(&mut self, id: LinkId, now: Instant) {
         if let Some(link) = self.links.get_mut(id) {
@@ -238,7 +245,9 @@ impl Router {
                 let queue = QueueId::of(&call);
                 // No node redirects to itself, so the link leads to another node: the name was stale when dialled.
                 let own = &self.map.info(id.node).address;
-                let is_misrouted = matches!(&reply, Err(ErrorReply::Moved { address, .. }) if address == own);
+                let is_misrouted = matches!(&reply, Err(ErrorReply::Moved { address, .. }) if address == own)
+                    || self.map.served.check_cluster(link.cluster).is_err();
+                let reply = self.map.served.screen(link.cluster, reply);
                 let has_calls = || link.awaited.iter().any(|(awaited, _)| matches!(awaited, Awaited::Call(_)));
                 let must_redial = is_misrouted && !has_calls();
                 self.conclude(call, id.node, reply);

@@ -33,6 +33,13 @@ impl Session {
         Ok(())
     }
 
+    /// `ED.ID`: the cluster's id, which is also the id of each shard's first history.
+    pub(super) fn cluster_id(&mut self, _: Args) -> Result<(), Stop> {
+        let id = self.cluster.placement().cluster_id.to_string();
+        self.out().bulk(id);
+        Ok(())
+    }
+
     /// `ED.PLACEMENT`: the latest placement that this node knows.
     pub(super) fn show_placement(&mut self, _: Args) -> Result<(), Stop> {
         let placement = serde_json::to_string(&*self.cluster.placement()).expect("a placement is plain data");
