@@ -26,3 +26,6 @@ Emptying the node's disk would have needed no code, but its replicas may be need
 
 A node that was away while nodes were added, and that reaches no member that it knew, stays out until one returns or an operator acts. If its shards need it for a quorum,
 they are down until then. The `cluster` simulation ended in that state in one seed of about 6,000. Its operator now runs `edkv recover` there, and declines any recovery.
+
+A node whose every known member has been replaced cannot do without the operator: the new members look to it exactly like strangers with certificates.
+`a_node_whose_every_peer_was_replaced_while_it_was_away_catches_up_by_itself` shows that, and is expected to fail.

@@ -17,7 +17,9 @@ this is a cluster of one node that has lost data. Nor did `a0` say that it refus
 A node that no member answers now says that it refuses an unknown caller, in its log and its status, and advises `edkv recover` with a current member's address. That command
 gives it the latest placement.
 
-## What is left
+`recover` with only the old node's address now refuses too. A node [tells the command](145-a-recovery-fenced-the-former-nodes.md) of the callers that it has refused, and of the nodes that its member file and its
+cluster file name. `recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_never_knew` shows it. The simulator's nodes have member files too.
 
-`recover` with only the old node's address still goes ahead. It could refuse while an unknown node calls, but then any certificate could block a recovery, and while `a1`
-is down or cut off nothing shows that it exists. `recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_never_knew` shows it, and is expected to fail.
+## What it costs, and what is left
+
+Any certificate can make a recovery ask for `--rule-out`, but none can block it. If `a0` has also rebooted, and `a1` is down or cut off, only the cluster file can show that `a1` exists.

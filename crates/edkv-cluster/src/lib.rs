@@ -48,4 +48,4 @@ pub use placement::{ClusterId, Node, NodeState, Placement, RemovedNode, ShardPla
 pub use repair::{Health, NodeHealth, RepairState};
 pub use settings::{Feed, Settings, Timing, Window};
 pub use update::Update;
-pub use validate::MAX_SHARDS;
+pub use validate::{MAX_SHARDS, is_name};

@@ -196,6 +196,11 @@ impl Placement {
         self.removed.iter().any(|node| node.id == id)
     }
 
+    /// Whether no node has, or has had, this id.
+    pub fn is_stranger(&self, id: &str) -> bool {
+        self.node_named(id).is_none() && !self.has_removed(id)
+    }
+
     /// The number for the next node to be added.
     pub fn next_number(&self) -> u32 {
         (self.nodes.len() + self.removed.len()) as u32

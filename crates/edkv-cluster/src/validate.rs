@@ -69,11 +69,15 @@ impl NodeEntry {
     }
 }
 
-fn check_name(field: &str, name: &str) -> Result<(), Error> {
+/// Whether a cluster, a node or a zone may have this name.
+pub fn is_name(name: &str) -> bool {
     let fits = (1..=MAX_NAME_BYTES).contains(&name.len());
-    let starts_well = name.starts_with(|c: char| c.is_ascii_alphanumeric());
+    fits && name.starts_with(|c: char| c.is_ascii_alphanumeric()) && name.chars().all(is_name_char)
+}
+
+fn check_name(field: &str, name: &str) -> Result<(), Error> {
     require(
-        fits && starts_well && name.chars().all(is_name_char),
+        is_name(name),
         field,
         format!("is {name:?}, but must be a letter or digit, then more of those or - _ . ({MAX_NAME_BYTES} at most)"),
     )

@@ -93,7 +93,7 @@ impl<E: Environment> Command<E> {
     pub fn new(environment: E, placement: Placement, options: Options, step_timeout: Duration, wait: Duration) -> Self {
         // A replica refuses a fence for one lease after it starts.
         let step_timeout = step_timeout + 2 * placement.settings.timing.lease;
-        let view = View { placement, nodes: BTreeMap::new(), empty: BTreeMap::new() };
+        let view = View { placement, nodes: BTreeMap::new(), empty: BTreeMap::new(), heard_of: BTreeSet::new() };
         Self { environment, options, step_timeout, wait, view, recovered: Recovered::new(), pending: BTreeSet::new() }
     }
 
@@ -185,7 +185,14 @@ impl<E: Environment> Command<E> {
             let answers = self.call(asked.iter().map(|&node| (node, Body::Describe(version))).collect()).await;
             self.view.nodes.clear();
             for (&node, answer) in asked.iter().zip(answers) {
-                let Some(Answer::Description(mut description)) = answer else { continue };
+                let mut description = match answer {
+                    Some(Answer::Description(description)) => description,
+                    Some(Answer::DescriptionAndUnlisted(description, unlisted)) => {
+                        self.view.heard_of.extend(unlisted);
+                        description
+                    }
+                    _ => continue,
+                };
                 let later = description.placement.take().filter(|it| it.version > self.view.placement.version);
                 later.into_iter().for_each(|later| self.view.placement = *later);
                 self.view.nodes.insert(node, description);

@@ -18,6 +18,8 @@ mod quorum_status;
 mod tests;
 mod view;
 
+use std::collections::BTreeSet;
+
 use ed_raft::{HistoryId, NodeId, Term};
 use edkv_cluster::{ClusterId, Placement};
 use edkv_wire::status::ReplicaStatus;
@@ -73,6 +75,8 @@ enum Answer {
     WrongNode,
     Description(Description),
     Steps(Vec<Result<(), StepError>>),
+    /// From a node that has heard of nodes which its placement does not list. Holds their ids.
+    DescriptionAndUnlisted(Description, BTreeSet<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,12 +120,20 @@ impl Request {
         })
     }
 
-    /// Carries out the request on `host`. `saved` is the version of the placement on the host's disk.
-    pub fn handle(&self, host: &impl Host, saved: u64) -> Reply {
+    /// Carries out the request on `host`. `saved` is the version of the placement on the host's disk. `heard_of`
+    /// has the id of each node that the host has any other sign of, such as a call that it refused.
+    pub fn handle(&self, host: &impl Host, saved: u64, mut heard_of: BTreeSet<String>) -> Reply {
         let placement = host.placement();
         Reply(match &self.body {
             _ if self.to != (placement.cluster_id, host.id().0) => Answer::WrongNode,
-            Body::Describe(known) => Answer::Description(describe(host, &placement, *known, saved)),
+            Body::Describe(known) => {
+                let description = describe(host, &placement, *known, saved);
+                heard_of.retain(|id| placement.is_stranger(id));
+                match heard_of.is_empty() {
+                    true => Answer::Description(description),
+                    false => Answer::DescriptionAndUnlisted(description, heard_of),
+                }
+            }
             Body::Learn(later) => {
                 placement.replaced_by(Placement::clone(later)).into_iter().for_each(|later| host.learn(later));
                 Answer::Steps(Vec::new())

@@ -18,6 +18,8 @@ pub(super) struct View {
     pub(super) nodes: BTreeMap<u32, Description>,
     /// The unsealed nodes that would join the cluster on request.
     pub(super) empty: BTreeMap<u32, Stage>,
+    /// The ids of the nodes that some node has heard of during this run, and did not have in its placement.
+    pub(super) heard_of: BTreeSet<String>,
 }
 
 impl View {
@@ -78,14 +80,14 @@ impl View {
         self.placement.generation() > 0 || self.quorum_status(self.placement.meta_group_number()).is_stuck()
     }
 
-    /// The ids of the nodes that may hold `group` if it has moved unnoticed, apart from the `fenced`. Includes voters
-    /// that the placement has never listed.
+    /// The ids of the nodes that may hold `group` if it has moved unnoticed, apart from the `fenced`. Includes those
+    /// that the placement has never listed, if a replica has them as voters or a node has heard of them.
     pub(super) fn possible_holders(&self, group: u32, fenced: &BTreeSet<u32>) -> BTreeSet<&str> {
         let reachable = self.nodes_of(group);
         let may_hold = |node| !fenced.contains(&node) && (reachable.contains(&node) || !self.has_answered(node));
         let listed = self.placement.nodes.iter().filter(|node| may_hold(node.number)).map(|node| &node.id);
         let voters = self.replicas(group).flat_map(|(_, replica)| &replica.voters);
-        let unlisted = voters.filter(|id| self.placement.node_named(id).is_none() && !self.placement.has_removed(id));
+        let unlisted = voters.chain(&self.heard_of).filter(|id| self.placement.is_stranger(id));
         listed.chain(unlisted).map(String::as_str).collect()
     }
 

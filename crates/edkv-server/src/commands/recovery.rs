@@ -37,7 +37,8 @@ impl Session {
         let request =
             postcard::from_bytes::<Request>(args[2]).ok().filter(|_| args[1] == self.cluster.me.id.as_bytes());
         let request = request.ok_or_else(|| bad_input("that is no request for this node; use `edkv recover`"))?;
-        let reply = request.handle(&self.context.host, self.cluster.saved_version.load(Ordering::Relaxed));
+        let saved = self.cluster.saved_version.load(Ordering::Relaxed);
+        let reply = request.handle(&self.context.host, saved, self.cluster.heard_of.ids());
         for (shard, action) in request.actions().filter(|_| reply.is_success()) {
             self.audit(format_args!("{action}, in group {shard}"));
             tracing::warn!(shard, "an operator has {action}");

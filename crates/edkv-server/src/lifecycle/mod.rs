@@ -156,7 +156,8 @@ fn start(
     let (control, log, disk) = (leak(control), leak(LogQueue::default()), leak(DiskSpace::new(groups)));
     let memory = leak(Arc::new(Memory::new(options.allocator, placement.settings.max_memory)));
     let (metrics, security) = (leak(Metrics::default()), options.security.clone());
-    let cluster = leak(Cluster::new(me, placement, options.listed_nodes(), security.peer_tls.clone(), memory.clone()));
+    let (listed, member_file) = (options.listed_nodes(), Directories::of(options).member_file);
+    let cluster = leak(Cluster::new(me, placement, listed, member_file, security.peer_tls.clone(), memory.clone()));
     let replicas = leak(Replicas::new(cluster.shards, options.busy_poll, workers, control, log, disk, memory.clone()));
     let host = LocalHost { cluster, replicas };
 

@@ -130,6 +130,7 @@ pub(super) async fn answer(
     };
     let admission = || admit(&cluster.placement(), id, &from, number);
     if admission() == Admission::Unknown && !queries.ask_members(cluster).await && admission() == Admission::Unknown {
+        cluster.heard_of.note_caller(&from);
         cluster.foreign_callers.note_unknown(&from, cluster.placement().version);
     }
     let why = match admission() {

@@ -4,6 +4,7 @@ use ed_raft::NodeId;
 use edkv_cluster::NodeEntry;
 use edkv_cluster::{Placement, Settings};
 use edkv_core::rebalance::{Availability, Detector, Leaders};
+use edkv_log::MemberFile;
 use edkv_secure::PeerTls;
 use edkv_wire::Versions;
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use std::sync::atomic::AtomicU64;
 use tokio::sync::{Notify, watch};
 
 use super::foreign_callers::ForeignCallers;
+use super::heard_of::HeardOf;
 use crate::clock;
 use crate::memory::Memory;
 
@@ -36,6 +38,7 @@ pub(crate) struct Cluster {
     pub(crate) detector: Detector,
     pub(crate) availability: Availability,
     pub(crate) foreign_callers: ForeignCallers,
+    pub(crate) heard_of: HeardOf,
     /// The peers that refused or closed the latest dial, as a dead process does. Most partitions are silent instead.
     pub(crate) closed_peers: Mutex<BTreeSet<NodeId>>,
     /// For each thread that has links, the peers that are known to run and yet do not answer it.
@@ -53,6 +56,7 @@ impl Cluster {
         me: edkv_cluster::Node,
         placement: Placement,
         listed: &[NodeEntry],
+        member_file: MemberFile,
         peer_tls: Option<PeerTls>,
         memory: Arc<Memory>,
     ) -> Self {
@@ -70,6 +74,7 @@ impl Cluster {
             detector: Detector::default(),
             availability: Availability::new(shards),
             foreign_callers: ForeignCallers::default(),
+            heard_of: HeardOf::new(member_file, &placement, listed),
             closed_peers: Mutex::default(),
             broken_links: Mutex::default(),
             removed: Notify::new(),
@@ -128,6 +133,8 @@ impl Cluster {
         if placement.has_removed(&self.me.id) {
             self.removed.notify_one();
         }
+        // Before the placement admits a new node as a peer, so that no node votes with one that it could forget.
+        self.heard_of.note_members(&placement);
         self.placement.send_if_modified(|known| {
             let is_later = placement.version > known.version;
             if is_later {

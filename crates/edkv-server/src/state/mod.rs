@@ -7,6 +7,7 @@ mod cluster;
 mod control_queue;
 mod disk_space;
 mod foreign_callers;
+mod heard_of;
 mod host;
 mod inbox;
 mod leadership;

@@ -356,8 +356,8 @@ fn describe_problem(problem: &Problem, meta_group: u32) -> String {
         ),
         Problem::MayHaveMoved(group, nodes) => format!(
             "the meta group has lost its quorum, now or earlier, so the placement may be out of date. If {} has moved to \
-             nodes that do not answer, its old history could go on confirming puts there. Start those nodes, with empty \
-             disks if theirs are gone. Or make sure that nothing has moved to them, or that they will never run with \
+             nodes that do not answer, or that this placement does not list, its old history could go on confirming puts \
+             there. Start those nodes and add them to --addr, with empty disks if theirs are gone. Or make sure that nothing has moved to them, or that they will never run with \
              their disks again, and pass `--rule-out '{}'`",
             name(group),
             nodes.join(",")

@@ -299,9 +299,27 @@ fn a_node_whose_every_peer_was_replaced_while_it_was_away_says_so_and_recover_te
     router.check(&records)
 }
 
+/// To `c0`, the new members look like two strangers with certificates.
+#[test]
+#[should_panic(expected = "known issue: the node needs an operator")]
+fn a_node_whose_every_peer_was_replaced_while_it_was_away_catches_up_by_itself() {
+    let has_caught_up = || {
+        let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+        let absent = cluster.node("c0");
+        absent.stop()?;
+        ["a0", "b0"].into_iter().try_for_each(|old| replace(&cluster, old))?;
+        absent.start()?;
+        wait_for("it to catch up, or to ask for an operator", || {
+            let has_caught_up = absent.placement()?.has_removed("b0");
+            ensure!(has_caught_up || absent.status()?.problems.concat().contains("which it does not know"));
+            Ok(has_caught_up)
+        })
+    };
+    assert!(has_caught_up().unwrap(), "known issue: the node needs an operator");
+}
+
 /// The old disk is from when `a0` was the only node, so nothing on it names `a1`, which has served the shards since.
 #[test]
-#[should_panic(expected = "known issue: recover begins a history beside one that serves")]
 fn recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_never_knew() {
     let recover = || {
         let cluster = start(Options { spares_per_zone: 1, ..single() })?;
@@ -326,5 +344,5 @@ fn recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_n
     let output = recover().unwrap();
     // On a busy machine, the command may give up waiting for a history that it has begun.
     let has_gone_ahead = output.status.success() || String::from_utf8_lossy(&output.stderr).contains("GOES ON FROM");
-    assert!(!has_gone_ahead, "known issue: recover begins a history beside one that serves: {output:?}");
+    assert!(!has_gone_ahead, "recover begins a history beside one that serves: {output:?}");
 }

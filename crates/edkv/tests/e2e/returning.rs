@@ -1,72 +1,146 @@
 //! Machines that return after the cluster has gone on without them, and that are a quorum by themselves.
 
 use std::fs;
+use std::time::Instant;
 
-use anyhow::Result;
-use edkv_client::Client;
+use anyhow::{Result, ensure};
+use edkv_client::{Client, Put};
 use edkv_cluster::AdminOp;
-use edkv_lab::{Node, Options, PATIENCE, wait_until};
+use edkv_lab::{Cluster, Node, Options, PATIENCE, wait_for, wait_until};
+use edkv_wire::key_for_shard;
 
 use crate::identity::delete_member_files;
 use crate::init::{edkv, start_empty};
 use crate::recovery::{confirms_a_put, start_listening};
-use crate::support::{Router, address, single, small, start};
+use crate::settings::{at_addresses_of, restart_with};
+use crate::support::{Router, address, bulk, single, small, start};
 
 fn ever_confirm_a_put(nodes: &[&Node]) -> bool {
     wait_until("a durable put", || Ok(nodes.iter().any(|node| confirms_a_put(node, 0)))).is_ok()
+}
+
+/// The shards have moved from `a0`, which was down, to `a1`. Now only `a0` and an empty `c0` run, cut off from the rest.
+fn with_a1_in_no_placement(is_c0_rebooted: bool) -> Result<Cluster> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
+    a0.kill();
+    cluster.admin(&AdminOp::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
+    wait_until("a1 to take over", || Ok(b0.placement()?.has_removed("a0") && a1.status()?.ready))?;
+    c0.kill();
+    ensure!(ever_confirm_a_put(&[a1, b0]), "a1 and b0 are no quorum");
+    cluster.kill_all();
+    c0.wipe_disk()?;
+    if is_c0_rebooted {
+        c0.delete_marker()?;
+    }
+    for (one, other) in [("a0", "a1"), ("a0", "b0"), ("c0", "a1"), ("c0", "b0")] {
+        cluster.change_network(|network| network.partition(one, other));
+    }
+    start_listening(&[a0, c0])?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_machine_that_has_lost_its_disk_still_tells_a_recovery_of_the_nodes_that_it_knew() -> Result<()> {
+    let cluster = with_a1_in_no_placement(false)?;
+    let refusal = recover_is_refused(&cluster)?;
+    assert!(refusal.contains("--rule-out 'a1'"), "{refusal}");
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--rule-out=a1"], 0).map(drop)
+}
+
+#[test]
+fn a_recovery_counts_a_node_that_only_a_cluster_file_names() -> Result<()> {
+    let cluster = with_a1_in_no_placement(true)?;
+    let [a1, b0, c0] = ["a1", "b0", "c0"].map(|id| cluster.node(id));
+    c0.kill();
+    restart_with(&cluster, c0, &[a1.entry(), b0.entry(), at_addresses_of(c0, c0)])?;
+    wait_for("c0 to listen", || c0.status().map(drop))?;
+    let refusal = recover_is_refused(&cluster)?;
+    assert!(refusal.contains("--rule-out 'a1'"), "{refusal}");
+    Ok(())
+}
+
+fn recover_is_refused(cluster: &Cluster) -> Result<String> {
+    edkv(cluster, &["recover", "--yes", "--timeout=60s"], 1)
 }
 
 #[test]
 #[should_panic(expected = "known issue: the old history confirms a put")]
 fn a_node_that_a_recovery_has_never_heard_of_keeps_no_old_history_alive() {
     let run = || -> Result<bool> {
-        let cluster = start(Options { spares_per_zone: 1, ..small() })?;
-        let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
-        a0.kill();
-        cluster.admin(&AdminOp::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
-        wait_until("a1 to take over", || Ok(b0.placement()?.has_removed("a0") && a1.status()?.ready))?;
-        c0.kill();
-        anyhow::ensure!(ever_confirm_a_put(&[a1, b0]), "a1 and b0 are no quorum");
-        cluster.kill_all();
-        c0.wipe_disk()?;
-        for (one, other) in [("a0", "a1"), ("a0", "b0"), ("c0", "a1"), ("c0", "b0")] {
-            cluster.change_network(|network| network.partition(one, other));
-        }
-        start_listening(&[a0, c0])?;
+        let cluster = with_a1_in_no_placement(true)?;
+        let old_quorum = ["a1", "b0"].map(|id| cluster.node(id));
         edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
-        start_listening(&[a1, b0])?;
-        Ok(ever_confirm_a_put(&[a1, b0]))
+        start_listening(&old_quorum)?;
+        Ok(ever_confirm_a_put(&old_quorum))
     };
     assert!(!run().unwrap(), "known issue: the old history confirms a put");
 }
 
-#[test]
-#[should_panic(expected = "known issue: the old history confirms a put")]
-fn machines_that_were_given_up_in_a_recovery_do_not_serve_the_old_history_when_they_return() {
-    let run = || -> Result<bool> {
-        let cluster = start(small())?;
-        let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
-        let machines = || [b0, c0].into_iter().flat_map(|node| [node.data_dir(), node.runtime_dir()]);
-        a0.kill();
-        anyhow::ensure!(ever_confirm_a_put(&[b0, c0]), "b0 and c0 are no quorum");
-        cluster.kill_all();
-        machines().try_for_each(|path| fs::rename(&path, path.with_extension("old")))?;
-        start_listening(&[a0, b0, c0])?;
-        edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
-        cluster.wait_ready()?;
+/// Recovers from `a0` with new machines for `b0` and `c0`, and runs `meanwhile`. Then stops every node, and starts the
+/// machines that were given up.
+async fn recover_and_bring_back(cluster: &Cluster, meanwhile: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    let machines = || [b0, c0].into_iter().flat_map(|node| [node.data_dir(), node.runtime_dir()]);
+    a0.kill();
+    ensure!(ever_confirm_a_put(&[b0, c0]), "b0 and c0 are no quorum");
+    cluster.kill_all();
+    machines().try_for_each(|path| fs::rename(&path, path.with_extension("old")))?;
+    start_listening(&[a0, b0, c0])?;
+    edkv(cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    cluster.wait_ready()?;
+    meanwhile().await?;
 
-        cluster.kill_all();
-        machines().try_for_each(|path| {
-            fs::remove_dir_all(&path).and_then(|()| fs::rename(path.with_extension("old"), path))
-        })?;
-        start_listening(&[b0, c0])?;
-        Ok(ever_confirm_a_put(&[b0, c0]))
-    };
-    assert!(!run().unwrap(), "known issue: the old history confirms a put");
+    cluster.kill_all();
+    machines()
+        .try_for_each(|path| fs::remove_dir_all(&path).and_then(|()| fs::rename(path.with_extension("old"), path)))?;
+    start_listening(&[b0, c0])
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the client reads the earlier cluster's key")]
+#[should_panic(expected = "known issue: the old history confirms a put")]
+async fn machines_that_were_given_up_in_a_recovery_do_not_serve_the_old_history_when_they_return() {
+    let cluster = start(small()).unwrap();
+    recover_and_bring_back(&cluster, async || Ok(())).await.unwrap();
+    let is_confirmed = ever_confirm_a_put(&["b0", "c0"].map(|id| cluster.node(id)));
+    assert!(!is_confirmed, "known issue: the old history confirms a put");
+}
+
+#[tokio::test]
+async fn machines_that_were_given_up_mislead_no_client_of_the_new_history_and_yield_to_one_of_its_replicas()
+-> Result<()> {
+    let cluster = start(small())?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    let (key, client) = (key_for_shard(0, 6), Client::connect([address(&cluster, "b0")]).await?);
+    let put = async || {
+        let began = Instant::now();
+        while let Err(error) = client.put_with(&key, "paid", Put { ttl: None, durable: true }).await {
+            ensure!(began.elapsed() < PATIENCE, error);
+        }
+        wait_until("a0 to commit it", || {
+            let committed = |node: &Node| anyhow::Ok(node.status()?.replicas[0].commit_index);
+            Ok(committed(a0)? >= committed(b0)?.max(committed(c0)?))
+        })
+    };
+    recover_and_bring_back(&cluster, put).await?;
+    ensure!(ever_confirm_a_put(&[b0, c0]), "nothing can have told b0 and c0 of the recovery");
+    let answer = client.get_durable(&key).await;
+    assert!(answer.is_err(), "{answer:?}");
+
+    start_listening(&[a0])?;
+    wait_for("the old history to be given up", || {
+        let statuses = [b0.status()?, c0.status()?];
+        let mut replicas = statuses.iter().flat_map(|it| it.replicas.iter().chain(&it.meta_group));
+        ensure!(replicas.all(|it| it.history.is_none()), "{statuses:?}");
+        Ok(())
+    })?;
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    assert_eq!(Router::new(&cluster).call(&["GET", &key])?, bulk("paid"));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "cargo xtask slow"]
 async fn a_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address() {
     let run = async || -> Result<Option<Vec<u8>>> {
         let cluster = start(single())?;
@@ -83,5 +157,24 @@ async fn a_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same
         wait_until("the earlier cluster to serve", || Ok(node.serving()?.len() == 6))?;
         Ok(client.get_durable("trip").await.ok().and_then(|answer| answer.value))
     };
-    assert!(run().await.unwrap().is_none(), "known issue: the client reads the earlier cluster's key");
+    assert!(run().await.unwrap().is_none(), "the client reads the earlier cluster's key");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a new client reads the earlier cluster's key")]
+async fn a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address() {
+    let run = async || -> Result<Option<Vec<u8>>> {
+        let cluster = start(single())?;
+        let node = cluster.node("a0");
+        Router::new(&cluster).call(&["ED.SET", "trip", "earlier", "DURABLE"])?;
+        node.stop().and_then(|()| node.save_disk())?;
+        start_empty(&cluster).and_then(|()| delete_member_files(&cluster))?;
+        cluster.init(&[])?;
+
+        node.stop().and_then(|()| node.restore_disk()).and_then(|()| node.start())?;
+        wait_until("the earlier cluster to serve", || Ok(node.serving()?.len() == 6))?;
+        let options = edkv_client::Options { timeout: PATIENCE, reply_timeout: PATIENCE, ..Default::default() };
+        Ok(Client::connect_with([address(&cluster, "a0")], options).await?.get_durable("trip").await?.value)
+    };
+    assert!(run().await.unwrap().is_none(), "known issue: a new client reads the earlier cluster's key");
 }

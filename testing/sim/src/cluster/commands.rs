@@ -308,7 +308,8 @@ impl Cluster {
         let reply = match request {
             Request::Init(request) => self.handle_init(to, request).map(Reply::Init),
             Request::Recover(request) => self.machines[to].process().map(|process| {
-                let reply = request.handle(&process.node, process.saved);
+                let heard_of = self.machines[to].disks.heard_of(process.node.cluster_id);
+                let reply = request.handle(&process.node, process.saved, heard_of);
                 for (group, action) in request.actions().filter(|_| reply.is_success()) {
                     self.trace(format_args!("{}, group {group}: {action}", self.machines[to].name));
                 }

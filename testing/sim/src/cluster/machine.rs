@@ -1,7 +1,7 @@
 //! A machine: its disks, and its node, which first waits for a cluster and then runs in one.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -52,7 +52,8 @@ pub(super) enum State {
     Running(Box<Process>),
 }
 
-/// A host's runtime directory, which holds a freshness marker for each cluster that the node has belonged to.
+/// A host's runtime directory, which holds a freshness marker for each cluster that the node has belonged to. It also
+/// has an empty entry for each line of the member file.
 pub(super) type Tmpfs = RefCell<BTreeMap<String, MemDisk>>;
 
 #[derive(Default)]
@@ -81,6 +82,16 @@ impl Volume for Disks {
 }
 
 impl Disks {
+    /// Notes a member or an unknown caller in the member file.
+    pub(super) fn hear_of(&self, cluster: ClusterId, node: &str) {
+        self.tmpfs.borrow_mut().entry(format!("member {cluster} {node}")).or_default();
+    }
+
+    pub(super) fn heard_of(&self, cluster: ClusterId) -> BTreeSet<String> {
+        let prefix = format!("member {cluster} ");
+        self.tmpfs.borrow().keys().filter_map(|line| Some(line.strip_prefix(&prefix)?.to_owned())).collect()
+    }
+
     /// The placement of the cluster that the data directory is sealed into.
     pub(super) fn placement(&self) -> Option<Placement> {
         bootstrap::load_placement(&self.data).expect("reads do not fail")
@@ -142,6 +153,8 @@ impl Cluster {
         self.in_flight.retain(|request| request.to != id);
         let machine = &mut self.machines[id];
         if let State::Running(process) = std::mem::take(&mut machine.state) {
+            let placement = process.node.placement();
+            placement.nodes.iter().for_each(|node| machine.disks.hear_of(placement.cluster_id, &node.id));
             let most = self.rng.pick(&[0, 2, 8, 32]);
             machine.disks.data.fail_after(self.rng.u64(..=most));
             process.die();

@@ -69,7 +69,8 @@ impl Cluster {
                 self.leave(from, caller.cluster_id);
             }
             Admission::OtherCluster => self.stats.count(Count::OtherClusterCalls),
-            Admission::Removed | Admission::Unknown | Admission::Impostor => {}
+            Admission::Unknown => self.machines[to].disks.hear_of(caller.cluster_id, name),
+            Admission::Removed | Admission::Impostor => {}
         }
         None
     }
