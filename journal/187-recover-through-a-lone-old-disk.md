@@ -18,8 +18,9 @@ A node that no member answers now says that it refuses an unknown caller, in its
 gives it the latest placement.
 
 `recover` with only the old node's address now refuses too. A node [tells the command](145-a-recovery-fenced-the-former-nodes.md) of the callers that it has refused, and of the nodes that its member file and its
-cluster file name. `recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_never_knew` shows it. The simulator's nodes have member files too.
+cluster file name. `recover_through_an_old_disk_spares_shards_that_have_moved_to_a_node_that_it_never_knew` shows it. The seed that first showed the bug then rebooted `a0`, so a node also saves such names in its data directory: `an_old_disk_keeps_what_its_machine_knew_of_newer_nodes_through_a_reboot`.
+The simulator's nodes have member files too.
 
 ## What it costs, and what is left
 
-Any certificate can make a recovery ask for `--rule-out`, but none can block it. If `a0` has also rebooted, and `a1` is down or cut off, only the cluster file can show that `a1` exists.
+Any certificate can make a recovery ask for `--rule-out`, but none can block it. If `a0` rebooted before it first ran on the old disk, and `a1` is down or cut off, only the cluster file can show that `a1` exists.

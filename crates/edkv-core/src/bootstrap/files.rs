@@ -5,7 +5,10 @@
 //! `identity` records the node's stage during an init, and never changes after the node is sealed. `cluster_meta` holds
 //! the latest placement, and only a sealed node writes it. Both files contain a placement, so a node can start from
 //! either.
+//!
+//! A third file of the same form, `unlisted`, exists only if the node has heard of nodes that its placement lacks.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -19,6 +22,7 @@ use super::Stage;
 
 const IDENTITY: &str = "identity";
 const CLUSTER_META: &str = "cluster_meta";
+const UNLISTED: &str = "unlisted";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Identity {
@@ -54,6 +58,16 @@ pub fn load_placement(disk: &dyn Disk) -> io::Result<Option<Placement>> {
 /// Replaces the placement of a sealed node, atomically and durably.
 pub fn save_placement(disk: &dyn Disk, placement: &Placement) -> io::Result<()> {
     save(disk, CLUSTER_META, placement.cluster_version, placement)
+}
+
+/// The ids that [`save_unlisted`] has stored.
+pub fn load_unlisted(disk: &dyn Disk) -> io::Result<BTreeSet<String>> {
+    load(disk, UNLISTED).map(Option::unwrap_or_default)
+}
+
+/// Stores the ids of the nodes that a node has heard of, and that its `placement` lacks.
+pub fn save_unlisted(disk: &dyn Disk, placement: &Placement, ids: &BTreeSet<String>) -> io::Result<()> {
+    save(disk, UNLISTED, placement.cluster_version, ids)
 }
 
 fn load<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {

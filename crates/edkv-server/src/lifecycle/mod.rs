@@ -204,6 +204,8 @@ fn recover(
     log: &Log,
     recovered: Recovered,
 ) -> Result<Reconciler, Error> {
+    let unlisted = bootstrap::load_unlisted(&log.reserve()).map_err(|error| options.data_error(error.into()))?;
+    host.cluster.heard_of.note(unlisted.iter().map(String::as_str));
     let placement = host.cluster.placement();
     let reconciler = Reconciler::new(host, options.data.clone(), log.reserve(), &recovered);
     let waiting = Mutex::new(edkv_core::rebalance::groups_to_start(&host, &placement, &recovered).into_iter());

@@ -4,6 +4,7 @@
 //! The [`Reconciler`] saves each new placement, and then starts and removes replicas to match. [`plan_for_ever`] plans
 //! moves while this node leads the meta group.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use ed_raft::Boot;
 use edkv_cluster::Placement;
-use edkv_core::bootstrap::save_placement;
+use edkv_core::bootstrap::{save_placement, save_unlisted};
 use edkv_core::rebalance::{self, Planning};
 use edkv_core::replica::{RecoveryError, Shard};
 use edkv_log::{Recovered, Reserve};
@@ -41,6 +42,8 @@ pub(crate) struct Reconciler {
     boot: Boot,
     /// The cluster version on the disk. After a recovery it can rise without a new version of the placement.
     saved_cluster_version: edkv_wire::Version,
+    /// The nodes that the placement lacks, as this process last saved them. A reboot erases the member file.
+    saved_unlisted: BTreeSet<String>,
 }
 
 impl Reconciler {
@@ -48,7 +51,8 @@ impl Reconciler {
     pub(crate) fn new(host: LocalHost, data: PathBuf, disk: Reserve, log: &Recovered) -> Self {
         host.cluster.saved_version.store(host.cluster.placement().version, Ordering::Relaxed);
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: 0 };
-        Self { host, data, disk, boot, saved_cluster_version: host.cluster.placement().cluster_version }
+        let saved_cluster_version = host.cluster.placement().cluster_version;
+        Self { host, data, disk, boot, saved_cluster_version, saved_unlisted: BTreeSet::new() }
     }
 
     /// Starts the replica of `group`, from whatever `log` holds for it.
@@ -85,6 +89,12 @@ impl Reconciler {
         if !self.host.replicas.is_stopping.load(Ordering::Relaxed) {
             self.set_aside_superseded().await?;
             rebalance::reconcile_replicas(&self.host, placement, self.boot);
+        }
+        let unlisted = self.host.cluster.heard_of.unlisted(placement);
+        if is_quiet && !unlisted.is_subset(&self.saved_unlisted) {
+            let (latest, disk, ids) = (placement.clone(), self.disk.clone(), unlisted.clone());
+            tokio::task::spawn_blocking(move || save_unlisted(&disk, &latest, &ids)).await??;
+            self.saved_unlisted = unlisted;
         }
         Ok(())
     }

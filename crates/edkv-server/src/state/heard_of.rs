@@ -47,8 +47,15 @@ impl HeardOf {
         self.noted.lock().iter().chain(&self.listed).cloned().collect()
     }
 
+    /// The noted nodes that `placement` has never had.
+    pub(crate) fn unlisted(&self, placement: &Placement) -> BTreeSet<String> {
+        let (members, removed) = (placement.nodes.iter(), placement.removed.iter());
+        let known: BTreeSet<&String> = members.map(|it| &it.id).chain(removed.map(|it| &it.id)).collect();
+        self.noted.lock().iter().filter(|id| !known.contains(id)).cloned().collect()
+    }
+
     /// Returns whether any of `ids` is new.
-    fn note<'a>(&self, ids: impl Iterator<Item = &'a str>) -> bool {
+    pub(crate) fn note<'a>(&self, ids: impl Iterator<Item = &'a str>) -> bool {
         let mut noted = self.noted.lock();
         let new = ids.filter(|&id| !noted.contains(id) && noted.insert(id.to_owned()));
         let lines: String = new.map(|id| format!("{} {id}\n", self.cluster)).collect();

@@ -107,6 +107,7 @@ async fn machines_that_were_given_up_in_a_recovery_do_not_serve_the_old_history_
 }
 
 #[tokio::test]
+#[ignore = "cargo xtask slow"]
 async fn machines_that_were_given_up_mislead_no_client_of_the_new_history_and_yield_to_one_of_its_replicas()
 -> Result<()> {
     let cluster = start(small())?;

@@ -87,6 +87,17 @@ impl Disks {
         self.tmpfs.borrow_mut().entry(format!("member {cluster} {node}")).or_default();
     }
 
+    /// Merges the member file with the data directory's list, and saves any new node that `placement` lacks.
+    fn save_unlisted(&self, placement: &Placement) {
+        let saved = bootstrap::load_unlisted(&self.data).expect("reads do not fail");
+        saved.iter().for_each(|node| self.hear_of(placement.cluster_id, node));
+        let mut unlisted = self.heard_of(placement.cluster_id);
+        unlisted.retain(|node| placement.is_stranger(node));
+        if !unlisted.is_subset(&saved) {
+            bootstrap::save_unlisted(&self.data, placement, &unlisted).expect("it works");
+        }
+    }
+
     pub(super) fn heard_of(&self, cluster: ClusterId) -> BTreeSet<String> {
         let prefix = format!("member {cluster} ");
         self.tmpfs.borrow().keys().filter_map(|line| Some(line.strip_prefix(&prefix)?.to_owned())).collect()
@@ -141,6 +152,7 @@ impl Cluster {
         }
         machine.disks.entropy.set(self.rng.u64(..));
         let opened = machine.disks.open_log(&owner).expect("a data directory can always be opened");
+        machine.disks.save_unlisted(&placement);
         let (cluster, version, is_loss) = (placement.cluster_id, placement.version, opened.1.loss.is_some());
         machine.state = State::Running(Box::new(Process::start(number, placement, opened, self.now, &mut self.rng)));
         let name = &self.machines[id].name;
