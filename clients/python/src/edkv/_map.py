@@ -198,7 +198,7 @@ class Map:
     ) -> dict[int, Shard]:
         """Fetches a node's view of `shards`. If `shards` is None, fetches all shards and the node list."""
         questions: list[Args] = [("ED.NODES",), ("ED.SHARDS",)] if shards is None else [("ED.SHARDS", *shards)]
-        replies: list[Any] = await self._pool.call(address, questions, give_up, 0.0, lambda: True, until, is_for_map=True)
+        replies: list[Any] = await self._pool.call(address, questions, give_up, 0.0, lambda: True, until)
         for question, rows in zip(questions, replies):
             if not isinstance(rows, list) or not rows:
                 raise Unanswered(f"no answer to {question[0]!s} from {address}: {rows}")

@@ -36,13 +36,18 @@ class Unanswered(Exception):
 
 class Pool:
     def __init__(
-        self, runtime: Runtime, reply_timeout: float, suspect_after: float, password: str | None, tls_ca: str | None
+        self,
+        runtime: Runtime,
+        served: Served,
+        reply_timeout: float,
+        suspect_after: float,
+        password: str | None,
+        tls_ca: str | None,
     ) -> None:
-        self._runtime, self._password, self._tls_ca = runtime, password, tls_ca
+        self._runtime, self._served, self._password, self._tls_ca = runtime, served, password, tls_ca
         self._reply_timeout, self._suspect_after = reply_timeout, suspect_after
         self._lock = threading.Lock()
         self._idle: dict[str, list[Dialled]] = {}
-        self.served = Served()
         self._names: dict[str, Name] = {}
 
     async def call(
@@ -53,7 +58,6 @@ class Pool:
         blocks_for: float = 0.0,
         may_send: Callable[[], bool] = lambda: True,
         until: float = math.inf,
-        is_for_map: bool = False,
     ) -> list[Any]:
         """Sends the requests once, in one pipeline, and returns a reply for each. `may_send` is asked last of all.
 
@@ -77,7 +81,8 @@ class Pool:
                 raise
             return replies + [Unanswered(f"{address}: {error}")] * (len(requests) - len(replies))
         try:
-            self.served.check_cluster(cluster, not is_for_map and not isinstance(replies[-1], Exception))
+            has_answered = requests[-1][0] != "ED.SHARDS" and not isinstance(replies[-1], Exception)
+            self._served.check_cluster(cluster, has_answered)
         except redis.RedisError as error:
             await connection.close()
             return [Unanswered(f"{address}: {error}")] * len(requests)
@@ -107,7 +112,7 @@ class Pool:
                     return None
                 connection, cluster = self._idle[address].pop()
             with suppress(redis.RedisError):
-                self.served.check_cluster(cluster)
+                self._served.check_cluster(cluster)
                 if await connection.is_reusable():
                     return connection, cluster
             await connection.close()
@@ -152,7 +157,7 @@ class Pool:
             for reply in replies:
                 if isinstance(reply, redis.ResponseError):
                     raise reply
-            self.served.check_cluster(cluster)
+            self._served.check_cluster(cluster)
         except redis.RedisError:
             await connection.close()
             raise

@@ -21,6 +21,7 @@ from ._errors import Unreachable
 from ._map import Map
 from ._pool import NotApplied, Pool, Unanswered
 from ._runtime import Runtime
+from ._served import Served
 from ._types import Receipt
 
 PAUSES = 0.005, 0.1
@@ -53,10 +54,17 @@ class Attempt:
 
 class Router:
     def __init__(
-        self, runtime: Runtime, map_: Map, pool: Pool, timeout: float, reply_timeout: float, dial: Callable[[str], str]
+        self,
+        runtime: Runtime,
+        map_: Map,
+        pool: Pool,
+        served: Served,
+        timeout: float,
+        reply_timeout: float,
+        dial: Callable[[str], str],
     ) -> None:
         self._runtime, self._map, self._pool, self._timeout, self._dial = runtime, map_, pool, timeout, dial
-        self._reply_timeout = reply_timeout
+        self._served, self._reply_timeout = served, reply_timeout
         self._unfinished_searches: dict[int, str | None] = {}
         """The shards whose last call ran out of time to look for a leader, each with the leader that failed. The next
         call looks first, or calls with a short `timeout` would never find one.
@@ -193,7 +201,7 @@ class Router:
                     await self._pool.close(address)
             call.conclude(reply)
             receipt = call.outcome if isinstance(call.outcome, Receipt) else call.receipt
-            if receipt and self._pool.served.is_replaced(receipt):
+            if receipt and self._served.is_replaced(receipt):
                 call.receipt = None
                 call.outcome = Unanswered("the answer is from a history that a recovery has replaced")
             if not isinstance(call.outcome, NotApplied | Unanswered):

@@ -178,7 +178,13 @@ impl Router {
     /// Notes the id of the cluster that a link has reached. Fails if the link must not be used.
     pub(crate) fn identify(&mut self, id: LinkId, cluster: Option<u64>) -> Result<(), String> {
         self.links.get_mut(id).into_iter().for_each(|link| link.cluster = cluster);
-        self.map.served.check_cluster(cluster)
+        self.map.served.check_cluster(cluster).inspect_err(|why| {
+            let has_no_other =
+                |queue: &QueueId| self.map.trusted_leader(queue.shard()).is_none_or(|leader| leader == id.node);
+            for queue in QueueId::all(self.map.shard_count()).filter(has_no_other) {
+                self.queues[queue].explain_refusal(Cause::Disconnected(why.clone()));
+            }
+        })
     }
 
     /// Handles the node's reply to the link's greeting.

@@ -230,6 +230,13 @@ impl ShardQueue {
         }
     }
 
+    /// Gives a better cause for the failure of calls that are already waiting.
+    pub(super) fn explain_refusal(&mut self, cause: Cause) {
+        if self.last_refusal.is_some() || !self.unsent.is_empty() {
+            self.last_refusal = Some(cause);
+        }
+    }
+
     /// Fails unsent calls from the head of the queue while `should_fail` holds. The cause is `cause`, or else the last
     /// refusal.
     pub(super) fn fail_queued(&mut self, should_fail: impl Fn(&Call) -> bool, cause: Option<Cause>) {

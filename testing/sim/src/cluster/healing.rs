@@ -86,7 +86,7 @@ impl Cluster {
         latest.node_named(name).is_some()
             && known.version < latest.version
             && later_placement(&known, &answers).is_none()
-            && !is_in_touch(&known, name, &answers)
+            && (!is_in_touch(&known, name, &answers) || answers.iter().all(|it| known.node_named(&it.node).is_none()))
     }
 
     fn cluster_of(&self, id: MachineId) -> Option<edkv_cluster::ClusterId> {
