@@ -29,6 +29,6 @@ In `e2e/links.rs`: `nodes_dial_again_when_their_connections_stall_behind_a_proxy
 
 ## The cost
 
-- A new frame. Each idle connection carries a ping and an answer every second, and a busy one up to four answers. The effect on speed was not measured.
+- A new frame. Each idle connection carries a ping and an answer every second, and a busy one up to four answers. An idle node of twelve took 2.5% of a core, against 2.3% at `89a44e3` (debug builds, one run each). Speed under load was not measured.
 - Durable writes resume 2.9 s after all connections stall. A broken link takes up to 10 s to show in the status.
 - In a large cluster, a dead node's last heartbeats can still be on their way, and its peers may then be unready for some seconds.

@@ -31,7 +31,8 @@ const DEBOUNCE: Duration = Duration::from_millis(50);
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a node may take to answer before the next node is tried as a substitute.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The pause after each node that fails to be a substitute.
+/// The pause after the first node that fails to be a substitute. It doubles up to [`DIAL_TIMEOUT`], since the cause may
+/// be an overload, which more dials would add to.
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 /// How long one substitute is used before the nodes ahead of it on the route are tried again.
 const SUBSTITUTE_FOR: Duration = Duration::from_secs(10);
@@ -109,6 +110,7 @@ async fn gossip_to_substitutes(host: LocalHost, absent: NodeId) -> Infallible {
 
 /// Tries the substitutes for `absent` that come before the `current` one, again and again, until one answers.
 async fn find_substitute(host: LocalHost, absent: NodeId, current: Option<NodeId>) -> (NodeId, Connected) {
+    let mut pause = SEARCH_PAUSE;
     loop {
         let route = routes(&host.cluster.placement(), host.cluster.id()).into_iter().find(|it| it.neighbour == absent);
         for node in route.into_iter().flat_map(|it| it.substitutes).take_while(|&node| Some(node) != current) {
@@ -120,7 +122,8 @@ async fn find_substitute(host: LocalHost, absent: NodeId, current: Option<NodeId
             if let Ok(Ok(connected)) = timeout(DIAL_TIMEOUT, trying).await {
                 return (node, connected);
             }
-            sleep(SEARCH_PAUSE).await;
+            sleep(pause).await;
+            pause = (pause * 2).min(DIAL_TIMEOUT);
         }
         sleep(if current.is_some() { SUBSTITUTE_FOR } else { DIAL_TIMEOUT }).await;
     }

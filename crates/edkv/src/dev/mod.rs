@@ -7,8 +7,10 @@ mod action;
 mod console;
 
 use std::env;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -26,6 +28,9 @@ const SPARES_PER_ZONE: usize = 4;
 
 /// A cluster with more nodes than this runs at [low priority](Options::low_priority).
 const MANY_NODES: usize = 100;
+
+/// How many nodes one core can start at the default timing, with a margin.
+const NODES_PER_CORE: usize = 8;
 
 /// The change feed is on, so that it can be tried.
 const FEED: Feed = Feed { keep: 4 << 20 };
@@ -45,9 +50,10 @@ pub(crate) struct Args {
     /// The round trip between zones: one for all, or a range such as 4-8ms
     #[arg(long, default_value = "6ms")]
     rtt: Rtt,
-    /// How long a partitioned leader keeps serving. Use a longer lease to have time to lose a put by hand
-    #[arg(long, value_name = "TIME", default_value = "200ms", value_parser = edkv_cluster::parse_duration)]
-    lease: Duration,
+    /// How long a partitioned leader keeps serving. Use a longer lease to have time to lose a put by hand [default: 200ms
+    /// for every 8 nodes on a core]
+    #[arg(long, value_name = "TIME", value_parser = edkv_cluster::parse_duration)]
+    lease: Option<Duration>,
     /// The zones that lead shards, such as a,b [default: all]
     #[arg(long, value_delimiter = ',', value_name = "ZONES")]
     leader_zones: Vec<String>,
@@ -73,11 +79,16 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
 fn run_cluster(args: Args) -> Result<()> {
     let Args { shards, replicas, nodes_per_zone, rtt, lease, leader_zones, threads, port, data, action: _ } = args;
-    ensure!(rtt.shortest < lease, "no leader could renew its lease over a round trip of {rtt}; give a longer --lease");
+    let nodes = replicas.saturating_mul(nodes_per_zone);
+    let usual = timing_for(nodes, thread::available_parallelism().map_or(1, NonZero::get));
+    let timing = Timing { lease: lease.unwrap_or(usual.lease), ..usual };
+    ensure!(
+        rtt.shortest < timing.lease,
+        "no leader could renew its lease over a round trip of {rtt}; give a longer --lease"
+    );
     let (name, port, dir) = ("dev".to_owned(), Some(port), Some(data));
     let threads = threads.map_or(Threads::FairShare, Threads::Each);
-    let timing = Timing { lease, ..Timing::default() };
-    let low_priority = replicas.saturating_mul(nodes_per_zone) > MANY_NODES;
+    let low_priority = nodes > MANY_NODES;
     let defaults = Options {
         timing,
         feed: FEED,
@@ -103,6 +114,13 @@ fn run_cluster(args: Args) -> Result<()> {
     last_request.answer(outcome.map(|()| farewell));
     anyhow::ensure!(is_clean, "a node did not stop cleanly");
     Ok(())
+}
+
+/// Slows the timing as nodes crowd the cores. Otherwise heartbeats alone keep the machine so busy that leases run out,
+/// and the elections that follow keep it busy for ever.
+fn timing_for(nodes: usize, cores: usize) -> Timing {
+    let (usual, factor) = (Timing::default(), nodes.div_ceil(NODES_PER_CORE * cores).clamp(1, 50) as u32);
+    Timing { lease: usual.lease * factor, heartbeat: usual.heartbeat * factor }
 }
 
 fn welcome(cluster: &Cluster) -> String {
@@ -152,5 +170,17 @@ fn serve_requests(cluster: &Cluster, requests: &Receiver<Request>) -> Result<Req
             Err(RecvTimeoutError::Timeout) => {}
             Err(error) => return Err(error.into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_timing_is_slower_only_where_nodes_crowd_the_cores() {
+        assert_eq!([timing_for(5, 1), timing_for(240, 32)], [Timing::default(); 2]);
+        let crowded = timing_for(1002, 32);
+        assert_eq!([crowded.lease, crowded.heartbeat].map(|time| time.as_millis()), [800, 160]);
     }
 }
