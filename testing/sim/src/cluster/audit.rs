@@ -21,6 +21,7 @@ use super::commands::{Ending, RunState};
 use super::faults::Loss;
 use super::machine::Machine;
 use super::{Cluster, MachineId};
+use crate::check::Invariants;
 use crate::{Count, Rule};
 
 pub(super) struct Audit {
@@ -49,6 +50,8 @@ pub(super) struct Group {
     /// The generations whose fences a successful cancellation met, each with the histories that could be of that
     /// generation. Such a history may have served before, and must not serve again.
     lifted: BTreeSet<(u64, u64)>,
+    /// What the replicas of each history in `served` have committed.
+    logs: BTreeMap<u64, Invariants>,
     /// The keys that the last history to serve must hold.
     pub(super) keys: Vec<u64>,
     /// Every key that was ever synced, with its receipt.
@@ -331,6 +334,21 @@ impl Cluster {
             }
             if is_serving {
                 self.note_serving(id, group, history);
+            }
+        }
+    }
+
+    /// Checks that the replicas of a history that has served commit prefixes of one log. A replica that does not may
+    /// never get to answer a client.
+    pub(super) fn watch_logs(&mut self) {
+        let Some(audit) = &mut self.audit else { return };
+        let nodes = self.machines.iter().filter_map(|machine| Some(&machine.process()?.node));
+        for node in nodes.filter(|node| node.cluster_id == audit.id) {
+            for (&group, shard) in node.shards.borrow().iter() {
+                let Group { served, logs, .. } = &mut audit.groups[group as usize];
+                if let Some(history) = shard.replica().committed_meta().history().filter(|it| served.contains(&it.0)) {
+                    logs.entry(history.0).or_default().on_committed(shard.replica(), &mut self.violations);
+                }
             }
         }
     }

@@ -190,6 +190,7 @@ impl Cluster {
             }
         }
         self.watch_histories();
+        self.watch_logs();
         self.watch_zones();
         self.be_a_client();
     }
