@@ -14,7 +14,8 @@
 //! Such a replica asks every other node in its target how far that node has committed. Until all have answered, the
 //! replica counts in no quorum. Afterwards it refuses any log that ends before the furthest answer. Nothing is stored,
 //! so the rule also holds on a node whose disk was replaced after the deletion. Being filled and verified by a leader
-//! needs no roll call.
+//! needs no roll call. If most of the nodes have lost their data, the answers prove nothing, and the replica goes on
+//! abstaining until an operator recovers the shard.
 
 use std::collections::BTreeMap;
 
@@ -38,6 +39,8 @@ pub struct CommitInfo {
     query: CommitQuery,
     history: Option<HistoryId>,
     committed: Position,
+    /// Whether the sender is empty, or knows that it may have committed more.
+    has_lost_data: bool,
 }
 
 #[derive(Default)]
@@ -76,8 +79,26 @@ impl Shard {
         self.replica.set_committed_elsewhere(committed);
     }
 
-    /// The furthest answer, if every other node has answered under the present target.
+    /// Whether this replica has data that it cannot vouch for, and the answers show that nobody else can.
+    pub(super) fn roll_call_finds_loss(&self) -> bool {
+        let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
+        !is_verified && self.replica.committed_meta().history().is_some() && self.have_too_many_lost_data()
+    }
+
+    /// Whether the nodes that have not reported a loss are fewer than a majority of the shard's replicas. No answer need
+    /// then show a later membership. Only a new history begins that way.
+    fn have_too_many_lost_data(&self) -> bool {
+        let lost = self.other_holders().filter(|&id| self.answer_of(id).is_some_and(|it| it.has_lost_data)).count();
+        lost > 0
+            && 2 * (self.holders().count() - lost) <= self.members_wanted()
+            && !self.lacks_zones(self.replica.membership())
+    }
+
+    /// The furthest answer, if every other node has answered under the present target, and enough have their data.
     fn committed_elsewhere(&self) -> Option<Position> {
+        if self.have_too_many_lost_data() {
+            return None;
+        }
         self.other_holders().try_fold(Position::default(), |furthest, id| {
             let answer = self.answer_of(id)?;
             // A new history need not be longer than the one that it replaces.
@@ -107,7 +128,9 @@ impl Shard {
     pub(super) fn on_commit_query(&mut self, from: NodeId, query: CommitQuery) {
         if query.revision >= self.target_revision() {
             let committed_meta = self.replica.committed_meta();
-            let info = CommitInfo { query, history: committed_meta.history(), committed: committed_meta.last() };
+            let (history, committed) = (committed_meta.history(), committed_meta.last());
+            let has_lost_data = self.replica.disk_state().status.has_lost_data();
+            let info = CommitInfo { query, history, committed, has_lost_data };
             self.output.peer_messages.push((from, PeerMessage::CommitInfo(info)));
         }
     }

@@ -142,6 +142,24 @@ fn a_replica_that_an_old_disk_brought_back_elects_nobody_with_the_next_old_disk(
     assert!(group.shards[..3].iter().all(|shard| shard.replica().term() <= Term(1)));
 }
 
+/// Only the removed members have any data, and nobody is left who knows that they were removed.
+#[test]
+fn removed_members_elect_nobody_when_all_the_present_ones_have_lost_their_disks() {
+    let mut group = Group::new();
+    group.move_away_from_two_nodes();
+    for node in [1, 2] {
+        group.start(node, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    }
+    [0, 3, 4].into_iter().for_each(|node| group.start(node, None));
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.serving(), [0; 0]);
+
+    let names = ["0", "1", "2", "3", "4"];
+    let statuses = Vec::from_iter(group.shards.iter().map(|it| it.status(group.now, |id| Some(id.0.to_string()))));
+    assert_eq!(QuorumStatus::of(&Vec::from_iter(names.into_iter().zip(&statuses))), QuorumStatus::DisksLost);
+}
+
 /// Nodes 1 and 2 get new machines in turn. Node 0 stores the second admission, and hears no more.
 #[test]
 fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit() {

@@ -1,0 +1,28 @@
+# Removed members took a shard over when all its present disks were lost
+
+2027-01-05
+
+## How it showed
+
+In `rewind` seed 1205000270 of `b5a60185`, a shard had left a1 and c5. Each had an old replica: c5 had been down, and a1 had an old disk. Then every node that held the shard lost its disk.
+Instead of waiting for `edkv recover`, a1 and c5 elected a leader with one of the empty replicas. The shard served an old state under its own history, so synced keys read as nil and nothing said so.
+
+That is more loss than the promises cover. But a shard whose disks are plainly lost must stop and say so.
+
+## The cause
+
+[The roll call](../docs/internals/protocol.md#the-roll-call) relies on one present voter's answer to refuse the old log. It took "I have committed nothing" from an empty replica for an answer like any other.
+
+## The fix
+
+An answer says whether its sender has lost data. If the remaining nodes are fewer than a majority of the shard's replicas, the asker goes on abstaining, and reports a suspected loss.
+So `edkv recover` accepts the shard, and shows the operator the old replica.
+
+## The test
+
+`removed_members_elect_nobody_when_all_the_present_ones_have_lost_their_disks`, which fails without the fix.
+
+## The cost
+
+One more byte in a roll call's answer. After a recovery of the meta group, a shard that has moved unnoticed and whose replicas have all rebooted may need `edkv recover`, because its listed nodes are empty.
+Nothing was measured.
