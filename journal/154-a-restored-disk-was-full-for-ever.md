@@ -30,7 +30,7 @@ Puts wait for those checkpoints just after such a restore. Not measured.
 `COPY` adds far more data than it logs, so a pipeline of copies can leave a node with no room for a checkpoint. Its log can then never be freed. A full disk still took changes of expiry,
 and overwrites that were one byte smaller. Those used up the reserve, and then even `FLUSHALL` could not be logged. Such a node also abandoned every snapshot, however small.
 
-The node now reports that it is *stuck*. The shards that need it take a write only if it deletes keys, or frees as many bytes as it logs. A snapshot that shrinks its shard continues while it fits.
+The node now reports that it is *stuck*. The shards that need it take a write only if it deletes keys, or frees as many bytes as it logs. A snapshot that halves its shard continues while it fits.
 
 Tests: `flushall_frees_a_disk_after_a_stream_of_expiries_while_it_was_full`, `a_stuck_disk_that_commits_need_takes_no_write_that_logs_more_than_it_frees`, and
 `a_follower_that_copies_have_overfilled_catches_up_after_flushall`.

@@ -21,4 +21,5 @@ A probe that gets a whole segment beyond the limit ends it. Probes come once in 
 
 ## The cost
 
-A probe takes the whole quota for a moment. The node's own writes wait for it, and another program under the same quota could be refused a write. The limit is not stored, so each run meets it once. Speed was not measured.
+A probe takes the whole quota for a moment. The node's own writes wait for it, and another program under the same quota could be refused a write. The limit is not stored, so each run meets it once.
+A node that first meets it with its data still in the log can be full from half of the quota, until keys are deleted. Speed was not measured.

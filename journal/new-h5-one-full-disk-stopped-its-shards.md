@@ -20,6 +20,9 @@ A full node reports how much it can still take, and the leader decides what to s
 It gets entries only if its whole backlog fits. Otherwise the leader forgets them, and sends a snapshot once that fits.
 [Storage](../docs/internals/storage.md#a-full-disk) has the rules. Commits are counted as before.
 
+The first version let any smaller snapshot use the room that is kept for checkpoints, and several at once. One that is barely smaller logs far more than it frees, and a follower once
+stayed full in a test. Now only a snapshot that halves its shard may, and a full node takes one at a time. A backlog in flight is limited by the follower's disk window too.
+
 ## The tests
 
 `edkv-core`'s `disk_space` tests, `one_full_disk_shows_stops_no_put_and_catches_up_once_keys_are_deleted` and `a_full_follower_stops_growth_only_while_commits_need_it`.

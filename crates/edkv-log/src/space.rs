@@ -35,7 +35,7 @@ pub struct StateSize {
     pub uncommitted: u64,
     /// Whether the group is receiving a snapshot into its records, and so cannot take a checkpoint.
     pub is_receiving: bool,
-    /// The size of that snapshot, if it is smaller than the data that it will replace.
+    /// The size of that snapshot, if it is at most half of the data that it will replace, and so frees what it logs.
     pub smaller_snapshot: Option<u64>,
 }
 
@@ -324,7 +324,7 @@ impl<'a> Review<'a> {
     }
 
     /// When space is short, only the snapshot that is furthest along continues. When space is nearly gone, none does.
-    /// But one that shrinks its group may be the only way to free the disk, so the smallest continues while it fits.
+    /// But one that halves its group may be the only way to free the disk, so the smallest continues while it fits.
     fn snapshots_to_abandon(&self, low_water: u64) -> Vec<Group> {
         let mut receiving: Vec<_> = self.groups.iter().filter(|it| it.size.is_receiving).collect();
         receiving.sort_by_key(|it| std::cmp::Reverse(it.size.data));

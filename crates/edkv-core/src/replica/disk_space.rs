@@ -44,12 +44,17 @@ impl DiskRoom {
         bytes <= if self.is_stuck { self.left_bytes } else { self.passing_bytes } / 3
     }
 
-    /// Whether a snapshot of `new` bytes may replace `old` bytes. A smaller one can use the room that is kept for a
-    /// checkpoint of the old data. A stuck disk has nothing back from that until much is gone, so few such may come.
+    /// Whether a snapshot of `new` bytes may replace `old` bytes. One that [`repays`] its room may use the room
+    /// that is kept for checkpoints.
     fn fits_snapshot(self, old: u64, new: u64) -> bool {
         new.saturating_add(new.saturating_sub(old).saturating_mul(2)) <= self.passing_bytes
-            || (new <= old / 4 * 3 && new <= self.left_bytes / 3)
+            || (repays(old, new) && new <= self.left_bytes / 3)
     }
+}
+
+/// Whether a snapshot of `new` bytes in place of `old` frees as much as it logs.
+fn repays(old: u64, new: u64) -> bool {
+    new <= old / 2
 }
 
 /// The times that a leader's decisions about short disks depend on.
@@ -122,8 +127,9 @@ impl Shard {
             smaller_snapshot: self
                 .incoming
                 .as_ref()
-                .map(|it| it.expected_bytes.max(it.store.memory() as u64))
-                .filter(|&bytes| bytes < data),
+                // The report at the start of the transfer may be older than the deletes.
+                .and_then(|it| Some(self.reports.data_bytes_of(it.from)?.max(it.store.memory() as u64)))
+                .filter(|&bytes| repays(data, bytes)),
         }
     }
 
@@ -185,9 +191,11 @@ impl Shard {
 
     /// The most bytes of entries that the disk of `follower` allows in flight.
     pub(super) fn disk_limit_in_flight(&self, now: Now, follower: &FollowerState) -> Option<u64> {
+        let window = self.reports.shortage_of(follower.id)?.disk_window.map(|bytes| bytes.max(1));
         match self.supply(now, follower) {
-            Supply::Any => None,
-            Supply::Entries => self.reports.shortage_of(follower.id)?.disk_window.map(|bytes| bytes.max(1)),
+            // A backlog may fill the disk too. A follower may have more in flight than writers may add, so that it gains.
+            Supply::Any => window.map(|bytes| bytes.saturating_mul(2)),
+            Supply::Entries => window,
             Supply::Snapshot | Supply::Nothing => Some(0),
         }
     }
@@ -196,6 +204,11 @@ impl Shard {
     pub(super) fn has_disk_for_snapshot(&self, now: Now, id: NodeId) -> bool {
         let follower = self.replica.followers().find(|it| it.id == id);
         follower.is_some_and(|it| matches!(self.supply(now, &it), Supply::Any | Supply::Snapshot))
+    }
+
+    /// Whether a snapshot must wait for another shard's. A short disk's room is enough for only one at a time.
+    pub(super) fn awaits_disk_for_snapshot(&self) -> bool {
+        self.disk_limits.is_short && self.budget.incoming > self.usage().incoming
     }
 
     /// Updates the [`DiskWatch`], and keeps no entries for a follower that cannot take them.

@@ -105,8 +105,8 @@ pub(super) struct Incoming {
     pub(super) progressed_at: Time,
 }
 
-/// A transfer whose first chunk the follower has not answered, because there is no memory for the rest, or because a
-/// checkpoint must begin first.
+/// A transfer whose first chunk the follower has not answered, because there is no memory or disk for the rest, or
+/// because a checkpoint must begin first.
 pub(super) struct Postponed {
     from: NodeId,
     transfer: TransferId,
@@ -330,11 +330,9 @@ impl Shard {
                 // The leader has given up any earlier transfer, which would keep the checkpoint from beginning.
                 self.abandon_incoming_snapshot();
             }
-            self.postponed = (awaits_checkpoint || !self.has_room_for_snapshot(bytes)).then_some(Postponed {
-                from,
-                transfer,
-                offered_at: now.time,
-            });
+            self.postponed =
+                (awaits_checkpoint || self.awaits_disk_for_snapshot() || !self.has_room_for_snapshot(bytes))
+                    .then_some(Postponed { from, transfer, offered_at: now.time });
             if self.postponed.is_none() {
                 self.expect_chunks(now, from, transfer, bytes);
             }

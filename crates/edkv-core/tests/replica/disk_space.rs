@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ed_raft::Refusal;
-use edkv_core::replica::{DiskLimits, DiskRoom, Shortage};
+use edkv_core::replica::{Budget, DiskLimits, DiskRoom, Shortage};
 use edkv_wire::resp::Writer;
 
 use crate::group::Group;
@@ -170,4 +170,49 @@ fn a_replica_that_was_left_behind_can_be_moved() {
     group.fill(3);
     assert!(group.waits_for_a_move().is_some());
     assert_eq!((group.voters(), group.shards[3].store().len()), (vec![0, 1, 3], 3));
+}
+
+#[test]
+fn only_a_snapshot_that_halves_the_data_may_use_the_room_for_checkpoints() {
+    for (deleted, passing_bytes, may_use_it) in [(5, 0, true), (3, 0, false), (3, 6 * MIB, false)] {
+        let mut group = Group::new();
+        group.fill(8);
+        set_disk(&mut group, 2, Some(DiskRoom { is_stuck: true, passing_bytes, left_bytes: 30 * MIB }));
+        group.slow_disks.insert(2, Duration::from_millis(100));
+        delete(&mut group, 0..deleted);
+        let mut has_used_it = false;
+        for _ in 0..2_000 {
+            tick(&mut group);
+            has_used_it |= group.shards[2].state_size().smaller_snapshot.is_some();
+        }
+        assert_eq!((has_used_it, counts(&group)[2] < 8), (may_use_it, may_use_it || passing_bytes > 0));
+    }
+}
+
+#[test]
+fn a_full_follower_takes_no_snapshot_beside_another_shards() {
+    let mut group = Group::new();
+    group.fill(3);
+    set_disk(&mut group, 2, Some(DiskRoom { is_stuck: true, passing_bytes: 0, left_bytes: 6 * MIB }));
+    delete(&mut group, 0..2);
+    for (incoming, count) in [(MIB, 3), (0, 1)] {
+        group.shards[2].set_budget(Budget { incoming, ..Budget::default() });
+        (0..2).for_each(|_| wait(&mut group));
+        assert_eq!(counts(&group), [1, 1, count]);
+    }
+}
+
+#[test]
+fn a_backlog_reaches_a_nearly_full_follower_no_faster_than_its_window_allows() {
+    let mut group = Group::new();
+    set_disk(&mut group, 2, with_room(0));
+    (0..1_000u32).for_each(|key| group.set(0, &key.to_le_bytes(), &[0; 1 << 10]).unwrap());
+    wait(&mut group);
+    group.shards[2].set_disk_limits(DiskLimits { window: 4 << 10, ..DiskLimits::default() });
+    for _ in 0..2_000 {
+        let before = counts(&group)[2];
+        tick(&mut group);
+        assert!(counts(&group)[2] - before < 10);
+    }
+    assert_eq!(counts(&group), [1_000; 3]);
 }
