@@ -59,3 +59,16 @@ fn lease_probes_keep_the_lead_soon_after_a_clock_was_wrong() {
     assert_eq!(play(&mut group, "wait 2s, status a"), "a: leader in term 1, verified");
     assert_eq!(play(&mut group, queue), "a: leader in term 1, verified", "the leader steps down");
 }
+
+/// The links of a and b carry no entries. The leader's questions do not reach b, so b never learns that it is unfit.
+#[test]
+#[should_panic(expected = "known issue: no replica serves")]
+fn a_group_of_five_with_two_crawling_links_serves_within_fifteen_leases() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c d e, hold entries from a to b c d e, hold heartbeats from a to b c d e");
+    play(&mut group, "hold reports from a to b, hold entries from b to a c d e, hold heartbeats from b to a c d e");
+    assert_eq!(play(&mut group, "put x at a, wait 1900ms campaigning b, status b"), "b: leader in term 2, verified");
+    play(&mut group, "wait 1100ms campaigning c d e");
+    let serves = ["c", "d", "e"].iter().any(|host| play(&mut group, &format!("get at {host}")).contains("reads"));
+    assert!(serves, "known issue: no replica serves");
+}

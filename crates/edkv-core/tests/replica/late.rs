@@ -158,3 +158,22 @@ fn a_keeper_gives_up_after_ten_leases() {
     group.hold_the_leaders_lock(&keeper, 11);
     assert!(keeper.probes(group.now.time).is_empty());
 }
+
+/// Only the worker sends entries, and a leader that stayed for ever would stop its shard for ever.
+#[test]
+#[should_panic(expected = "known issue: the put is lost")]
+fn a_put_survives_a_leaders_worker_that_is_stuck_for_fifteen_leases() {
+    let mut group = Group::new();
+    group.set(0, b"trip", b"new").unwrap();
+    for _ in 0..3000 {
+        group.now.time = group.now.time + Duration::from_millis(1);
+        group.now.unix_ms += 1;
+        let probes = group.shards[0].send_lease_probes(group.now);
+        for node in [1, 2] {
+            group.carry(group.now, 0, node, probes.clone());
+            group.turn(node);
+        }
+    }
+    group.wait();
+    assert_eq!(group.shards[1].store().len(), 1, "known issue: the put is lost");
+}

@@ -66,6 +66,23 @@ fn a_home_whose_links_lose_only_the_largest_entries_is_left() {
     assert!(second - first <= 2, "the lead goes home and is lost again, from term {first} to {second}");
 }
 
+/// Each retry costs another tail.
+#[test]
+#[should_panic(expected = "known issue: the home node leads again")]
+fn a_home_whose_links_lose_only_the_largest_entries_loses_one_tail_at_most() {
+    let (mut group, value) = (Group::new(), vec![0; 1 << 20]);
+    group.largest_entries.insert(0, 512 << 10);
+    group.set(0, b"map", &value).unwrap();
+    assert!((0..10_000).any(|_| {
+        group.tick();
+        group.shards[0].replica().leading().is_none()
+    }));
+    for _ in 0..30 {
+        group.wait();
+        assert!(group.set(0, b"map", &value).is_err(), "known issue: the home node leads again");
+    }
+}
+
 #[test]
 fn a_home_that_is_catching_up_on_other_shards_is_left_until_it_has() {
     let mut group = Group::new();
