@@ -16,6 +16,35 @@ up to 1.9 s, and the median was about 100 ms, against 1 ms later in the run. So 
 At `f3d4f656`, on 20 cores at a load average of about 100, the form with five replicas failed. There 62 calls ran out of time, all on the greedy client's shard, while it stored its large values.
 For the first 24 s, at least, syncs on every shard took a median of about the window's 250 ms.
 
+## What made it worse
+
+We ran the short form beside busy loops, and printed each client's calls by the second. The nodes' shortage was real, but two faults turned a slow second into a timeout.
+
+- **The Rust client resumed too slowly.** After two refused rounds it sends one call, and then 17. A starved node's window is open for only a round trip or two at a time, so the client was refused again before it had
+  reached its rate. Its backlog grew for seconds, while a client with no queue had over half of its puts taken.
+- **Half-sent requests took the turns of ordinary connections.** Each of 85 connections had a turn in every round of its thread, and a turn can copy megabytes. On one core each also waited for replication, in the
+  queue for connections with a backlog. The greedy clients' node answered almost no ordinary call for 25 s.
+
 ## The fix
 
-None. The test and its bounds are unchanged, and this is a known issue.
+Each answer now lets the client send as many more calls as fill one batch of 256 KiB, and at least 16. Connections in the middle of a large request have a queue of their own, and one of them continues between two polls of the sockets.
+The scenario and its bounds are unchanged. The tests are `small_puts_keep_up_with_a_window_that_is_open_half_of_the_time`, which fails without the fix, and `a_crowd_of_large_requests_holds_up_no_backlog`, which covers only the new queue.
+
+These are the ordinary calls that failed, in one run each. "Part" is the client's fix, with half-sent requests only taken out of the backlogs' queue.
+
+| Replicas, cores, busy loops | Before | Part | After |
+|---|---|---|---|
+| 3, 1, 10 | 34,100 | 610 | Not run |
+| 3, 2, 30 | 3,082 | 0 | Not run |
+| 5, 2, 30 | Not run | 862 | 0 |
+
+That last run still failed. Another program filled the machine's disk for a second near its end, and the leaders moved. `certificates` with five replicas passed its one run on two cores with 26 busy loops. Its earlier failures are still not traced.
+
+## What it costs
+
+After one success, a client may have 256 KiB of small calls refused, where it had 17 calls. No format has changed, and speed was not measured.
+
+## What is left
+
+On one core with ten busy loops, one shard's calls still timed out. A node reads such a connection slowly, and a client that resends a long backlog may then spend the window's open time on calls that are refused. That is a guess.
+A machine that is starved enough fails the scenario whatever the system does.

@@ -11,17 +11,18 @@ use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::time::Instant;
 
-use super::CALL_KINDS;
 use super::backoff::Backoff;
 use super::dropped::Order;
 use super::link::LinkId;
 use super::map::NodeId;
+use super::{BATCH_BYTES, CALL_KINDS};
 use crate::call::{Call, CallKind, Outcome};
 use crate::{Cause, Error};
 
 /// The most calls that one queue has in flight.
 const MAX_IN_FLIGHT: usize = 4096;
-/// After repeated refusals, only one call is sent at a time. Each answer then raises the in-flight limit by this much.
+/// After repeated refusals, only one call is sent at a time. Each answer then raises the in-flight limit by as many
+/// calls as fill a batch, and at least by this much. A window may stay open for only two round trips at a time.
 const RECOVERY_STEP: usize = 16;
 /// For this many rounds of refusals, the queue assumes a short leader transfer or election, and retries every
 /// [`RETRY`](super::RETRY).
@@ -198,7 +199,9 @@ impl ShardQueue {
     pub(super) fn answered(&mut self, call: Call, outcome: Outcome) {
         if self.requeued.is_empty() {
             (self.last_refusal, self.stuck_since, self.refused_rounds, self.backoff) = Default::default();
-            self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight + RECOVERY_STEP);
+            let calls = self.unsent.len() + self.in_flight;
+            let step = RECOVERY_STEP.max(BATCH_BYTES.saturating_mul(calls) / self.memory_bytes);
+            self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight + step);
         } else if call.writes() {
             let overtaken: Vec<_> = self.requeued.extract_if(.., |earlier| earlier.uses_key_of(&call)).collect();
             overtaken.into_iter().for_each(|earlier| self.fail(earlier, Cause::Overtaken));
@@ -273,5 +276,46 @@ impl ShardQueue {
     fn forget(&mut self, call: &Call) {
         self.order.remove(call);
         self.memory_bytes -= call.memory_bytes();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::call::{Access, Request, Shape};
+
+    /// Makes 100 puts of `bytes` in each round trip, to a window that is full for two round trips in every four. Returns
+    /// the most puts that were sent together, and the number left waiting.
+    fn puts_to_a_window_that_keeps_filling(bytes: usize) -> (usize, usize) {
+        let (mut queue, value, mut most) = (ShardQueue::new(), vec![0; bytes], 0);
+        for round in 0..40 {
+            for number in 100 * round..100 * (round + 1) {
+                let request = Request::new(&[b"SET", b"trip", &value], Shape::Any, Access::Write);
+                let call = Call::new(request, 0, Instant::now(), tokio::sync::oneshot::channel().0, None);
+                queue.join(Call { number, ..call }, usize::MAX);
+            }
+            queue.backing_off = false;
+            let sent: Vec<_> = std::iter::from_fn(|| queue.next_to_send()).collect();
+            most = if round < 2 { 0 } else { most.max(sent.len()) };
+            for call in sent {
+                if round % 4 < 2 {
+                    queue.requeue(call, Cause::NoLeader);
+                } else {
+                    queue.answered(call, Err(Error::rejected("any answer will do".to_owned())));
+                }
+            }
+        }
+        (most, queue.unsent.len())
+    }
+
+    /// That is how a window behaves on a machine that is short of CPU, where a commit takes a client's round trip or two.
+    #[test]
+    fn small_puts_keep_up_with_a_window_that_is_open_half_of_the_time() {
+        assert_eq!(puts_to_a_window_that_keeps_filling(250).1, 0);
+    }
+
+    #[test]
+    fn large_puts_resume_a_few_at_a_time() {
+        assert!(puts_to_a_window_that_keeps_filling(32 << 10).0 < 400);
     }
 }

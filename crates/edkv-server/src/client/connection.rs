@@ -64,6 +64,7 @@ pub(crate) async fn serve(
     };
     loop {
         match poll_fn(|cx| connection.poll_within_budget(cx)).await? {
+            Next::YieldWithinRequest => priority::yield_within_request().await,
             Next::YieldWithBacklog => priority::yield_with_backlog().await,
             Next::YieldAfterWrite => priority::yield_after_write().await,
             Next::TakeTurn => {
@@ -98,6 +99,7 @@ struct Connection<'a> {
 
 /// What to do after a poll that has nothing to wait for.
 enum Next {
+    YieldWithinRequest,
     YieldWithBacklog,
     YieldAfterWrite,
     TakeTurn,
@@ -155,7 +157,9 @@ impl<'a> Connection<'a> {
 
         let mut has_read_enough = false;
         loop {
+            let unread = self.input.unread().len();
             let is_queued = self.run(cx)?;
+            let has_run = self.input.unread().len() < unread;
             if self.session.has_overflowed() {
                 return self.drop_for_memory(cx);
             }
@@ -169,12 +173,15 @@ impl<'a> Connection<'a> {
                 return Poll::Ready(Ok(Next::Close));
             }
             let has_written = self.session.take_has_written();
-            if has_read_enough
+            if (has_read_enough && has_run)
                 || self.session.is_yielding()
                 || self.session.needs_permit()
                 || (was_backed_up && !self.session.is_backed_up())
             {
                 return Poll::Ready(Ok(Next::YieldWithBacklog));
+            }
+            if has_read_enough {
+                return Poll::Ready(Ok(Next::YieldWithinRequest));
             }
             // Only reading to the end shows that the client of a blocked `XREAD` has left. If too much input lies in
             // the way, the `XREAD` ends early instead.

@@ -3,7 +3,7 @@
 //!
 //! 1. A connection that has been idle, or that only reads and syncs, runs at once.
 //! 2. Connections that keep writing take turns, a few at a time: see [`yield_after_write`]. So do consumers of
-//!    the feed: see [`take_turn`].
+//!    the feed: see [`take_turn`], and connections in the middle of a large request: see [`yield_within_request`].
 //! 3. On a node with one core, replication *shares* the thread. It yields after each short [`TimeSlice`].
 //! 4. There, a connection with a backlog runs last: see [`yield_with_backlog`]. So the node takes writes only as fast as
 //!    it replicates them, and the core is never idle while a flood lasts.
@@ -37,6 +37,7 @@ thread_local! {
     static CLIENT_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static IS_SHARED: Cell<bool> = const { Cell::new(false) };
     static WRITERS: Arc<Semaphore> = Arc::new(Semaphore::new(WRITERS_AT_A_TIME));
+    static READERS: Arc<Semaphore> = Arc::new(Semaphore::new(1));
     static GATE: Arc<Gate> = Arc::default();
 }
 
@@ -69,6 +70,15 @@ pub(crate) async fn yield_with_backlog() {
 pub(crate) async fn yield_after_write() {
     let writers = WRITERS.with(Arc::clone);
     let _turn = writers.acquire().await;
+    yield_now().await;
+}
+
+/// Yields on behalf of a connection whose request has outgrown its buffer. One turn can copy megabytes, so only one such
+/// connection continues between two polls of the thread's sockets. It gives replication no work, and so does not wait
+/// among the connections with a backlog, who would wait for it.
+pub(crate) async fn yield_within_request() {
+    let readers = READERS.with(Arc::clone);
+    let _turn = readers.acquire().await;
     yield_now().await;
 }
 
@@ -170,6 +180,30 @@ mod tests {
             }
         };
         tokio::spawn(other_task).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_crowd_of_large_requests_holds_up_no_backlog() {
+        count_client_time(Duration::from_millis(1));
+        drop(TimeSlice::begin());
+        let reads = Arc::new(AtomicUsize::new(0));
+        for _ in 0..100 {
+            let reads = reads.clone();
+            tokio::spawn(async move {
+                loop {
+                    yield_within_request().await;
+                    reads.fetch_add(1, Relaxed);
+                }
+            });
+        }
+        let backlog = async move {
+            while reads.load(Relaxed) < 1000 {
+                let before = reads.load(Relaxed);
+                yield_with_backlog().await;
+                assert!(reads.load(Relaxed) - before <= 2);
+            }
+        };
+        tokio::spawn(backlog).await.unwrap();
     }
 
     #[tokio::test]
