@@ -193,6 +193,11 @@ impl Plan {
         Self { shards: 1, keys: 8, value_bytes: 256 << 10, clients: vec![loud(200); 4], ..plan }
     }
 
+    fn calm() -> Self {
+        let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
+        Self { home_zones: 3, value_bytes: 250, clients, ..Self::one_leader(0, (1000, 2000), Vec::new()) }
+    }
+
     fn trickle() -> Self {
         let plan = Self::one_leader(0, (1000, 11_000), Vec::new());
         Self { home_zones: 3, shards: 3, value_bytes: 250, clients: quiet(900, 18), ..plan }
@@ -295,10 +300,7 @@ impl Scenario {
             Self::SlowLongBursts => Plan::equal_links(2, ms(8000)),
             Self::LongerQueues => Plan::equal_links(1, ms(0)),
             Self::Trickle => Plan::trickle(),
-            Self::Calm => {
-                let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
-                Plan { home_zones: 3, value_bytes: 250, clients, ..Plan::one_leader(0, (1000, 2000), Vec::new()) }
-            }
+            Self::Calm => Plan::calm(),
         }
     }
 }
