@@ -37,3 +37,8 @@ stayed away from a healthy home for 64 leases, which nearly failed an end-to-end
 
 With five replicas, a home whose flushes always take over half a lease is never handed the lead. After repeated failures, a shard may stay away from a home that has recovered for up to 17 minutes at the default lease. A voter that missed the
 home node's campaign, or has restarted, may try once too early. No format changed.
+
+## A home that returns to full links
+
+In the overload scenario `full-links-return`, a home is cut off for 2 s under a flood of large values. A minute later it leads two to four of its six shards, in each of six seeds. That was not traced, and is not fixed.
+`a_home_that_returns_to_full_links_regains_all_its_shards_within_a_minute` is expected to fail.

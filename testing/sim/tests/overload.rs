@@ -213,6 +213,15 @@ fn a_home_whose_link_is_full_pauses_no_shard_for_long() {
 
 #[test]
 #[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: some shards stay away from their home")]
+fn a_home_that_returns_to_full_links_regains_all_its_shards_within_a_minute() {
+    for outcome in run_each(Scenario::FullLinksReturn, 0..8) {
+        assert_eq!(outcome.at_home, 6, "known issue: some shards stay away from their home");
+    }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
 fn an_overload_on_equal_links_with_short_bursts_causes_no_election() {
     run_each(Scenario::ShortBursts, 0..3).for_each(|outcome| assert_eq!(outcome.elections, 0));
 }

@@ -57,6 +57,8 @@ pub enum Scenario {
     NarrowerHome,
     /// Six shards of 1 MiB values get a new home, while entries fill the link out of whichever node leads.
     FullLinksHome,
+    /// The same load and links. The home is cut off for 2 s, and then has to pass its probation. Not yet handled well.
+    FullLinksReturn,
     /// Every node can send 8 MB a second, in bursts of 1 MB, and one shard is flooded with values of 256 KiB.
     ShortBursts,
     /// The same with 4 MB a second, in bursts of 16 MB.
@@ -186,6 +188,13 @@ impl Plan {
         Self { changes: links.chain([(8000, 2, Change::Home)]).collect(), ..Self::narrower_home() }
     }
 
+    /// The same, but the old home is away for a while, and there is no new one.
+    fn full_links_return() -> Self {
+        let links = (0..3).map(|zone| (0, zone, Change::Sending(megabytes(10))));
+        let changes = links.chain([(6000, 0, Change::Isolate), (8000, 0, Change::Return)]).collect();
+        Self { changes, measured: (8000, 68_000), ..Self::narrower_home() }
+    }
+
     /// One shard of large values, on equal links that are too narrow for the load but pass a `burst` at once.
     fn equal_links(rate: u64, burst: Duration) -> Self {
         let link = |zone| [(0, zone, Change::Sending(megabytes(rate))), (0, zone, Change::Bursts(burst))];
@@ -294,6 +303,7 @@ impl Scenario {
             }
             Self::NarrowerHome => Plan::narrower_home(),
             Self::FullLinksHome => Plan::full_links_home(),
+            Self::FullLinksReturn => Plan::full_links_return(),
             Self::ShortBursts => Plan::equal_links(8, ms(125)),
             Self::LongBursts => Plan::equal_links(4, ms(4000)),
             Self::LongQueues => Plan::equal_links(2, ms(0)),
