@@ -30,3 +30,4 @@ After a large copy, a shard's writes wait for the commit and up to two heartbeat
 
 One write is always allowed if it fits by itself. So single copies that are each a large part of the free memory, on shards with different leaders at the same moment, can still
 pass the keys' share together. To prevent that, a leader would have to reserve the memory on each follower first.
+That is a known issue, shown by `large_copies_on_two_shards_at_once_take_no_more_than_a_follower_has_free`.

@@ -346,3 +346,29 @@ fn a_shard_takes_new_keys_while_one_followers_memory_is_full() {
     assert_eq!(keys[..2], [1, 1], "known issue: a full follower stops the shard's growth");
     assert_eq!(keys[2], 0, "the full follower has grown");
 }
+
+/// Two shards have different leaders, and their followers share a node. Each copy fits there by itself.
+#[test]
+#[should_panic(expected = "known issue: copies on two shards pass a follower's limit")]
+fn large_copies_on_two_shards_at_once_take_no_more_than_a_follower_has_free() {
+    const LIMIT: u64 = 400_000;
+    let mut groups = [Group::new(), Group::new()];
+    let wait_within_limit = |groups: &mut [Group; 2]| {
+        let used = |groups: &[Group; 2]| groups.iter().map(|group| group.shards[1].usage().keys).sum::<u64>();
+        for _ in 0..2_000 {
+            let free_for_keys = Some(LIMIT.saturating_sub(used(groups)));
+            for group in groups.iter_mut() {
+                group.shards[1].set_shortage(Shortage { free_for_keys, replicas: 2, ..Shortage::default() });
+                group.tick();
+            }
+        }
+        used(groups)
+    };
+    groups.iter_mut().for_each(|group| group.set(0, b"k", &LARGE).unwrap());
+    assert!(wait_within_limit(&mut groups) < LIMIT);
+    let (copy, args): (_, [&[u8]; 3]) = (edkv_store::lookup(b"copy").unwrap(), [b"copy", b"k", b"copy"]);
+    for group in &mut groups {
+        _ = group.shards[0].execute(group.now, &mut Writer::default(), |keys, out| keys.run(copy, &args, out));
+    }
+    assert!(wait_within_limit(&mut groups) <= LIMIT, "known issue: copies on two shards pass a follower's limit");
+}
