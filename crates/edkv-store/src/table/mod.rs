@@ -120,7 +120,9 @@ impl Table {
             match &node.contents {
                 Contents::Leaf(leaf) if !leaf.is_shared() => return 0,
                 Contents::Branch(children) if children.is_unique() => node = &children[child(key.hash.get(), depth)],
-                _ => return self.path_memory(key) - depth as usize * BRANCH_MEMORY,
+                Contents::Leaf(_) | Contents::Branch(_) => {
+                    return self.path_memory(key) - depth as usize * BRANCH_MEMORY;
+                }
             }
             depth += 1;
         }

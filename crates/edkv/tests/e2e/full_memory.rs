@@ -339,7 +339,8 @@ fn what_scattered_members_have_freed_can_hold_larger_values() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn large_values_that_have_been_deleted_strand_no_memory() -> Result<()> {
-    let cluster = start(Options { max_memory: Some(64 << 20), ..limited(64, single()) })?;
+    let feed = edkv_cluster::Feed { keep: 64 << 10 };
+    let cluster = start(Options { max_memory: Some(64 << 20), feed, ..limited(64, single()) })?;
     let (mut router, value) = (Router::new(&cluster), "x".repeat(4_000_000));
     for number in 0..640 {
         let key = key_for_shard(number % 64, 64);
