@@ -145,6 +145,18 @@ struct Replay {
 }
 
 impl Replay {
+    fn new(seed: u64, kept_bytes: u64) -> Self {
+        Self {
+            stored: Stored::default(),
+            store: Store::new(seed),
+            unfinished: None,
+            fence: Fence::default(),
+            seed,
+            kept_bytes,
+            recent_bytes: 0,
+        }
+    }
+
     fn take_all(&mut self, log: &Recovered, shard: u32) -> Result<(), RecoveryError> {
         let records = || log.chunks(shard).chain(log.records(shard)).enumerate();
         let mut again = None;
@@ -218,16 +230,7 @@ impl Shard {
     /// then.
     pub fn recover(start: Start, log: Option<&Recovered>, now: impl FnOnce() -> Now) -> Result<Self, RecoveryError> {
         let mut rng = fastrand::Rng::with_seed(start.boot.seed);
-        let seed = rng.u64(..);
-        let mut replay = Replay {
-            stored: Stored::default(),
-            store: Store::new(seed),
-            unfinished: None,
-            fence: Fence::default(),
-            seed,
-            kept_bytes: start.config.buffer_bytes,
-            recent_bytes: 0,
-        };
+        let mut replay = Replay::new(rng.u64(..), start.config.buffer_bytes);
         if let Some(log) = log {
             replay.take_all(log, start.shard)?;
             if let Some(hard) = replay.stored.hard.as_mut().filter(|hard| log.loss_spares(start.shard, hard.loss)) {
