@@ -22,6 +22,12 @@ So `edkv recover` accepts the shard, and shows the operator the old replica.
 
 `removed_members_elect_nobody_when_all_the_present_ones_have_lost_their_disks`, which fails without the fix.
 
+## A second history among the answers
+
+`relapse` with old disks then showed a shard that never served again. A recovery had begun on one node, and been given up. That node's answer was the furthest, so it refused every log of
+the first history. The status said "electing", and `edkv recover` refused the shard. A replica without a leader now reports a suspected loss if its answers name two histories.
+The test is `a_shard_whose_roll_call_meets_an_abandoned_recovery_can_be_recovered`, which fails without that.
+
 ## The cost
 
 One more byte in a roll call's answer. After a recovery of the meta group, a shard that has moved unnoticed and whose replicas have all rebooted may need `edkv recover`, because its listed nodes are empty.

@@ -17,7 +17,7 @@
 //! needs no roll call. If most of the nodes have lost their data, the answers prove nothing, and the replica goes on
 //! abstaining until an operator recovers the shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ed_raft::{HistoryId, NodeId, Position, Status, Time};
 use serde::{Deserialize, Serialize};
@@ -79,10 +79,17 @@ impl Shard {
         self.replica.set_committed_elsewhere(committed);
     }
 
-    /// Whether this replica has data that it cannot vouch for, and the answers show that nobody else can.
+    /// Whether this replica knows no leader, and the answers may keep it from ever electing one. Either it has data that
+    /// nobody can vouch for, or a node has gone on to another history, whose log says nothing about this one's.
     pub(super) fn roll_call_finds_loss(&self) -> bool {
+        let own = self.replica.committed_meta().history();
+        let answered = self.other_holders().filter_map(|id| self.answer_of(id)?.history);
+        let has_rival =
+            BTreeSet::from_iter(answered.chain(own)).len() > 1 && !self.lacks_zones(self.replica.membership());
         let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
-        !is_verified && self.replica.committed_meta().history().is_some() && self.have_too_many_lost_data()
+        !is_verified
+            && self.replica.leader().is_none()
+            && (has_rival || (own.is_some() && self.have_too_many_lost_data()))
     }
 
     /// Whether the nodes that have not reported a loss are fewer than a majority of the shard's replicas. No answer need

@@ -48,7 +48,7 @@ impl Shard {
             queue_micros: self.flow.queue.as_micros() as u64,
             lags: replica.membership().members().iter().filter_map(lag_of).collect(),
             is_home: replica.config().preferred,
-            suspects_data_loss: self.suspects_data_loss(),
+            suspects_data_loss: replica.suspects_data_loss() || self.roll_call_finds_loss(),
             cuts: committed_meta.epochs().iter().filter(|epoch| epoch.ending == Some(Ending::Cut)).count() as u64,
             death_notices_used: replica.death_notices_used(),
             problem: self.problem(now).map(str::to_owned),
@@ -59,10 +59,6 @@ impl Shard {
     /// voters are caught up.
     pub fn is_ready(&self, now: Now) -> bool {
         self.replica.is_ready(now.time) && !self.is_under_replicated()
-    }
-
-    fn suspects_data_loss(&self) -> bool {
-        self.replica.suspects_data_loss() || self.roll_call_finds_loss()
     }
 
     fn problem(&self, now: Now) -> Option<&'static str> {
@@ -78,7 +74,11 @@ impl Shard {
                 "this replica needs a snapshot, and waits for the memory to hold it; if this lasts, raise max_memory, \
                  delete keys, or move shards off the node"
             }
-            _ if self.suspects_data_loss() => {
+            _ if self.roll_call_finds_loss() => {
+                "it has no leader, and its other nodes have lost their disks or begun another history, \
+                 so synced data may be gone and it may not serve"
+            }
+            _ if replica.suspects_data_loss() => {
                 "half or more of its replicas have lost their disks, so synced data may be gone and it will not serve"
             }
             Err(Refusal::Settling) if self.is_under_replicated() => {

@@ -160,6 +160,26 @@ fn removed_members_elect_nobody_when_all_the_present_ones_have_lost_their_disks(
     assert_eq!(QuorumStatus::of(&Vec::from_iter(names.into_iter().zip(&statuses))), QuorumStatus::DisksLost);
 }
 
+/// Node 3 began a history that nobody joined. Its log is the longest, so its answer refuses every voter's.
+#[test]
+fn a_shard_whose_roll_call_meets_an_abandoned_recovery_can_be_recovered() {
+    let mut group = Group::new();
+    group.cut_off.extend(0..4);
+    group.announce(moving(&[0, 1, 3], &[3], &[2]));
+    group.start(3, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    group.wait();
+    group.fence(&[3], 100);
+    group.shards[3].force_new_history(group.now, Term(100)).unwrap();
+    group.wait();
+    (0..3).for_each(|node| group.start(node, Some(&first_log(HistoryId(0), &[0, 1, 2]))));
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+
+    let statuses = Vec::from_iter(group.shards.iter().map(|it| it.status(group.now, |id| Some(id.0.to_string()))));
+    let status = QuorumStatus::of(&Vec::from_iter(["0", "1", "2", "3"].into_iter().zip(&statuses)));
+    assert!(status == QuorumStatus::Led || status.is_stuck(), "{status:?}");
+}
+
 /// Nodes 1 and 2 get new machines in turn. Node 0 stores the second admission, and hears no more.
 #[test]
 fn two_replaced_machines_elect_no_replica_that_missed_the_last_admissions_commit() {
