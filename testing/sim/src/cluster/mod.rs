@@ -77,7 +77,7 @@ struct Cluster {
     backup: Option<Backup>,
     /// The audit of the cluster that the operator created last, unless the operator has abandoned that cluster.
     audit: Option<Audit>,
-    /// Whether no disk is ever an old copy, and commands never overlap. More is then asked of plans and cancellations.
+    /// Whether commands never overlap. More is then asked of plans and cancellations.
     is_orderly: bool,
     is_healed: bool,
     violations: Violations,

@@ -14,7 +14,7 @@ use edkv_core::rebalance::Host;
 use edkv_core::recovery::{Options, QuorumStatus, Source, is_pending};
 
 use super::commands::Run;
-use super::faults::Fault;
+use super::faults::{Fault, Loss};
 use super::operator::ZONES;
 use super::{Cluster, MachineId};
 use crate::Count;
@@ -29,13 +29,14 @@ impl Cluster {
         self.lay_out(replicas, 1, nodes_in_a_zone);
         (self.is_orderly, self.needless_command_rate) = (true, 0);
         self.faults = vec![(Fault::Crash, 3), (Fault::Reboot, 3), (Fault::Pause, 3), (Fault::PowerCut, 1)];
+        self.faults.push((Fault::OldDisk, self.rng.pick(&[0, 30])));
         while !self.audit.as_ref().is_some_and(|audit| audit.has_served()) && self.now < Time::ZERO + LONGEST_STAGE {
             if self.placement().is_none() {
                 self.operate();
             }
             self.tick();
         }
-        let (mut away, faults_in_a_thousand) = (BTreeSet::new(), self.rng.pick(&[0, 0, 3, 10]));
+        let (mut away, faults_in_a_thousand) = (BTreeSet::new(), self.rng.pick(&[0, 0, 5, 20]));
         for _ in 0..STAGES {
             away = self.draw_absentees(&away, nodes_in_a_zone);
             self.play_stage(&away, nodes_in_a_zone > 1, faults_in_a_thousand);
@@ -72,9 +73,9 @@ impl Cluster {
         }
     }
 
-    /// Empties a machine's disk, with a probability of `chance` percent.
+    /// Empties a machine's disk, with a probability of `chance` percent, unless some loss is still undetected.
     fn lose_disk(&mut self, id: MachineId, chance: u32) {
-        if self.rng.percent(chance) {
+        if self.machines.iter().all(|machine| machine.loss != Some(Loss::Hidden)) && self.rng.percent(chance) {
             self.trace(format_args!("FAULT EmptyDisk of {}", self.machines[id].name));
             self.stats.count(Count::EmptyDisks);
             self.wipe(id);
