@@ -34,6 +34,7 @@ number! {
 }
 number! {
     /// A random id for one continuous life of a member's stored state. It changes whenever the disk may be out of date.
+    /// Its high bits are its *lineage*, which changes only when the disk is known to have lost data.
     Incarnation(u64)
 }
 number! {
@@ -50,6 +51,24 @@ impl Term {
     /// The term after this one.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
+    }
+}
+
+impl Incarnation {
+    /// The first byte of an incarnation that has a lineage. Those that earlier builds stored are wholly random.
+    const MARK: u64 = 0xed;
+    /// The number of bits below the lineage.
+    const OWN_BITS: u32 = 40;
+
+    /// Two lineages that are equal by chance only make a replaced disk pass for an old copy.
+    pub(crate) fn lineage(self) -> Option<u16> {
+        (self.0 >> 56 == Self::MARK).then_some((self.0 >> Self::OWN_BITS) as u16)
+    }
+
+    /// This random incarnation, in `lineage` or else in a new one.
+    pub(crate) fn in_lineage(self, lineage: Option<u16>) -> Self {
+        let lineage = lineage.unwrap_or((self.0 >> Self::OWN_BITS) as u16);
+        Self(Self::MARK << 56 | u64::from(lineage) << Self::OWN_BITS | self.0 & ((1 << Self::OWN_BITS) - 1))
     }
 }
 

@@ -100,8 +100,15 @@ impl Member {
     fn is_loss(&self, disk_state: DiskState) -> bool {
         match disk_state.status {
             Status::Verified(at) => self.admission.is_some_and(|latest| latest.index > at),
-            status => status.has_lost_data(),
+            status => status.has_lost_data() || self.is_replaced_disk(disk_state),
         }
+    }
+
+    /// Whether `disk_state` is of a disk that was replaced, and has returned with a reboot, unaware of that.
+    pub(crate) fn is_replaced_disk(&self, disk_state: DiskState) -> bool {
+        let admitted = self.admission.and_then(|latest| latest.incarnation.lineage());
+        disk_state.status == Status::Unverified
+            && admitted.zip(disk_state.incarnation.lineage()).is_some_and(|(admitted, own)| admitted != own)
     }
 
     /// The index of the admission of `incarnation`, if that is this member's latest admission.

@@ -70,7 +70,7 @@ pub(crate) struct RaftCore {
     starting_until: Time,
     /// While the write of a longer lease is in flight: the longest lease that may be granted, and that write.
     shorter_lease: Option<(Duration, WriteId)>,
-    /// A data loss that the disk still records, and the write that clears the record.
+    /// The status that the disk still records, and the write that clears or records a data loss.
     ending_loss: Option<(Status, WriteId)>,
     /// Queued messages, each with the write that must be on disk before the message is sent.
     outbox: Vec<(WriteId, Message)>,
@@ -135,6 +135,7 @@ impl RaftCore {
             seed: rng.u64(..),
             config,
         };
+        core.note_replacement();
         core.campaign_after(core.starting_until);
         // A leader may have been restarted for a fault that persists, and its uncommitted tail would win the election.
         if core.hard.vote.is_some_and(|(vote, _)| vote == id)
@@ -402,6 +403,7 @@ impl RaftCore {
     /// committed admission invalidates them. Nothing else ends a known data loss either, since entries may be unflushed
     /// or come from a deposed leader.
     pub(crate) fn try_verify(&mut self) {
+        self.note_replacement();
         let member = self.log.committed_meta().membership().member(self.id);
         let admission = member.and_then(|member| member.admitted_at(self.hard.disk_state.incarnation));
         if let Some(index) = admission.filter(|&index| index <= self.disk.flushed()) {
@@ -413,6 +415,14 @@ impl RaftCore {
                     self.ending_loss = Some((earlier, self.disk.write_for(&self.hard_to_store())));
                 }
             }
+        }
+    }
+
+    /// Records a loss if the log shows that another disk has taken this one's place.
+    fn note_replacement(&mut self) {
+        if self.log.membership().member(self.id).is_some_and(|it| it.is_replaced_disk(self.hard.disk_state)) {
+            self.hard.disk_state.status = Status::Damaged;
+            self.ending_loss = Some((Status::Unverified, self.disk.write_for(&self.hard_to_store())));
         }
     }
 

@@ -53,7 +53,9 @@ impl HardState {
         };
         let (term, vote, releases) =
             stored.map(|stored| (stored.term, stored.vote, stored.releases)).unwrap_or_default();
-        let disk_state = DiskState { incarnation: fresh, status };
+        let lineage = stored.and_then(|stored| stored.disk_state.incarnation.lineage()).unwrap_or_default();
+        let incarnation = fresh.in_lineage((!status.has_lost_data()).then_some(lineage));
+        let disk_state = DiskState { incarnation, status };
         let lease = stored.map_or(lease, |stored| stored.lease);
         Self { term, vote, releases, lease, disk_state, disk_incarnation: boot.disk_incarnation, loss: boot.loss }
     }

@@ -7,7 +7,7 @@
 use super::Leader;
 use super::progress::Progress;
 use crate::raft_core::RaftCore;
-use crate::{Admission, Incarnation, Member, Membership, NodeId, Payload, Phase, Refusal, Time, Vote};
+use crate::{Admission, DiskState, Member, Membership, NodeId, Payload, Phase, Refusal, Time, Vote};
 
 /// A membership change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -76,10 +76,14 @@ pub enum ChangeError {
 }
 
 impl Leader {
-    /// Appends an admission for `incarnation`, unless there is one. The member's earlier incarnation then stops
+    /// Appends an admission for the incarnation in `disk_state`, unless there is one. The member's earlier incarnation then stops
     /// counting. While half of the disks are lost, nothing can commit, and an admission would only keep the right disk out.
-    pub(super) fn admit(&mut self, core: &mut RaftCore, id: NodeId, incarnation: Incarnation) {
-        let Some(&member) = core.log.membership().member(id) else { return };
+    pub(super) fn admit(&mut self, core: &mut RaftCore, id: NodeId, disk_state: DiskState) {
+        let incarnation = disk_state.incarnation;
+        // An admission would hide that a disk was replaced, so the disk must first record that as a loss.
+        let Some(&member) = core.log.membership().member(id).filter(|it| !it.is_replaced_disk(disk_state)) else {
+            return;
+        };
         if member.admitted_at(incarnation).is_none() && self.handover.is_none() && !self.has_lost_half(core) {
             let admission = Some(Admission { incarnation, index: core.log.last().index + 1 });
             self.adopt(core, core.log.membership().with(Member { admission, ..member }));

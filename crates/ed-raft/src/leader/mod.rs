@@ -137,7 +137,7 @@ impl Leader {
         core.append(Payload::Settle { previous });
 
         core.election = ElectionState::default();
-        leader.admit(core, core.id, core.disk_state().incarnation);
+        leader.admit(core, core.id, core.disk_state());
         leader
     }
 

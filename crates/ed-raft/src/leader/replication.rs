@@ -140,7 +140,7 @@ impl Leader {
         if progress.flushed > flushed_before || progress.flushed >= core.log.commit() {
             progress.advanced_at = now;
         }
-        self.admit(core, sender.from, incarnation);
+        self.admit(core, sender.from, sender.disk_state);
         self.advance_commit(core);
         self.review_handover(core, now);
         self.confirm(core, RoundId { round: self.round, sent: now, lease: core.config.lease });

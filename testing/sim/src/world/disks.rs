@@ -39,10 +39,13 @@ impl<H: Host> World<H> {
         2 * (others.count() as u32 + 1) < self.scenario.fewest_voters && !self.had_disaster
     }
 
-    /// Whether half of `voters` have lost data, or are machines whose replacement some log admits. A replacement's last
+    /// Whether half of `voters` have lost data, or are returned machines that are superseded or unverified. A replacement's last
     /// message can get it admitted after the old machine is back, so no limit on the faults can rule this out.
     pub(super) fn are_half_lost(&self, voters: &[NodeId]) -> bool {
-        let is_lost = |&&id: &&NodeId| self.machines[id].loss.is_some() || self.is_replaced(id, true);
+        let is_lost = |&&id: &&NodeId| {
+            let machine = &self.machines[id];
+            machine.loss.is_some() || self.is_replaced(id, true) || (machine.has_returned && !self.is_verified(id))
+        };
         2 * voters.iter().filter(is_lost).count() >= voters.len()
     }
 
@@ -126,7 +129,10 @@ impl<H: Host> World<H> {
     }
 
     pub(super) fn return_all(&mut self) {
-        for (id, disk) in std::mem::take(&mut self.replaced) {
+        for (id, mut disk) in std::mem::take(&mut self.replaced) {
+            if self.io.rng.bool() {
+                disk.lose_power(&mut self.io.rng);
+            }
             self.swap_machine(id, Some(disk));
         }
         self.heal_partitions();
@@ -144,7 +150,7 @@ impl<H: Host> World<H> {
         trace!(self, "  n{id} is {words}");
         self.io.stats.count(count);
         let machine = &mut self.machines[id];
-        machine.loss = Some(loss);
+        (machine.loss, machine.has_returned) = (Some(loss), returning.is_some());
         // The event that ends a full disk would apply only to the new machine.
         machine.disk.set_free_space(None);
         std::mem::replace(&mut machine.disk, returning.unwrap_or_default())

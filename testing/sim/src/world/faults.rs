@@ -64,7 +64,7 @@ pub(crate) enum Fault {
     Depose,
     /// A new machine replaces the victim, and the old one is kept.
     SetAside,
-    /// Every machine that was set aside returns, however many there are, and all partitions heal.
+    /// Every machine that was set aside returns, however many there are, with or without a reboot. All partitions heal.
     ReturnAll,
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Machine<H: Host> {
     pub(super) behind_until: Time,
     /// How the machine has lost data. Cleared once the machine is verified again.
     pub(super) loss: Option<DataLoss>,
+    /// Whether this is a machine that was once replaced.
+    pub(super) has_returned: bool,
 }
 
 pub(super) struct Process<H> {
@@ -70,6 +72,7 @@ impl<H: Host> Machine<H> {
             slow_until,
             behind_until,
             loss: None,
+            has_returned: false,
         }
     }
 }
