@@ -20,8 +20,12 @@ A full node reports how much it can still take, and the leader decides what to s
 It gets entries only if its whole backlog fits. Otherwise the leader forgets them, and sends a snapshot once that fits.
 [Storage](../docs/internals/storage.md#a-full-disk) has the rules. Commits are counted as before.
 
-The first version let any smaller snapshot use the room that is kept for checkpoints, and several at once. One that is barely smaller logs far more than it frees, and a follower once
-stayed full in a test. Now only a snapshot that halves its shard may, and a full node takes one at a time. A backlog in flight is limited by the follower's disk window too.
+The first version let any smaller snapshot use the room that is kept for checkpoints, and several at once. One that is barely smaller logs far more than it frees.
+Now only a snapshot that halves its shard may, and a full node takes one at a time. A backlog in flight is limited by the follower's disk window too.
+
+The new test of one full disk then failed about once in twelve runs on two busy cores, for an older reason. A leader had taken 22 MiB of puts before it measured its smaller disk.
+It checkpointed them from memory while their entries still waited for the log. The entries then never fitted, and the checkpoints could free nothing without them.
+Now no checkpoint begins while the unflushed entries are over twice the log's credit. Only that race shows this: no test fails every time without the rule.
 
 ## The tests
 

@@ -184,6 +184,12 @@ impl Replicas {
         }
     }
 
+    /// Whether the unflushed entries are far beyond the log's credit, as when the disk has filled during a burst. A
+    /// checkpoint could then take the room that they need, and would free nothing until they had been written.
+    pub(crate) fn is_log_overdrawn(&self) -> bool {
+        self.memory.unflushed_bytes() / 2 > self.disk.credit.load(Ordering::Relaxed)
+    }
+
     /// The Unix time in milliseconds, by the first group here that knows a majority's time, or else by this node's clock.
     pub(crate) fn shard_time(&self, now: Now) -> u64 {
         self.each_group(|shard| shard.shard_time(now)).flatten().next().unwrap_or(now.unix_ms)

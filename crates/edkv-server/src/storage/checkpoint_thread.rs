@@ -58,7 +58,7 @@ pub(super) fn run(jobs: &Jobs, replicas: &Replicas, checkpoints: &Checkpoints) -
                 // log.
                 let mut shards = std::mem::take(&mut *jobs.checkpoints_due.lock());
                 shards.retain(|shard| !last.contains(shard));
-                for &shard in &shards {
+                for &shard in shards.iter().take_while(|_| !replicas.is_log_overdrawn()) {
                     if let Some(mut checkpoint) = replicas.with_shard(shard, Shard::begin_checkpoint).flatten() {
                         if is_disk_full(checkpoint.write(checkpoints))? {
                             tracing::warn!(shard, "a checkpoint found no room on the disk, and will be tried again");
