@@ -57,7 +57,7 @@ The test is `lease_probes_keep_the_lead_soon_after_a_clock_was_wrong`.
 
 ## What is left
 
-These are the slowest equal links with no election in 40 s of that flood, in the simulator, with one seed. The rates tried were 1, 1.5, 2, 3, 4, 6 and 10 MB a second.
+These are the slowest equal links with no election in 40 s of that flood, in the simulator, with one seed. The rates tried were 1, 1.5, 2, 3, 4, 6 and 10 MB a second. The bursts were tried with an earlier form of the rule, which had a bar of 2 MiB and no time limit.
 
 | Replicas, shards | No bursts | Bursts of 8 s |
 |---|---|---|
