@@ -113,6 +113,62 @@ All of these used a release build.
 | `edkv torture` at Kestrel's load: 7 scenarios with three replicas, and 4 with five. That is not the full set | All passed. |
 | All 30 scenarios, with seed 61583, on four cores of a busy machine | **All 34 rules were kept,** and each was put to the test. The clients made 15,200,282 calls, and failures lost 70,718 unsynced writes. No client stalled for over 0.05 s. |
 
+Two scenarios of that run were slow, within their bounds, and each was run once more to keep its record. Both were kept again.
+
+- After the shortened lease, the first emptied node took 19 s to be healthy, both times. That is what was left of the long lease. It took 0.6 s with seed 83117, at `5ee6ad96`. Why it waits in one case only was not traced.
+- The partitions with five replicas took 39 s, and the small window as long, where 20 s is usual. The repeat of the first took 23 s. [The wait before a handover](182-failed-handovers-had-no-backoff.md) may be the cause, but that was not shown.
+
 ## Scenarios for the later bugs
 
+Nine scenarios were added, by someone who had read the journal and parts of the source, and had written none of the fixes. The judge had to learn about recoveries. A scenario recovers only from a replica
+that has every synced write, so all the rules still hold. The judge allows one new history for each recovery that was not cancelled, and requires that no earlier receipt is confirmed.
+
+| Scenario | The faults | `89a44e3`, with seed 70001 |
+|---|---|---|
+| `recover` | A majority's disks are lost, and the shards are recovered under load. The source's disk is copied meanwhile, and put back later. | Kept |
+| `recover-twice` | A second recovery, just as the first history's replicas return. | Kept |
+| `recover-cancel` | A recovery is killed at one of its steps, and cancelled or finished. | Not run |
+| `recover-needlessly` | `edkv recover`, also with `--empty`, while a quorum exists. | Not run |
+| `there-and-back` | A shard leaves a node and begins to return. After a power cut, its first nodes start first, one with an old disk. | **Synced writes were lost** |
+| `stacked-moves` | One move waits for ever while others finish, and their zone is cut off. | **No durable write for 8.6 s** |
+| `racing-moves` | Three zones move their replicas at once, and one is lost midway. | Not run |
+| `replaced-machines` | One replaced machine returns, or a majority of them. | **Synced writes were lost** |
+| `staged-start` | After a power cut, a majority that lacks synced writes starts first. The power then fails again. | Kept |
+
+So three are shown to catch their bugs. The three that `89a44e3` kept do not reach the narrow cases that they are named for.
+
+On `40e5ed6c`, each ran with three replicas and with five, with seeds 70001 and 70002. **All 18 runs were kept.** The first three were at first reported as broken, for undocumented errors.
+That was a fault in the judge's new part, which took the reply `QUEUED` for a receipt. The same three records were judged again, and not run again.
+`racing-moves` has since been made stricter: now that [a move shares a vote](157-overlapping-moves-stacked-a-zone.md), a shard of three must serve without the zone too.
+
+## `5ee6ad96`, with seed 83117
+
+A development build ran two scenarios at a time on four cores, at times beside a compiler. No client stalled for over 0.1 s. The clients made 13,632,343 calls, and failures lost 49,011 unsynced writes.
+**All 39 scenarios kept all 34 rules,** and each rule was put to the test. Four more then ran, and **two broke a promise.**
+
+| Scenario | What the clients saw |
+|---|---|
+| A disk goes back in time with its freshness marker | **Synced and `DURABLE` writes were lost,** the replicas differed, and the cluster did not heal. The marker was copied back over the same file 0.93 s after the copy was made. [Its stamp](139-a-marker-went-back-with-its-disk.md) allows a second, so the node took its old disk for current. Earlier in the run, a copy that was 1.25 s old was detected. |
+| After a power cut, four machines of five return | **A shard confirmed no durable write for 8.5 s,** until the fifth was back. That is a known issue. |
+| One follower's disk is full | Kept. No shard went over 0.07 s without a durable write. |
+| `racing-moves` with three replicas, in its stricter form | Kept. |
+
+## `8f27ac3f`, with seed 91003
+
+After more changes to recoveries, a development build ran eight of the later scenarios in the same way: `recover` and `there-and-back` with three replicas, `recover-twice` and `recover-cancel`
+with three and five, `replaced-machines` with five, and `staged-start` with three. All were kept, and so were the four scenarios of CI.
+
+## In CI
+
+CI runs four scenarios with seed 61583, which take 80 s. None of them forbids the loss of unsynced puts, so a stall that causes an election fails nothing. Partitions are left out, since repeated ones
+can make a shard wait long before it goes home. A development build of `dd083f5f` kept all four in three runs on two cores, of which two shared those cores with two busy loops.
+The longest gap was 0.9 s, against a bound of 5 s, and the longest healing 2.1 s, against 30 s.
+
 ## By hand
+
+[The check's README](../testing/promises/README.md#what-the-scenarios-do-not-check) names a test for each promise that the scenarios leave out. Two had none, and were tried on `40e5ed6c`.
+
+- **F3, a slow consumer delays no put.** One connection made 20,000 puts, with and without 20 consumers that asked for 50 large replies each and read none, three times in turn. The p99 was 0.08 to 0.21 ms without, and 0.14 to 0.25 ms with.
+  The slowest put took 1.5 to 2 ms without, and **4.5 to 31 ms** with. The consumers sent their requests just as the puts began, so that is probably the making of their replies. It was not traced.
+- **S5, no key or value in a log or at `/metrics`.** Each command of `COMMAND`'s 152 that leaves the connection open was sent with marked keys and values, well-formed or not, to a leader and a follower. Broken requests, a crash and a stop followed.
+  No mark was in any node's log or metrics.

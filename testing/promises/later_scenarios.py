@@ -168,7 +168,7 @@ def stacked_moves(lab):
 
 @scenario(default=[5], more_nodes="a1 b1 c1", repair_after="off")
 def racing_moves(lab):
-    """157: three zones move their replicas at once, and one is lost midway. By L9 a shard of three may then wait."""
+    """157: three zones move their replicas at once, and one is lost midway."""
     lab.admin("node", "pace", "128")
     for fault in lab.rounds(lab.isolated, lab.isolated, lab.dead):
         drained, lost = [lab.random.choice(zone(lab, name)) for name in "abc"], zone(lab, lab.random.choice("abc"))
@@ -178,8 +178,7 @@ def racing_moves(lab):
             lab.wait(0, 0.7)
             with fault(*lost):
                 lab.must_not_confirm(lost, 1.5)
-                if lab.replicas == 5:
-                    lab.must_serve(*DOWN)
+                lab.must_serve(*DOWN)
         lab.must_serve(*DOWN)
         for node in drained:
             lab.admin("node", "undrain", node)
