@@ -20,8 +20,11 @@ Beyond 16 MiB, free large blocks of other sizes are released to make room for a 
 
 ## The tests
 
-`what_scattered_deletes_have_freed_can_hold_larger_values` and its two siblings for fields and members. `large_values_that_have_been_deleted_strand_no_memory`.
+`what_scattered_deletes_have_freed_can_hold_larger_values` and its two siblings for fields and members fail without the fix. That a pass is harmless is shown by
 `a_pass_ends_and_changes_no_key_snapshot_or_undo`, in `edkv-store`.
+
+The second case comes by chance. With a script's puts and deletes, the share shrank in 3 of 6 runs without the change to large blocks, and in none of 12 with it.
+`large_values_that_have_been_deleted_strand_no_memory` has the same load, but passed four runs of four without the fix, so it is a weak guard.
 
 ## The cost
 
