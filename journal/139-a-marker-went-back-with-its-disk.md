@@ -50,3 +50,10 @@ Each flush reads two clocks. The marker has a second header, after the first.
 
 A runtime directory that was copied within a second of the last flush, and later renamed into place with a copy of the disk, still passed for current: the copy's time fitted
 the stamp, and renaming a directory does not change its files' times. The stamp now names the file's inode as well. The test is `real_files::a_copy_of_a_marker_vouches_for_nothing`.
+
+## A copy that was put back within a second
+
+[The check of the promises](179-the-promises-checked-from-outside.md) then lost synced puts. It had copied a marker back over the same file 0.93 s after its stamp, and the stamp allowed a second, in case the thread stalled before it wrote.
+
+The file may now be at most 10 ms younger than its stamp. The writer looks at the clock again after the write, and repeats the write if it has stalled for longer. A rollback would need a copy, a flush, the node's death and a restore within those 10 ms.
+The test is `real_files::a_marker_that_is_soon_overwritten_with_its_own_past_vouches_for_nothing`. Each flush reads two more clocks. A node that is killed between a stalled write and its repetition counts as rebooted.

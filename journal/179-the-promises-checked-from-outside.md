@@ -148,7 +148,7 @@ A development build ran two scenarios at a time on four cores, at times beside a
 
 | Scenario | What the clients saw |
 |---|---|
-| A disk goes back in time with its freshness marker | **Synced and `DURABLE` writes were lost,** the replicas differed, and the cluster did not heal. The marker was copied back over the same file 0.93 s after the copy was made. [Its stamp](139-a-marker-went-back-with-its-disk.md) allows a second, so the node took its old disk for current. Earlier in the run, a copy that was 1.25 s old was detected. |
+| A disk goes back in time with its freshness marker | **Synced and `DURABLE` writes were lost,** the replicas differed, and the cluster did not heal. The marker was copied back over the same file 0.93 s after the copy was made. [Its stamp](139-a-marker-went-back-with-its-disk.md) allowed a second, so the node took its old disk for current. Earlier in the run, a copy that was 1.25 s old was detected. This has since been fixed. |
 | After a power cut, four machines of five return | **A shard confirmed no durable write for 8.5 s,** until the fifth was back. That is a known issue. |
 | One follower's disk is full | Kept. No shard went over 0.07 s without a durable write. |
 | `racing-moves` with three replicas, in its stricter form | Kept. |

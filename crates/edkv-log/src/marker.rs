@@ -26,6 +26,11 @@ const MAGIC: &Magic = b"edkv-mrk";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// How far two readings of one moment may differ. Only a stall between two system calls makes them differ at all.
 const TOLERANCE_MS: u64 = 1000;
+/// How long after its stamp a marker may have been written. Only a copy that is put back within this time can pass for
+/// the original, and that leaves no time for a flush, the end of the node and the copying of its disk.
+const MAX_WRITE_MS: i64 = 10;
+/// How often a marker is written, if each write takes longer than that. A start after the last would count as a reboot.
+const MAX_ATTEMPTS: usize = 8;
 
 /// The marker's contents: the log of `run` was flushed up to `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +60,7 @@ impl Stamp {
     /// been set right, it seems to have booted later.
     fn fits(self, as_found: Stamp) -> bool {
         self.inode == as_found.inode
-            && self.written.abs_diff(as_found.written) <= TOLERANCE_MS
+            && (-(TOLERANCE_MS as i64)..=MAX_WRITE_MS).contains(&(as_found.written - self.written))
             && self.booted.abs_diff(as_found.booted) <= TOLERANCE_MS
     }
 }
@@ -138,12 +143,20 @@ impl FreshnessMarker {
 
     pub(crate) fn update(&self, marker_record: MarkerRecord, displaced: &Displaced) -> io::Result<()> {
         let Ok(present) = &self.0 else { return Ok(()) };
-        let mut bytes = file_header::wrap(MAGIC, &(&present.boot, marker_record));
-        bytes.extend(present.as_found.iter().flat_map(|it| file_header::wrap(MAGIC, &Stamp::now(it.inode))));
-        if !displaced.is_empty() {
-            bytes.extend(file_header::wrap(MAGIC, &(marker_record, displaced)));
+        for _ in 0..MAX_ATTEMPTS {
+            let stamp = present.as_found.map(|as_found| Stamp::now(as_found.inode));
+            let mut bytes = file_header::wrap(MAGIC, &(&present.boot, marker_record));
+            bytes.extend(stamp.iter().flat_map(|stamp| file_header::wrap(MAGIC, stamp)));
+            if !displaced.is_empty() {
+                bytes.extend(file_header::wrap(MAGIC, &(marker_record, displaced)));
+            }
+            present.file.write_at(0, &bytes)?;
+            // After a stall, the marker would look like a copy.
+            if stamp.is_none_or(|stamp| Stamp::now(stamp.inode).written - stamp.written <= MAX_WRITE_MS) {
+                break;
+            }
         }
-        present.file.write_at(0, &bytes)
+        Ok(())
     }
 }
 

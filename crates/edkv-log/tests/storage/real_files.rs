@@ -220,6 +220,20 @@ fn a_marker_that_is_put_back_with_its_disk_vouches_for_nothing() {
     assert_eq!(machine.start().unwrap().1.incarnation, after);
 }
 
+/// The marker keeps its inode. On a busy machine this may miss a bug, but cannot fail wrongly.
+#[test]
+fn a_marker_that_is_soon_overwritten_with_its_own_past_vouches_for_nothing() {
+    let mut machine = Machine::with_a_checkpoint();
+    let ((mut log, recovered), mut batch) = (machine.start().unwrap(), Batch::new());
+    let (incarnation, snapshot) = (recovered.incarnation, machine.files());
+    batch.record(5, |bytes| bytes.extend(b"synced since"));
+    log.write([&batch]).unwrap();
+    drop((log, recovered));
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    snapshot.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    assert_ne!(machine.start().unwrap().1.incarnation, incarnation);
+}
+
 /// The copy is made just after a flush, and to rename its directory does not change the marker's own times.
 #[test]
 fn a_copy_of_a_marker_vouches_for_nothing() {
