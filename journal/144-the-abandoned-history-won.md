@@ -26,7 +26,7 @@ so every replica is asked: `a_cancelled_history_is_not_taken_for_the_latest_when
 be down or empty. So the operator is asked whenever such nodes are enough to have cancelled, and the same test shows that.
 
 One case is not told apart: a node that stored the cancellation, and then got a copy of its disk that shows only the fence. It looks like any interrupted recovery, so a new run offers to
-finish that. The plan names the other history, and its keys are set aside.
+finish that. The plan names the other history, and its keys are set aside. `a_cancelled_history_is_not_taken_for_the_latest_when_an_old_disk_hides_the_cancellation` is expected to fail.
 
 ## The tests
 

@@ -319,3 +319,13 @@ fn a_cancelled_history_is_not_taken_for_the_latest_when_a_replica_missed_the_can
     assert!(matches!(nodes.source(Options::default()), Err(Problem::RivalHistories(0, _))));
     assert_eq!(nodes.source(Options { prefer: vec!["e0".into()], ..Options::default() }), Ok("e0".into()));
 }
+
+/// b0 began a history from nothing, and a0 and c0 cancelled it. Now c0 is down, and a0 has a copy of its disk from before
+/// the cancellation. That looks like any interrupted recovery.
+#[test]
+#[should_panic(expected = "known issue: the cancelled history is chosen")]
+fn a_cancelled_history_is_not_taken_for_the_latest_when_an_old_disk_hides_the_cancellation() {
+    let cancelled = ReplicaStatus { recovering: true, ..replica(Some(7), 7) };
+    let mut nodes = Nodes::new(&[], [("a0", fenced(replica(None, 6), 7)), ("b0", cancelled)]);
+    assert_ne!(nodes.source(Options::default()), Ok("b0".into()), "known issue: the cancelled history is chosen");
+}
