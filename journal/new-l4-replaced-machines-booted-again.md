@@ -14,10 +14,11 @@ A reboot gave a wholly new incarnation, so nothing told the old disk from its re
 
 ## The fix
 
-Sixteen high bits of an incarnation are its *lineage*. A reboot keeps them, and an empty or damaged disk draws new ones. An unverified voter whose latest admission is of another lineage counts as a loss.
+Twenty-four high bits of an incarnation are its *lineage*. A reboot keeps them, and an empty or damaged disk draws new ones. An unverified voter whose latest admission is of another lineage counts as a loss.
 A leader does not admit it until it has stored that it is damaged, which it does on seeing that admission in its own log. Otherwise a deposed leader's admission would hide the loss.
 
 The first version of this stopped a sample data directory, whose replica an earlier build had stored unverified: its random bits passed for another lineage. So an incarnation with a lineage now begins with a fixed byte.
+With sixteen bits, `returns` 7013044 then lost a synced put, when a replacement drew the lineage of the group's first disks. No replacement draws that one now.
 
 ## The test
 
@@ -25,7 +26,7 @@ The script `data_loss/replaced_machines_that_boot_again_count_as_lost`, which fa
 
 ## The cost
 
-No encoding changed. Two incarnations of one disk now differ in 40 random bits in place of 64. One replacement in 65,536 draws its predecessor's lineage, and that disk then passes for an old copy, as all did before.
+No encoding changed. Two incarnations of one disk now differ in 32 random bits in place of 64. One later replacement in 16 million draws a predecessor's lineage, and that disk then passes for an old copy, as all did before.
 So does a machine that returns with no reboot, is admitted again by a deposed leader, and reboots before it is verified.
 
 A shard of three now stops if two replaced disks are put back at once, even if the third replica is current. Disks that were replaced under an earlier build have no lineage. One in 256 of that build's incarnations begins with the fixed byte,

@@ -58,17 +58,18 @@ impl Incarnation {
     /// The first byte of an incarnation that has a lineage. Those that earlier builds stored are wholly random.
     const MARK: u64 = 0xed;
     /// The number of bits below the lineage.
-    const OWN_BITS: u32 = 40;
+    const OWN_BITS: u32 = 32;
+    const LINEAGE_MASK: u64 = (1 << 24) - 1;
 
     /// Two lineages that are equal by chance only make a replaced disk pass for an old copy.
-    pub(crate) fn lineage(self) -> Option<u16> {
-        (self.0 >> 56 == Self::MARK).then_some((self.0 >> Self::OWN_BITS) as u16)
+    pub(crate) fn lineage(self) -> Option<u64> {
+        (self.0 >> 56 == Self::MARK).then_some(self.0 >> Self::OWN_BITS & Self::LINEAGE_MASK)
     }
 
-    /// This random incarnation, in `lineage` or else in a new one.
-    pub(crate) fn in_lineage(self, lineage: Option<u16>) -> Self {
-        let lineage = lineage.unwrap_or((self.0 >> Self::OWN_BITS) as u16);
-        Self(Self::MARK << 56 | u64::from(lineage) << Self::OWN_BITS | self.0 & ((1 << Self::OWN_BITS) - 1))
+    /// This random incarnation, in `lineage` or else in a new one. Lineage 0 is kept for a group's first disks.
+    pub(crate) fn in_lineage(self, lineage: Option<u64>) -> Self {
+        let lineage = lineage.unwrap_or((self.0 >> Self::OWN_BITS & Self::LINEAGE_MASK).max(1));
+        Self(Self::MARK << 56 | lineage << Self::OWN_BITS | self.0 & ((1 << Self::OWN_BITS) - 1))
     }
 }
 
