@@ -19,6 +19,8 @@ const TARGETS: [(Target, u64); 9] = [
     (Target::Cluster, 200),
     (Target::Rewind, 100),
 ];
+/// These have not been swept for long enough to get seeds that are drawn from the commit.
+const NEW_TARGETS: [(Target, u64); 2] = [(Target::Relapse, 100), (Target::LongFaults, 100)];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn pass(target: Target, first: u64, seeds: u64) -> Stats {
@@ -76,7 +78,7 @@ fn must_reach(target: Target, count: Count) -> bool {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
-    for (target, seeds) in TARGETS {
+    for (target, seeds) in TARGETS.into_iter().chain(NEW_TARGETS) {
         let stats = pass(target, 0, seeds);
         for &(count, words) in Count::ALL {
             assert!(stats.get(count) > 0 || !must_reach(target, count), "{target:?} reached no {words}");
@@ -101,7 +103,7 @@ fn seeds_drawn_from_the_commit_pass() {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_seed_always_does_the_same() {
-    for (target, _) in TARGETS {
+    for (target, _) in TARGETS.into_iter().chain(NEW_TARGETS) {
         for seed in 0..50 {
             assert_eq!(run(target, seed, false), run(target, seed, false));
         }
