@@ -110,11 +110,7 @@ impl Batch {
     pub(crate) fn changed_groups(&self) -> impl Iterator<Item = Group> {
         let entries = Entries::new(&self.bytes, 0);
         let is_minor = |start: Position| self.minor.binary_search(&(start as usize)).is_ok();
-        entries.filter(move |&(start, _)| !is_minor(start)).filter_map(|(_, entry)| match entry {
-            Entry::Record { group, .. } | Entry::Forget { group } => Some(group),
-            // A checkpoint holds only what records before it did.
-            _ => None,
-        })
+        entries.filter(move |&(start, _)| !is_minor(start)).filter_map(|(_, entry)| entry.changed_group())
     }
 
     fn push(&mut self, kind: u8, group: Group, encode: impl FnOnce(&mut Vec<u8>)) {
@@ -154,6 +150,17 @@ pub(crate) enum Entry<'a> {
     /// An encoded [`Catalog`](crate::catalog::Catalog), which summarises all earlier entries. Every segment starts with
     /// one.
     Catalog(&'a [u8]),
+}
+
+impl Entry<'_> {
+    /// The group whose data the entry may change.
+    pub(crate) fn changed_group(self) -> Option<Group> {
+        match self {
+            Entry::Record { group, .. } | Entry::Forget { group } => Some(group),
+            // A checkpoint holds only what records before it did.
+            _ => None,
+        }
+    }
 }
 
 /// Iterates over encoded entries and their positions. Stops at the end of the bytes, or at a malformed entry.

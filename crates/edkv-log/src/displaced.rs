@@ -51,10 +51,12 @@ impl Displaced {
 
     pub(crate) fn note_written(&mut self, batch: &Batch) {
         if !self.is_empty() {
-            for group in batch.changed_groups() {
-                self.0.iter_mut().for_each(|(_, written)| written.insert(group));
-            }
+            batch.changed_groups().for_each(|group| self.note_group(group));
         }
+    }
+
+    pub(crate) fn note_group(&mut self, group: Group) {
+        self.0.iter_mut().for_each(|(_, written)| written.insert(group));
     }
 
     /// The groups written since the latest record whose flushes a disk `holds`, if it holds those of any.

@@ -61,7 +61,11 @@ pub fn open(
     if matches!(verdict, Verdict::Lost(_)) {
         owner_file.spared = spared(&scan, &displaced);
     }
-    marker.read().filter(|&record| !holds(&scan, record)).into_iter().for_each(|record| displaced.push(record));
+    match marker.read() {
+        Some(record) if !holds(&scan, record) => displaced.push(record),
+        Some(record) if !displaced.is_empty() => note_unmarked(&*disk, &scan, record, &mut displaced)?,
+        _ => {}
+    }
     let finding = verdict.describe(&marker, owner_file.repairing);
     let is_warning =
         marker.absence().is_some() || matches!(verdict, Verdict::Lost(_) | Verdict::Blank { had_data: true });
@@ -99,6 +103,21 @@ pub fn erase(disk: &dyn Disk) -> Result<()> {
 fn holds(scan: &Scan, record: MarkerRecord) -> bool {
     let is_reached = |file: &OwnerFile| record.run == file.run && record.end <= scan.end.position;
     scan.owner_file.as_ref().is_some_and(|file| is_reached(file) || file.ancestors.include(record))
+}
+
+/// Notes the groups that the log has beyond `record`. A crash kept that flush from the marker, but it counts from now on.
+/// The log does not say which records are minor.
+fn note_unmarked(disk: &dyn Disk, scan: &Scan, record: MarkerRecord, displaced: &mut Displaced) -> Result<()> {
+    for segment in &scan.segments {
+        for span in segment.spans.iter().filter(|span| span.end.position > record.end) {
+            span.read(disk, segment.number, |position, entry, _| {
+                if let Some(group) = entry.changed_group().filter(|_| position >= record.end) {
+                    displaced.note_group(group);
+                }
+            })?;
+        }
+    }
+    Ok(())
 }
 
 /// What a new loss leaves alone, if the directory is intact and was displaced from this machine.

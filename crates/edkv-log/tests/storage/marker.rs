@@ -164,6 +164,22 @@ fn a_disk_that_is_put_back_has_lost_just_the_groups_that_any_disk_in_its_place_t
     assert!(!fixture.start().unwrap().loss_spares(0, None), "an old copy was never the machine's latest disk");
 }
 
+/// The node dies after a flush, and before it has raised the marker. After the restart it can confirm what that flush holds.
+#[test]
+fn a_disk_that_is_put_back_has_lost_a_flush_that_the_marker_learned_of_only_by_a_restart() {
+    let mut fixture = started();
+    let right = take(&mut fixture.disk);
+    fixture.start().unwrap();
+    let (marker, mut batch) = (fixture.tmpfs.copy(), Batch::new());
+    batch.record(1, |bytes| bytes.push(0));
+    fixture.log().write([&batch]).unwrap();
+    fixture.tmpfs = marker;
+    assert_eq!(verdict(&mut fixture), CURRENT);
+    fixture.disk = right;
+    let recovered = fixture.start().unwrap();
+    assert_eq!([0, 1].map(|group| recovered.loss_spares(group, None)), [true, false]);
+}
+
 /// The disk, the marker and the clocks all go back together, and a simulated marker has no clocks to betray that.
 #[test]
 #[should_panic(expected = "known issue: a snapshot passes for the present")]
