@@ -47,7 +47,7 @@ pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     NAMES.resolve(address, Duration::MAX).await
 }
 
-/// Like [`resolve`], but an earlier answer serves only if it is recent.
+/// Like [`resolve`], but an earlier answer serves only if it is recent, and an earlier failure never does.
 pub async fn resolve_recent(address: &str) -> io::Result<Vec<SocketAddr>> {
     NAMES.resolve(address, RECENT).await
 }
@@ -98,7 +98,8 @@ impl Names {
         answer.expect("it was waited for").map_err(io::Error::other)
     }
 
-    /// Begins a lookup of `address`, unless one is under way, and forgets an answer that is older than `max_age`.
+    /// Begins a lookup of `address`, unless one is under way, and forgets an answer that is older than `max_age`. If
+    /// there is such a limit, an earlier failure is forgotten too.
     fn refresh(&self, address: &str, max_age: Duration) -> io::Result<watch::Receiver<Name>> {
         let mut known = self.known.lock();
         if known.len() > MAX_NAMES {
@@ -106,7 +107,8 @@ impl Names {
         }
         let name = known.entry(address.to_owned()).or_default();
         name.send_modify(|name| {
-            if name.found_at.take_if(|found_at| found_at.elapsed() > max_age).is_some() {
+            let is_old_failure = max_age < Duration::MAX && matches!(name.answer, Some(Err(_)));
+            if is_old_failure || name.found_at.take_if(|found_at| found_at.elapsed() > max_age).is_some() {
                 name.answer = None;
             }
         });
@@ -187,6 +189,21 @@ mod tests {
         assert_eq!(names.resolve("a0:1", Duration::MAX).await.unwrap(), at(1));
         sleep(Duration::from_millis(2)).await;
         assert!(names.resolve("a0:1", Duration::from_millis(1)).await.is_err());
+    }
+
+    /// `Client::connect` asks only once.
+    #[tokio::test]
+    async fn a_client_is_not_given_an_earlier_failure_while_a_lookup_is_under_way() {
+        static LOOKUPS: AtomicU16 = AtomicU16::new(0);
+        let names = Names::new(|_| match LOOKUPS.fetch_add(1, SeqCst) {
+            0 => Err(io::ErrorKind::NotFound.into()),
+            _ => {
+                std::thread::sleep(3 * FRESH_WAIT);
+                Ok(at(1))
+            }
+        });
+        assert!(names.resolve("a0:1", RECENT).await.is_err());
+        assert_eq!(names.resolve("a0:1", RECENT).await.unwrap(), at(1));
     }
 
     #[tokio::test]
