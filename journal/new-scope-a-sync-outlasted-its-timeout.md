@@ -14,9 +14,11 @@ A sync waits for the scope's earlier operations, syncs their shards, and asks fo
 
 All three count from the call. If the first step has used up the time, the sync is `Unavailable`, and the scope is unchanged.
 
+In Rust the sync could still take twice its time, because a shard's queue looked for expired calls only at its head, and a later call could be there. The queue now keeps such syncs by their deadlines too.
+
 ## The test
 
-"a sync's wait for earlier operations counts against its timeout", in `clients/scenarios.txt`, which all three clients play.
+"a sync's wait for earlier operations counts against its timeout", in `clients/scenarios.txt`, which all three clients play, and `a_sync_does_not_wait_out_the_timeout_of_a_later_call`.
 
 ## What it costs
 

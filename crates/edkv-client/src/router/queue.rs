@@ -7,7 +7,7 @@
 //! An older node may accept a later write anyway. A refused call to the same key
 //! then fails as [`Cause::Overtaken`], because resending the call would overwrite or read the later write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::time::Instant;
 
@@ -16,7 +16,7 @@ use super::dropped::Order;
 use super::link::LinkId;
 use super::map::NodeId;
 use super::{BATCH_BYTES, CALL_KINDS};
-use crate::call::{Call, CallKind, Outcome};
+use crate::call::{Access, Call, CallKind, Outcome};
 use crate::{Cause, Error};
 
 /// The most calls that one queue has in flight.
@@ -75,6 +75,10 @@ impl IndexMut<QueueId> for Vec<ShardQueue> {
 pub(super) struct ShardQueue {
     /// The calls not yet sent, by number.
     unsent: BTreeMap<u64, Call>,
+    /// The latest deadline of any call that has joined.
+    last_deadline: Option<Instant>,
+    /// The syncs and fate queries that may expire before a call ahead of them, by deadline and number.
+    early: BTreeSet<(Instant, u64)>,
     /// The refused calls that will be resent, oldest first. Empty unless other calls are still in flight.
     requeued: Vec<Call>,
     /// Whether a node has refused a call since the last write was sent. If so, `ED.RESUME` precedes the next
@@ -105,6 +109,8 @@ impl ShardQueue {
     pub(super) fn new() -> Self {
         Self {
             unsent: BTreeMap::new(),
+            last_deadline: None,
+            early: BTreeSet::new(),
             requeued: Vec::new(),
             must_resume: false,
             in_flight: 0,
@@ -167,6 +173,10 @@ impl ShardQueue {
         if full {
             return self.fail(call, Cause::Backlog);
         }
+        if call.request.access == Access::Shard && Some(call.deadline) < self.last_deadline {
+            self.early.insert((call.deadline, call.number));
+        }
+        self.last_deadline = self.last_deadline.max(Some(call.deadline));
         self.order.add(&call);
         self.unsent.insert(call.number, call);
     }
@@ -245,9 +255,22 @@ impl ShardQueue {
     pub(super) fn fail_queued(&mut self, should_fail: impl Fn(&Call) -> bool, cause: Option<Cause>) {
         while let Some(head) = self.unsent.first_entry().filter(|head| should_fail(head.get())) {
             let call = head.remove();
-            let otherwise = if call.held_for.is_some() { Cause::BehindDroppedWrite } else { Cause::NoLeader };
-            self.fail(call, cause.as_ref().or(self.last_refusal.as_ref()).cloned().unwrap_or(otherwise));
+            self.fail_unsent(call, cause.as_ref());
         }
+    }
+
+    /// Like [`fail_queued`](Self::fail_queued) for the calls that have expired, with any syncs among them that are not
+    /// at the head.
+    pub(super) fn fail_expired(&mut self, now: Instant, cause: Option<Cause>) {
+        let expired = self.early.range(..=(now, u64::MAX));
+        let expired: Vec<_> = expired.filter_map(|(_, number)| self.unsent.remove(number)).collect();
+        expired.into_iter().for_each(|call| self.fail_unsent(call, cause.as_ref()));
+        self.fail_queued(|call| call.deadline <= now, cause);
+    }
+
+    fn fail_unsent(&mut self, call: Call, cause: Option<&Cause>) {
+        let otherwise = if call.held_for.is_some() { Cause::BehindDroppedWrite } else { Cause::NoLeader };
+        self.fail(call, cause.or(self.last_refusal.as_ref()).cloned().unwrap_or(otherwise));
     }
 
     fn after_reply(&mut self) {
@@ -275,6 +298,7 @@ impl ShardQueue {
 
     fn forget(&mut self, call: &Call) {
         self.order.remove(call);
+        self.early.remove(&(call.deadline, call.number));
         self.memory_bytes -= call.memory_bytes();
     }
 }
@@ -282,7 +306,7 @@ impl ShardQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::call::{Access, Request, Shape};
+    use crate::call::{Request, Shape};
 
     /// Makes 100 puts of `bytes` in each round trip, to a window that is full for two round trips in every four. Returns
     /// the most puts that were sent together, and the number left waiting.

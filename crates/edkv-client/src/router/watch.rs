@@ -40,7 +40,7 @@ impl Router {
         for id in QueueId::all(self.map.shard_count()) {
             let queue = &mut self.queues[id];
             queue.wake(self.map.trusted_leader(id.shard()), now);
-            queue.fail_queued(|call| call.deadline <= now, self.map.unreached_leader(id.shard()));
+            queue.fail_expired(now, self.map.unreached_leader(id.shard()));
         }
         for link in self.links.ids() {
             self.watch_link(link, now);

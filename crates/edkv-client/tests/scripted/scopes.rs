@@ -1,9 +1,11 @@
 //! What a scope does when futures are dropped, or not awaited.
 
-use edkv_client::{Client, Error, Scope};
+use std::time::Duration;
+
+use edkv_client::{Client, Error, Options, Scope};
 use tokio::task::JoinHandle;
 
-use crate::fake::{Fake, X, patient};
+use crate::fake::{Fake, X, patient, receipt};
 
 async fn start() -> (Fake, Client, Scope) {
     let (fake, client) = Fake::with_client(patient()).await;
@@ -40,6 +42,22 @@ async fn a_sync_waits_for_an_operation_that_began_before_it_even_if_that_was_dro
     fake.expect("a", &["ED.SET"]).await.succeed("0-1-1");
     fake.expect_about("ED.SYNC", "0-1-1").await.succeed("0-1-1");
     sync.await.unwrap().unwrap();
+}
+
+/// The other sync is made five seconds after the scope's, but joins the shard's queue first.
+#[tokio::test]
+async fn a_sync_does_not_wait_out_the_timeout_of_a_later_call() {
+    let (mut fake, client) = Fake::with_client(Options { timeout: Duration::from_secs(6), ..patient() }).await;
+    let scope = client.scope();
+    drop(scope.put(X, "1"));
+    let put = fake.expect("a", &["ED.SET"]).await;
+    let sync = begin_sync(&scope).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    fake.always("ED.SYNC", "-TRYAGAIN no majority");
+    let other = client.sync(receipt("0-1-1"));
+    put.succeed("0-1-1");
+    assert!(matches!(sync.await.unwrap(), Err(Error::Unavailable { .. })));
+    assert!(tokio::time::timeout(Duration::ZERO, other).await.is_err(), "the later call has ended too");
 }
 
 #[tokio::test]
