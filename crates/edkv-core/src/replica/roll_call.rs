@@ -83,9 +83,11 @@ impl Shard {
     /// nobody can vouch for, or a node has gone on to another history, whose log says nothing about this one's.
     pub(super) fn roll_call_finds_loss(&self) -> bool {
         let own = self.replica.committed_meta().history();
-        let answered = self.other_holders().filter_map(|id| self.answer_of(id)?.history);
-        let has_rival =
-            BTreeSet::from_iter(answered.chain(own)).len() > 1 && !self.lacks_zones(self.replica.membership());
+        // A new history expects to meet the one that it replaces, whose log ends in an earlier term.
+        let is_new = self.lacks_zones(self.replica.membership());
+        let answers = self.other_holders().filter_map(|id| self.answer_of(id));
+        let answered = answers.filter(|it| !is_new || it.committed > self.replica.last()).filter_map(|it| it.history);
+        let has_rival = BTreeSet::from_iter(answered.chain(own)).len() > 1;
         let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
         !is_verified
             && self.replica.leader().is_none()
@@ -106,13 +108,9 @@ impl Shard {
         if self.have_too_many_lost_data() {
             return None;
         }
-        self.other_holders().try_fold(Position::default(), |furthest, id| {
-            let answer = self.answer_of(id)?;
-            // A new history need not be longer than the one that it replaces.
-            let is_replaced = self.lacks_zones(self.replica.membership())
-                && answer.history != self.replica.committed_meta().history();
-            Some(if is_replaced { furthest } else { furthest.max(answer.committed) })
-        })
+        // An answer of another history counts too. A new history begins in a later term than the one that it replaces.
+        self.other_holders()
+            .try_fold(Position::default(), |furthest, id| Some(furthest.max(self.answer_of(id)?.committed)))
     }
 
     /// Asks once a lease, even after an answer: a node may since have given up a superseded history. Returns the next

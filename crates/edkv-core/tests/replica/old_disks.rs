@@ -100,6 +100,26 @@ fn a_disk_from_the_start_of_a_recovery_does_not_elect_itself() {
     assert_eq!((group.serving(), group.shards[0].count(group.now)), (vec![0], Ok(1)));
 }
 
+/// Only node 1 can say that the old disk's history went on, and it says so from the next one.
+#[test]
+fn a_disk_from_the_start_of_a_recovery_does_not_elect_itself_after_a_later_recovery() {
+    let (mut group, copy) = Group::recover_and_copy(1);
+    group.reconnect(&[]);
+    group.set(0, b"trip", b"paid").unwrap();
+    group.wait();
+    group.cut_off.extend(0..3);
+    (0..5).for_each(|_| group.wait());
+    group.fence(&[0, 1, 2], 200);
+    group.shards[1].force_new_history(group.now, Term(200)).unwrap();
+    group.wait();
+
+    group.start(0, Some(&log_with(HistoryId(0), &[0, 1, 2], &copy)));
+    group.start(2, None);
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.shards[0].replica().leading(), None);
+}
+
 /// Node 1 has the same two voters as the old disk, because it has heard nothing since.
 #[test]
 fn a_disk_from_when_a_recovery_had_two_voters_is_not_elected_by_the_other() {
@@ -118,6 +138,26 @@ fn a_disk_from_when_a_recovery_had_two_voters_is_not_elected_by_the_other() {
     group.cut_off.clear();
     (0..5).for_each(|_| group.wait());
     assert_eq!((group.serving(), group.shards[0].count(group.now)), (vec![0], Ok(1)));
+}
+
+/// Node 2 comes from a later history, which the two voters know nothing of.
+#[test]
+fn a_recovery_with_two_voters_whose_roll_call_meets_a_later_history_can_be_recovered() {
+    let mut later = Group::leaderless(&[0, 1, 2], &[]);
+    later.fence(&[0, 1, 2], 200);
+    later.shards[0].force_new_history(later.now, Term(200)).unwrap();
+    later.reconnect(&[0, 1, 2]);
+    later.cut_off.extend(0..3);
+    later.wait();
+    let (mut group, copy) = Group::recover_and_copy(2);
+    group.turn(1);
+    group.start(0, Some(&log_with(HistoryId(0), &[0, 1, 2], &copy)));
+    std::mem::swap(&mut group.shards[2], &mut later.shards[2]);
+    (0..10).for_each(|_| group.wait());
+
+    let statuses = Vec::from_iter(group.shards.iter().map(|it| it.status(group.now, |id| Some(id.0.to_string()))));
+    let status = QuorumStatus::of(&Vec::from_iter(["0", "1", "2"].into_iter().zip(&statuses)));
+    assert!(status.is_stuck(), "{status:?}");
 }
 
 #[test]
