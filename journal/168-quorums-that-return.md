@@ -26,16 +26,21 @@ But a shard's first history is earlier than any other, and cannot rightly serve 
 never yields to the first. On that one word, a replica of the first history sets its keys aside, even as leader. The shard then waits for `edkv recover`, as after any loss of two disks.
 The first version asked for a *committed* membership, which a replica may not have stored when it is killed. Two recovered histories are left as they were, since [nothing orders them](144-the-abandoned-history-won.md).
 
-**Our clients.** Each connection asks for `ED.ID`. A client keeps the id of the first cluster that answers a call, and sends nothing to another. A seed does not decide, or one stray node
+**Our clients.** Each connection asks for `ED.ID`. A client keeps the id of the cluster that has answered a call, and sends nothing to an earlier one. A seed does not decide, or one stray node
 could bind a new client to a cluster that never serves. A shard's first history has the cluster's id. So once a shard has given a receipt of another history, the client takes none of the
 first. A reply without a receipt is not checked. No cluster ever confirmed another's receipts, which name their history.
+
+The first version refused *every* other cluster. That broke the promise that clients follow a restore, and stranded them when `edkv dev` was started afresh. Remembering which clusters a client has left
+would not do, since it may never have met the earlier one. So `edkv init` now puts the time in milliseconds into the upper 48 bits of the id, and a client follows to a later date. A restore is dated after
+its backup's cluster, whatever the clock says. No format changed. The tests are `a_backup_is_restored_into_a_new_cluster_each_time_and_of_any_shape`, with one client throughout, and `a_client_follows_to_a_later_cluster_and_never_back`.
 
 **Two machines with one id.** Each saw the other's address in the placement, and announced its own, for ever. The meta group's leader now asks at the listed address first, and changes
 nothing while a machine that was started with that address answers.
 
 ## What it costs
 
-- Clients must be restarted after a restore. They used to follow it, and could not tell it from the return of an earlier cluster.
+- Clients must be restarted if the operator goes back to an earlier cluster on purpose, or if a later cluster has answered them by mistake. So too after an init whose clock was behind the last one's.
+- Two clusters that are made in the same millisecond have the same id once in 65,536 times. One id in 64 from an older build passes for dated, and its clients may then refuse a fresh init or a second restore.
 - Puts that the returned majority confirmed before it heard are set aside with its keys. One history's puts must go, and before it was the new one's.
 - A change of peer address waits up to two seconds for a silent old address.
 - There is a new peer message, and a new command. Nothing was measured.

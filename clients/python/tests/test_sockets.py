@@ -107,6 +107,21 @@ class OldDisksThatReturn(unittest.TestCase):
         cluster.restart_as(b"f")
         client.get("key")
 
+    def test_a_client_follows_to_a_later_cluster_and_never_back(self):
+        undated, earlier, later = b"f123456789abcdef", b"01a000000000ffff", b"01a0000000010000"
+        cluster = Cluster(self)
+        cluster.restart_as(undated)
+        client = self.connect(cluster)
+        for cluster_id in (undated, earlier, later):
+            cluster.restart_as(cluster_id)
+            client.get("key")
+            cluster.history = b"2"
+            client.get("key")
+        for cluster_id in (undated, earlier):
+            cluster.restart_as(cluster_id)
+            self.assertRaises(edkv.Unavailable, client.put, "key", "new")
+        self.assertEqual(cluster.applied, [])
+
     def test_a_client_does_not_go_back_to_the_history_from_before_a_recovery(self):
         cluster = Cluster(self)
         client = self.connect(cluster)

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeEntry, Settings};
 
-/// A random id chosen by `edkv init`. Every data directory, handshake and backup of the cluster carries it.
+/// The id that `edkv init` chose, from the date and at random. Every data directory, handshake and backup of the cluster carries it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 

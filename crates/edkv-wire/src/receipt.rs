@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 /// The text form, which serde also uses, is `<history in hex>-<shard>-<epoch>-<index>`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Receipt {
-    /// The shard's history id, like Redis's replication id. The id is random, so a re-created cluster confirms no old
+    /// The shard's history id, like Redis's replication id. No id is used twice, so a re-created cluster confirms no old
     /// receipt.
     pub history: u64,
     /// The shard that answered.

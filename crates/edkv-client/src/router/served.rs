@@ -3,13 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use edkv_wire::ErrorReply;
+use edkv_wire::{ErrorReply, date_of_cluster};
 
 use crate::call::Decoded;
 
 #[derive(Clone, Default)]
 pub(super) struct Served {
-    /// The id of the first cluster to answer a call. A seed does not decide, since a lone stray node can describe its
+    /// The id of the latest cluster to answer a call. A seed does not decide, since a lone stray node can describe its
     /// cluster but cannot serve.
     cluster: Option<u64>,
     /// The shards that have answered from a recovery's history. Their first history, which has the cluster's id, is over.
@@ -17,17 +17,20 @@ pub(super) struct Served {
 }
 
 impl Served {
-    /// Fails if a node of `cluster` may not answer. A node that does not know `ED.ID` has given no id.
+    /// Fails if a node of `cluster` may not answer. Only a later cluster, such as a restored one, replaces the one that has
+    /// answered. A node that does not know `ED.ID` has given no id.
     pub(super) fn check_cluster(&self, cluster: Option<u64>) -> Result<(), String> {
-        match self.cluster.zip(cluster).filter(|(ours, theirs)| ours != theirs) {
+        let is_replaced =
+            |&(ours, theirs): &(u64, u64)| ours != theirs && date_of_cluster(theirs) <= date_of_cluster(ours);
+        match self.cluster.zip(cluster).filter(is_replaced) {
             None => Ok(()),
             Some((ours, theirs)) => Err(format!(
-                "the node is of cluster {theirs:016x}, and this client has used {ours:016x}; after a restore, connect again"
+                "the node is of cluster {theirs:016x}, and this client has used the later {ours:016x}; to go back, connect again"
             )),
         }
     }
 
-    /// Passes on a reply from a node of `cluster`, unless it is from another cluster or a history that is over.
+    /// Passes on a reply from a node of `cluster`, unless it is from an earlier cluster or a history that is over.
     pub(super) fn screen(
         &mut self,
         cluster: Option<u64>,
@@ -35,7 +38,9 @@ impl Served {
     ) -> Result<Decoded, ErrorReply> {
         self.check_cluster(cluster).map_err(|why| ErrorReply::Unknown(why.into()))?;
         let answer = reply?;
-        self.cluster = self.cluster.or(cluster);
+        if cluster.is_some() && cluster != self.cluster {
+            *self = Self { cluster, ..Self::default() };
+        }
         match answer.receipt.zip(cluster) {
             Some((receipt, first)) if receipt.history != first => _ = self.recovered.insert(receipt.shard),
             Some((receipt, _)) if self.recovered.contains(&receipt.shard) => {
@@ -44,5 +49,27 @@ impl Served {
             _ => {}
         }
         Ok(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edkv_wire::resp::Reply;
+    use edkv_wire::{Receipt, dated_cluster_id};
+
+    use super::*;
+
+    #[test]
+    fn a_client_follows_to_a_later_cluster_and_never_back() {
+        let (undated, earlier, later) = (u64::MAX, dated_cluster_id(5, 9), dated_cluster_id(6, 0));
+        let mut served = Served::default();
+        let mut accepts = |cluster, history| {
+            let receipt = Some(Receipt { history, shard: 0, epoch: 1, index: 1 });
+            served.screen(Some(cluster), Ok(Decoded { reply: Reply::Nil, receipt })).is_ok()
+        };
+        for cluster in [undated, earlier, later] {
+            assert_eq!([cluster, 2, cluster].map(|history| accepts(cluster, history)), [true, true, false]);
+        }
+        assert!(!accepts(undated, 2) && !accepts(earlier, 2));
     }
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use edkv_cluster::ClusterId;
 use edkv_server::backup::{self, Label, Reader};
 use edkv_wire::Version;
 
@@ -54,6 +55,10 @@ impl Backup {
         let (unchecked, mut hasher) = (Self { files, oldest, missing, checksum: 0, version }, crc32fast::Hasher::new());
         unchecked.chunks().try_for_each(|chunk| chunk.map(|chunk| hasher.update(&chunk)))?;
         Ok(Self { checksum: hasher.finalize(), ..unchecked })
+    }
+
+    pub(super) fn cluster_id(&self) -> ClusterId {
+        self.oldest.cluster_id
     }
 
     /// The chunks of keys, always in the same order. The caller must stop at the first error.
