@@ -35,6 +35,7 @@ from the other disks is still known to have lost data.
 
 The tests are `the_right_disk_is_no_loss_after_an_idle_start_on_an_old_copy`, `a_disk_that_is_put_back_has_lost_just_the_groups_that_any_disk_in_its_place_took_data_for`, and on real processes
 `the_right_disks_resume_after_a_majority_has_run_on_old_copies`. The first now asks about the shard, and not the whole directory, which has lost the votes.
+Its first form, that the directory reports no loss at all, is `the_right_disk_reports_no_loss_after_an_idle_start_on_an_old_copy`, and is expected to fail.
 
 At first that hid one loss. If the node died between a flush and the marker's update, the restart could confirm the flush, but its shards were never noted. A start now notes every shard
 that has a record beyond the marker, even a vote. The test is `a_disk_that_is_put_back_has_lost_a_flush_that_the_marker_learned_of_only_by_a_restart`.

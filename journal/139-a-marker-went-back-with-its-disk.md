@@ -57,3 +57,12 @@ the stamp, and renaming a directory does not change its files' times. The stamp 
 
 The file may now be at most 10 ms younger than its stamp. The writer looks at the clock again after the write, and repeats the write if it has stalled for longer. A rollback would need a copy, a flush, the node's death and a restore within those 10 ms.
 The test is `real_files::a_marker_that_is_soon_overwritten_with_its_own_past_vouches_for_nothing`. Each flush reads two more clocks. A node that is killed between a stalled write and its repetition counts as rebooted.
+
+## A kill that looks like a copy
+
+Linux sets a file's time, then looks for a fatal signal, and only then copies the bytes. A kill in between leaves the marker with a new time and its old stamp. If that stamp is over 10 ms old, the restart counts as a reboot.
+With the earlier allowance, it had to be a second old.
+
+We killed a process that flushed every 11 ms, which is about the worst rate. That happened in 6 kills of 47,710, and in 1 of 30,345 on starved cores. With no pause between flushes it happened in none of 5,581.
+
+It is not fixed. What the kill leaves is just what a copy leaves, so no start can tell them apart, and no test can ask it to. A longer allowance would bring back the loss of synced puts.
