@@ -26,4 +26,4 @@ We did not let later attempts hold writers for longer. That would bring back the
 ## The cost
 
 The heap can pass the threshold by 1/64 of the keys, which is under 1% of `max_memory`. A slow follower is still left behind while heavy overwrites hold the node over its budget:
-it could catch up only if the writers were slowed to its pace. No format changed. No speed was measured.
+it could catch up only if the writers were slowed to its pace. That is a known issue, shown by `a_slow_follower_catches_up_under_overwrites_while_its_leader_is_short_of_memory`. No format changed. No speed was measured.

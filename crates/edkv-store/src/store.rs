@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use edkv_wire::Version;
 use edkv_wire::resp::Writer;
+use edkv_wire::{FeedId, Version};
 use smallvec::SmallVec;
 
 use crate::commands::Spec;
@@ -271,9 +271,9 @@ impl Store {
         self.feed.limit(part);
     }
 
-    /// Drops the feed's oldest changes until it fits in `part`, even the newest change. A few blocks always fit.
-    pub fn shrink_feed(&mut self, part: usize, garbage: &mut Garbage) {
-        self.feed.shrink(part, garbage);
+    /// Drops the feed's oldest changes until it fits in `part`, but none after `through`. A few blocks always fit.
+    pub fn shrink_feed(&mut self, part: usize, through: FeedId, garbage: &mut Garbage) {
+        self.feed.shrink(part, through, garbage);
     }
 
     /// Starts to watch `key`.

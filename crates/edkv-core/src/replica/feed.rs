@@ -36,8 +36,8 @@ pub(super) struct FeedState {
     /// The log entry of the last setting that this replica proposed in its current term.
     pub(super) proposed: Index,
     followed_until: Time,
-    /// Since when the feed has exceeded [`Budget::crowded_feed`](super::Budget::crowded_feed).
-    crowded_since: Option<Time>,
+    /// Since when the feed has exceeded [`Budget::crowded_feed`](super::Budget::crowded_feed), and its end at that time.
+    crowded_since: Option<(Time, FeedId)>,
 }
 
 impl Shard {
@@ -87,16 +87,16 @@ impl Shard {
     }
 
     /// Shrinks a feed that exceeds its part of a crowded node, as one large change makes it do. A consumer that is
-    /// following the shard first gets time to read that change.
+    /// following the shard first gets time to read that change, and later changes get their own time.
     pub(super) fn shrink_crowded_feed(&mut self, garbage: &mut Garbage) {
         let now = self.reports.latest;
         let part = self.budget.crowded_feed.map(|part| part as usize).filter(|&part| self.store.feed().exceeds(part));
-        let since = self.feed.crowded_since.take().unwrap_or(now.time);
+        let end = self.store.feed().end();
+        let (since, end_then) = self.feed.crowded_since.take().unwrap_or((now.time, end));
         match part {
-            Some(_) if self.is_followed(now) && now.time - since < FOLLOWED_FOR => {
-                self.feed.crowded_since = Some(since)
-            }
-            Some(part) => self.store.shrink_feed(part, garbage),
+            Some(part) if !self.is_followed(now) => self.store.shrink_feed(part, end, garbage),
+            Some(_) if now.time - since < FOLLOWED_FOR => self.feed.crowded_since = Some((since, end_then)),
+            Some(part) => self.store.shrink_feed(part, end_then, garbage),
             None => {}
         }
     }

@@ -242,6 +242,35 @@ fn a_slow_follower_catches_up_while_its_leader_is_short_of_memory() {
     assert!(has_caught_up, "the slow follower never catches up");
 }
 
+/// Whether a follower with a slow disk gets a snapshot of 16 MiB within two minutes, while 800 KiB are overwritten in
+/// each second.
+fn catches_up_under_overwrites(budget: Budget) -> bool {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    for key in 0..1024u32 {
+        group.set(0, &key.to_le_bytes(), &[0; 16 << 10]).unwrap();
+        group.tick();
+    }
+    group.wait();
+    group.cut_off.clear();
+    group.slow_disks.insert(2, Duration::from_millis(300));
+    group.shards[0].set_budget(budget);
+    (0..6_000u32).any(|turn| {
+        (0..20).for_each(|_| group.tick());
+        _ = group.set(0, &(turn % 1024).to_le_bytes(), &[1; 16 << 10]);
+        group.shards[2].store().len() == 1024
+    })
+}
+
+/// The overwrites use up the leeway in each attempt, which is then abandoned for their sake.
+#[test]
+#[should_panic(expected = "known issue: overwrites leave a slow follower behind")]
+fn a_slow_follower_catches_up_under_overwrites_while_its_leader_is_short_of_memory() {
+    assert!(catches_up_under_overwrites(Budget::default()), "the follower is too slow for these writes");
+    let short = Budget { snapshot: Some(0), ..Budget::default() };
+    assert!(catches_up_under_overwrites(short), "known issue: overwrites leave a slow follower behind");
+}
+
 /// Each write is small, but copies a node of the table that the snapshot shares.
 #[test]
 fn past_the_budget_scattered_small_writes_soon_wait_for_a_snapshot() {
@@ -297,6 +326,43 @@ fn a_crowded_node_drops_a_large_change_once_a_consumer_has_had_time_to_read_it()
     assert!(is_kept(&mut group, 500));
     assert_eq!([1, 2].map(|node| group.shards[node].usage().feed), [0, 0]);
     assert!(!is_kept(&mut group, 1000));
+}
+
+/// Feeds that keep their whole parts crowd a node all the time, so a large change may come at any point of a wait.
+#[test]
+fn a_consumer_gets_its_time_for_each_large_change_on_a_crowded_node() {
+    let mut group = Group::with_feed(100_000);
+    group.shards.iter_mut().for_each(|it| it.set_budget(Budget { crowded_feed: Some(100_000), ..Budget::default() }));
+    let (history, mut position) = group.shards[0].feed_end(group.now).unwrap().unwrap();
+    for round in 0..20 {
+        group.set(0, b"k", &[0; 200_000]).unwrap();
+        for _ in 0..130 {
+            group.tick();
+            assert!(group.shards[0].read_feed(group.now, history, position).unwrap().is_ok(), "stale in round {round}");
+        }
+        position = group.shards[0].feed_end(group.now).unwrap().unwrap().1;
+    }
+    for _ in 0..2_100 {
+        group.tick();
+        assert!(group.shards[0].read_feed(group.now, history, position).unwrap().is_ok());
+    }
+    assert_eq!(group.shards[0].usage().feed, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a handover makes a consumer stale")]
+fn a_handover_to_a_crowded_node_makes_no_consumer_stale() {
+    let mut group = Group::with_feed(1000);
+    let (history, start) = group.shards[0].feed_end(group.now).unwrap().unwrap();
+    group.shards[1].set_budget(Budget { crowded_feed: Some(1000), ..Budget::default() });
+    group.set(0, b"k", &LARGE).unwrap();
+    group.wait();
+    assert!(group.shards[0].read_feed(group.now, history, start).unwrap().is_ok());
+    group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(1)));
+    (0..3).for_each(|_| group.wait());
+    let leader = group.serving()[0] as usize;
+    let changes = group.shards[leader].read_feed(group.now, history, start).unwrap();
+    assert!(changes.is_ok(), "known issue: a handover makes a consumer stale");
 }
 
 /// Other shards' leaders are told of the same free memory.

@@ -206,7 +206,7 @@ impl Feed {
 
     /// Drops the oldest blocks that the setting does not need, or that exceed the ceiling.
     pub(crate) fn trim(&mut self, garbage: &mut Garbage) {
-        self.shrink_to(self.ceiling.unwrap_or(usize::MAX), garbage);
+        self.shrink_to(self.ceiling.unwrap_or(usize::MAX), self.end(), garbage);
     }
 
     /// Whether [`Store::shrink_feed`](crate::Store::shrink_feed) would drop anything.
@@ -215,15 +215,15 @@ impl Feed {
     }
 
     /// See [`Store::shrink_feed`](crate::Store::shrink_feed).
-    pub(crate) fn shrink(&mut self, part: usize, garbage: &mut Garbage) {
-        self.shrink_to(part.max(GRACE_BYTES), garbage);
+    pub(crate) fn shrink(&mut self, part: usize, through: FeedId, garbage: &mut Garbage) {
+        self.shrink_to(part.max(GRACE_BYTES), through, garbage);
     }
 
-    fn shrink_to(&mut self, most: usize, garbage: &mut Garbage) {
-        while let Some(oldest) = self
-            .blocks
-            .pop_front_if(|oldest| (self.bytes - oldest.entries.len()) as u64 >= self.setting.keep || self.bytes > most)
-        {
+    fn shrink_to(&mut self, most: usize, through: FeedId, garbage: &mut Garbage) {
+        while let Some(oldest) = self.blocks.pop_front_if(|oldest| {
+            (self.bytes - oldest.entries.len()) as u64 >= self.setting.keep
+                || (self.bytes > most && oldest.last <= through)
+        }) {
             (self.start, self.bytes) = (oldest.last, self.bytes - oldest.entries.len());
             garbage.keep_block(oldest);
         }
