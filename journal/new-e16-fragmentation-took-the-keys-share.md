@@ -18,13 +18,16 @@ While fragmentation takes from the keys' share, the memory thread allocates ever
 freed blocks, so the new allocations fill whole pages. Large blocks, up to 32 MiB, now come from the same lists as medium ones, and never mix with mimalloc's runs.
 Beyond 16 MiB, free large blocks of other sizes are released to make room for a new one. Without that rule, `a_start_with_several_values_in_each_shard` held 282 MiB of 256.
 
+At first a pass left a collection's name and header where they were. After scattered deletes of many small sorted sets, the keys' share stayed at 71 MiB of 144. Those move too now.
+
 ## The tests
 
-`what_scattered_deletes_have_freed_can_hold_larger_values` and its two siblings for fields and members fail without the fix. That a pass is harmless is shown by
+`what_scattered_deletes_have_freed_can_hold_larger_values` and its three siblings for fields, members and small sorted sets fail without the fix. That a pass is harmless is shown by
 `a_pass_ends_and_changes_no_key_snapshot_or_undo`, in `edkv-store`.
 
 The second case comes by chance. With a script's puts and deletes, the share shrank in 3 of 6 runs without the change to large blocks, and in none of 12 with it.
-`large_values_that_have_been_deleted_strand_no_memory` has the same load, but passed four runs of four without the fix, so it is a weak guard.
+`large_values_that_have_been_deleted_strand_no_memory` has the same load, but passed four runs of four without the fix, so it is a weak guard. Three other loads did not show the case either.
+So `no_small_block_lies_where_a_large_one_was` tests the cause in the allocator. It failed in 20 runs of 20 without the change to large blocks.
 
 ## The cost
 

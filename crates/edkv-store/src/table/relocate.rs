@@ -8,7 +8,7 @@
 use triomphe::Arc;
 
 use super::{Contents, Key, Leaf, Table, child};
-use crate::record::Record;
+use crate::record::{Indexed, Record};
 
 /// A larger record has its own pages.
 const LARGEST_BYTES: usize = 16 << 10;
@@ -51,11 +51,15 @@ impl Table {
     pub(crate) fn relocate_leaf(&mut self, hash: u64, within: impl std::ops::RangeBounds<u64>) {
         let Some(leaf) = self.unshared_leaf(hash) else { return };
         for slot in leaf.relocate().filter(|slot| within.contains(&slot.hash.get())) {
-            if let Record::Packed(bytes) = &mut slot.record
-                && bytes.len() <= LARGEST_BYTES
-                && std::sync::Arc::strong_count(bytes) == 1
-            {
-                *bytes = bytes[..].into();
+            match &mut slot.record {
+                Record::Packed(bytes) if bytes.len() <= LARGEST_BYTES && std::sync::Arc::strong_count(bytes) == 1 => {
+                    *bytes = bytes[..].into();
+                }
+                // This moves the collection's name and header. Its elements have their own steps.
+                Record::Indexed(indexed) if std::sync::Arc::strong_count(indexed) == 1 => {
+                    *indexed = Indexed::clone(indexed).into();
+                }
+                Record::Packed(_) | Record::Indexed(_) => {}
             }
         }
     }

@@ -211,6 +211,19 @@ mod tests {
         }
     }
 
+    /// The small blocks' run would be resident in full, however few of them there are, and no release could free it.
+    #[test]
+    fn no_small_block_lies_where_a_large_one_was() {
+        let large = [600_000, 1_000_000, 4_000_000].repeat(4).into_iter().map(|size| vec![1_u8; size]);
+        let large: Vec<_> = large.collect();
+        let places: Vec<_> = large.iter().map(|it| it.as_ptr().addr()..it.as_ptr().addr() + it.len()).collect();
+        drop(large);
+        // A new thread needs new runs.
+        let small = std::thread::spawn(|| (1..=2048).map(|words| vec![1_u64; words]).collect::<Vec<_>>());
+        let is_misplaced = |block: &&Vec<u64>| places.iter().any(|place| place.contains(&block.as_ptr().addr()));
+        assert_eq!(small.join().unwrap().iter().filter(is_misplaced).count(), 0);
+    }
+
     /// A block reused for a size that it cannot hold, or handed out twice, would corrupt another block's bytes.
     #[test]
     fn blocks_that_cross_threads_and_change_size_keep_their_bytes() {
