@@ -42,4 +42,8 @@ Three scripts in `elections/` hold the first two fixes. CI now runs three or fou
 ## What is left
 
 **`zone-return` is not fixed.** The zones now share a lost zone's shards evenly on average, but seeds 3, 13 and 14 still throttle writers, of 13 that were run. In those three, one zone still took 15 to 17
-of the 21 shards, by the chance of the election timers. Five seeds that pass had at most 13. `with_any_seed_a_zone_returns_and_holds_no_put` is expected to fail, and the test of seed 0 can still fail when the draws shift.
+of the 21 shards, by the chance of the election timers. Five seeds that pass had at most 13. The test of seed 0 can still fail when the draws shift.
+
+At `3d707f7d` only seed 41 failed, of seeds 0 to 47. Which change made it rarer was not traced. The test that was expected to fail searched 64 seeds for a failure, so it now took a quarter of an hour,
+and with other draws would have found none one time in four. It is replaced by `a_zone_returns_and_holds_no_put_although_one_other_took_all_its_shards`, with the same bounds. There one zone misses the lost
+zone's last entries, so the other wins every election. That fails with each of eight seeds. A fix would have to spread the lead again after a failover.

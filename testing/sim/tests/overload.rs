@@ -75,16 +75,14 @@ fn a_zone_returns_with_no_needless_election_and_no_long_queue() {
     }
 }
 
-/// About one seed in five misses the bounds. The test ends at the first, and has enough seeds to find one whatever the
-/// draws.
+/// In `zone-return` the election timers split the lost zone's shards so unevenly with about one seed in fifty.
 #[test]
 #[ignore = "cargo xtask slow"]
 #[should_panic(expected = "known issue: a zone's return throttles writers")]
-fn with_any_seed_a_zone_returns_and_holds_no_put() {
-    for outcome in run_each(Scenario::ZoneReturn, 0..64) {
-        let holds = outcome.throttled == 0 && outcome.catch_up.is_some() && outcome.longest_queue < ms(100);
-        assert!(holds, "known issue: a zone's return throttles writers");
-    }
+fn a_zone_returns_and_holds_no_put_although_one_other_took_all_its_shards() {
+    let outcome = run(Scenario::LopsidedReturn);
+    let holds = outcome.throttled == 0 && outcome.catch_up.is_some() && outcome.longest_queue < ms(100);
+    assert!(holds, "known issue: a zone's return throttles writers");
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub enum Scenario {
     ZoneReturn,
     /// Like `zone-return`, with empty disks.
     ZoneRebuilt,
+    /// Like `zone-return`, but one zone missed the lost zone's last 30 ms, so the other took all its shards. Not yet handled well.
+    LopsidedReturn,
     /// For 12 s, both followers' links carry a quarter of the load.
     NarrowLinks,
     /// One follower's disk takes 1.5 s to flush, and the other nodes have hiccups of 50 ms.
@@ -135,6 +137,10 @@ impl Plan {
             (home + step) % self.zones * self.nodes_per_machine + (row + step * (home + 1)) % self.nodes_per_machine
         };
         (0..self.zones).map(node).collect()
+    }
+
+    fn after(self, earlier: [(u64, usize, Change); 2]) -> Self {
+        Self { changes: earlier.into_iter().chain(self.changes).collect(), ..self }
     }
 
     /// Keys are uneven: the last shard has about three times the calls of the first.
@@ -276,6 +282,7 @@ impl Scenario {
             }
             Self::ZoneReturn => zone_return(Return),
             Self::ZoneRebuilt => zone_return(Wipe),
+            Self::LopsidedReturn => zone_return(Return).after([(1970, 1, Isolate), (2000, 1, Return)]),
             Self::NarrowLinks => Plan::one_leader(20_000, (2000, 14_000), narrow(2000, 5)),
             Self::SlowFollower => with_hiccups(&[(2000, 2, FlushTime(ms(1500)))]),
             Self::RebuildingFollower => with_hiccups(&[(2000, 2, Receiving(megabytes(16))), (2000, 2, Wipe)]),
