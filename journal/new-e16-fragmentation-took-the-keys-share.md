@@ -33,3 +33,11 @@ So `no_small_block_lies_where_a_large_one_was` tests the cause in the allocator.
 
 Puts can still get `OOM` during a pass, which uses a core. A pass that does not help is followed by a pause of twenty times its length. What a snapshot or a `COPY` shares is not moved.
 A freed large block is reused only for its own size, to within 64 KiB, so large values of many sizes cost more page faults. No format changed. No speed was measured.
+
+## What is left
+
+A pass begins only once the share has shrunk. Three nodes with 256 MiB each shared four busy cores, and took overwrites whose size changed every ten seconds. In two runs of 40 s,
+6% and 25% of the puts got `OOM`, for about six seconds for each node's pass. Without passes, the refusals lasted to the end of the run.
+
+And what a `COPY` shares stays scattered. To move it would make each copy real, just when memory is short. Both are a known issue, and
+`what_scattered_fields_have_freed_can_hold_larger_values_after_a_copy` shows the second.
