@@ -9,7 +9,7 @@ use crate::{
     Position, RoundId, Time,
 };
 
-/// Arriving bytes stand in for the leader's messages for at most this many leases. The bytes may be other groups'.
+/// Arriving bytes put off an election only within this many leases of the last grant. The bytes may be other groups'.
 pub(crate) const LEASES_OF_RECEIVING: u32 = 4;
 
 /// State about the current term's leader. Reset when the term changes.

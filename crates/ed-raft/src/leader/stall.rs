@@ -36,6 +36,8 @@ const LEASES_TO_DRAIN: u32 = 11;
 const FAIR_PROBES: u64 = 4;
 /// This rate is no stall, however quick a follower's probe was: a link's burst can hold any number of probes.
 const AMPLE_PROBES: u64 = 7;
+/// A fair rate may yet prove ample, because a period's last bytes are reported after its end.
+const LEASES_FOR_LATE_REPORTS: u32 = 2;
 /// No follower counts as faster than this.
 const MOST_PROBES: u64 = 32;
 /// A commit may wait this many leases for a snapshot that moves at all, and (below) how often that wait can double.
@@ -172,7 +174,8 @@ impl Leader {
             return self.stall.is_resigning && core.log.is_all_committed();
         }
 
-        let is_draining = self.probes_moved(core, now) >= FAIR_PROBES && commit_wait < lease * LEASES_TO_DRAIN;
+        let is_fair = self.probes_moved(core, now) >= FAIR_PROBES;
+        let is_draining = is_fair && commit_wait < lease * LEASES_TO_DRAIN;
         let are_links_idle = self.quorum_value(core, true, |it| Some(it.is_only_flushing()));
         let inquiry = self.stall.inquiry.get_or_insert(Inquiry::begin(now, core.log.commit()));
         inquiry.note_links(now, are_links_idle == Some(true));
@@ -185,7 +188,8 @@ impl Leader {
         }
         // On links that have just worked, one pause is no fault: a process may have waited for a core.
         let was_advancing = inquiry.has_kept_up && core.log.commit() > inquiry.first_commit;
-        let period = lease * if was_advancing { LEASES_TO_DRAIN } else { LEASES_OF_ASKING };
+        let leases = LEASES_OF_ASKING + if is_fair { LEASES_FOR_LATE_REPORTS } else { 0 };
+        let period = lease * if was_advancing { LEASES_TO_DRAIN } else { leases };
         let is_link_stalled = now - inquiry.moved_at >= period && !is_draining;
         let is_disk_alone = now - inquiry.slow_commit_at >= lease * LEASES_OF_ASKING;
         // A follower whose round trips are as long would have no lease either.
