@@ -40,6 +40,12 @@ The tests are the script `a_tail_that_crosses_at_an_ample_rate_is_kept_however_q
 The script `a_tail_that_crosses_at_a_fair_rate_has_eleven_leases_if_a_follower_is_far_faster` required a leader to give up a tail at 2 MB a second. That is what each of two followers gets from a link of 4, so
 the script required the bug. It now has the same steps at 1.6 MB a second. Three rules that kept it as it was all left the elections in `long-bursts`.
 
+## A bar that was higher than stated
+
+At 2 MB a second the leader still resigned, once the entry had waited eleven leases. It judged a period at its end, by a report that was up to half a lease old, and so had counted under 1.75 MiB.
+The script for an ample rate had 3 MB a second, and did not show that. A leader whose rate is fair now waits two more leases for the reports. That delays no resignation in a tail's first eleven leases.
+The test is `a_tail_that_crosses_at_a_barely_ample_rate_is_kept_period_after_period`.
+
 ## Long queues
 
 At 2 MB a second, what two connections have in flight takes longer than a lease, and lease probes wait in the same queue. The followers heard nothing, and elected a leader with the same link.
@@ -56,6 +62,9 @@ That was the cause in `wild-clocks` seeds 6116 and 6753 too. A leader whose mess
 The test is `lease_probes_keep_the_lead_soon_after_a_clock_was_wrong`.
 
 ## What is left
+
+The lower bar keeps a leader whose link alone is narrow. In `narrow-leader`, six shards of 1 MiB values share a link of 6 MB a second, and one of them pauses for 9 to 11 s, with no election. With the bar at 8 MiB
+that was 3.4 to 4.1 s, with five elections. `a_leader_whose_link_alone_is_narrow_pauses_no_shard_for_long` is expected to fail.
 
 These are the slowest equal links with no election in 40 s of that flood, in the simulator, with one seed. The rates tried were 1, 1.5, 2, 3, 4, 6 and 10 MB a second. The bursts were tried with an earlier form of the rule, which had a bar of 2 MiB and no time limit.
 

@@ -220,6 +220,14 @@ fn a_home_that_returns_to_full_links_regains_all_its_shards_within_a_minute() {
 
 #[test]
 #[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: a leader with a narrow link pauses its shards")]
+fn a_leader_whose_link_alone_is_narrow_pauses_no_shard_for_long() {
+    let outcome = run(Scenario::NarrowLeader);
+    assert!(outcome.longest_outage() < ms(3000), "known issue: a leader with a narrow link pauses its shards");
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
 fn an_overload_on_equal_links_with_short_bursts_causes_no_election() {
     run_each(Scenario::ShortBursts, 0..3).for_each(|outcome| assert_eq!(outcome.elections, 0));
 }

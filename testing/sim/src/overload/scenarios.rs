@@ -61,6 +61,8 @@ pub enum Scenario {
     FullLinksHome,
     /// The same load and links. The home is cut off for 2 s, and then has to pass its probation. Not yet handled well.
     FullLinksReturn,
+    /// The same load. The leader's link shrinks to 6 MB a second, and the other links stay fast. Not yet handled well.
+    NarrowLeader,
     /// Every node can send 8 MB a second, in bursts of 1 MB, and one shard is flooded with values of 256 KiB.
     ShortBursts,
     /// The same with 4 MB a second, in bursts of 16 MB.
@@ -201,6 +203,11 @@ impl Plan {
         Self { changes, measured: (8000, 68_000), ..Self::narrower_home() }
     }
 
+    /// The same load, where only the leader's link becomes narrow.
+    fn narrow_leader() -> Self {
+        Self { changes: vec![(8000, 0, Change::Sending(megabytes(6)))], ..Self::narrower_home() }
+    }
+
     /// One shard of large values, on equal links that are too narrow for the load but pass a `burst` at once.
     fn equal_links(rate: u64, burst: Duration) -> Self {
         let link = |zone| [(0, zone, Change::Sending(megabytes(rate))), (0, zone, Change::Bursts(burst))];
@@ -311,6 +318,7 @@ impl Scenario {
             Self::NarrowerHome => Plan::narrower_home(),
             Self::FullLinksHome => Plan::full_links_home(),
             Self::FullLinksReturn => Plan::full_links_return(),
+            Self::NarrowLeader => Plan::narrow_leader(),
             Self::ShortBursts => Plan::equal_links(8, ms(125)),
             Self::LongBursts => Plan::equal_links(4, ms(4000)),
             Self::LongQueues => Plan::equal_links(2, ms(0)),
