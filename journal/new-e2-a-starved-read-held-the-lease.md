@@ -21,6 +21,7 @@ The probes carry no report, since its clock readings would be stale. Until its n
 
 `a_leader_keeps_the_lead_while_a_heavy_read_waits_for_a_core` stops a client thread under the lock, on real processes. It was expected to fail, and now passes.
 Three tests in `edkv-core`'s `late.rs` cover the lease, the sync and the limit.
+The simulator's `held-locks` target sends a keeper's probes among all its other faults.
 
 ## What it costs
 

@@ -144,6 +144,7 @@ fn simulate(from: u64) -> Result<()> {
         ("rewind", 5_000),
         ("relapse", 5_000),
         ("long-faults", 10_000),
+        ("held-locks", 10_000),
     ]
     .iter()
     .try_for_each(|(target, seeds)| {

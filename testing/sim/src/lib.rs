@@ -68,6 +68,8 @@ pub enum Target {
     Relapse,
     /// `raft`, or `node` on every fourth seed, with faults and changed leases that last for dozens of leases.
     LongFaults,
+    /// `raft`, `node` and `long-faults` in turn, with leaders that send lease probes while their locks are held.
+    HeldLocks,
 }
 
 /// The result of one seed.
@@ -107,6 +109,11 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
             World::<Node>::new(seed, trace, |it| it.with_long_faults(seed, true)).run()
         }
         Target::LongFaults => World::<Bare>::new(seed, trace, |it| it.with_long_faults(seed, false)).run(),
+        Target::HeldLocks => match seed % 4 {
+            0 | 1 => World::<Bare>::new(seed, trace, Scenario::with_held_locks).run(),
+            2 => World::<Bare>::new(seed, trace, |it| it.with_long_faults(seed, false).with_held_locks()).run(),
+            _ => World::<Node>::new(seed, trace, Scenario::with_held_locks).run(),
+        },
     };
     Report { target, seed, violations, stats }
 }

@@ -256,6 +256,12 @@ impl Scenario {
         Self { shares_votes: true, machines: self.initial_voters + 2, trial: None, ..self }
     }
 
+    /// Locks are often held. That excuses an outage or an election, so there is no trial.
+    pub(crate) fn with_held_locks(mut self) -> Self {
+        self.faults.push((Fault::HoldLock, 12));
+        Self { trial: None, length: self.length.max(self.config.lease * 30), ..self }
+    }
+
     pub(crate) fn with_sorted_sets(self) -> Self {
         let most = if self.trial.is_some() { LARGEST_SORTED_SET } else { u32::MAX };
         let cap = |it: Hardware| Hardware { largest_value: it.largest_value.min(most), ..it };

@@ -65,6 +65,7 @@ counts! {
     LossyStops "stops that reported a possible loss",
     Pauses "pauses",
     StaleTimes "inputs that came with an earlier time than the one before",
+    KeeperProbes "lease probes sent while the leader was locked",
     Crashes "crashes",
     DeathNotices "death notices sent for dead leaders",
     Reboots "reboots",

@@ -55,6 +55,8 @@ fn must_reach(target: Target, count: Count) -> bool {
     );
     let is_of_feed = matches!(count, FeedChanges | FeedRereads | StaleConsumers);
     match target {
+        Target::HeldLocks => matches!(count, KeeperProbes | Elections | Handovers | Changes | Syncs | Gets),
+        _ if matches!(count, KeeperProbes) => false,
         Target::Feed => is_of_feed || is_of_recovery || matches!(count, PutsLost | Snapshots | Checkpoints | Moves),
         _ if is_of_feed => false,
         Target::Raft => !is_of_cluster && !is_of_recovery && !is_of_node,
@@ -73,6 +75,12 @@ fn must_reach(target: Target, count: Count) -> bool {
                 || matches!(count, Moves | Puts | Syncs | Gets | OldDisks | Disasters | Relocations)
         }
     }
+}
+
+#[test]
+fn leaders_whose_locks_are_held_keep_every_rule() {
+    let stats = pass(Target::HeldLocks, 0, 200);
+    assert!(Count::ALL.iter().all(|&(count, _)| stats.get(count) > 0 || !must_reach(Target::HeldLocks, count)));
 }
 
 #[test]

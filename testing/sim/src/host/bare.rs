@@ -10,7 +10,7 @@ use ed_raft::{
 use fastrand::Rng;
 
 use super::bare_disk::{BareDisk, Record};
-use super::{Host, Io, Ticket, entry_bytes};
+use super::{Host, Io, Keeper, Ticket, entry_bytes};
 use crate::Count;
 use crate::model::{Keys, Reply, Request, Step};
 use crate::rng::RngExt;
@@ -128,6 +128,13 @@ impl Host for Bare {
         self.replica.send_lease_probes(io.now);
         self.replica.poll_control(&mut self.messages);
         io.packets.extend(self.messages.drain(..).map(|message| (message.to, Packet::Message(message))));
+    }
+
+    fn lease_keeper(&self) -> Keeper<Packet> {
+        let keeper = self.replica.lease_keeper();
+        Box::new(move |now| {
+            keeper.iter().flat_map(|it| it.probes(now)).map(|message| (message.to, Packet::Message(message))).collect()
+        })
     }
 
     fn work(&mut self, io: &mut Io<Packet>) {

@@ -72,6 +72,8 @@ pub(crate) trait Host: Sized {
     fn work(&mut self, io: &mut Io<Self::Packet>);
     /// Does only the control work that keeps leaders in place, as a node does while its replication workers are behind.
     fn work_control(&mut self, io: &mut Io<Self::Packet>);
+    /// What would make the leaders' lease probes while the shards are locked.
+    fn lease_keeper(&self) -> Keeper<Self::Packet>;
     /// When the host must next work, by its own clock.
     fn deadline(&self) -> Time;
 
@@ -93,6 +95,9 @@ pub(crate) trait Host: Sized {
     /// The committed value of every key, ignoring expiry. No client could read these values from a follower.
     fn committed(&mut self, shard: usize) -> Vec<Option<i64>>;
 }
+
+/// Gives the lease probes to send at a time of the host's clock.
+pub(crate) type Keeper<P> = Box<dyn Fn(Time) -> Vec<(NodeId, P)>>;
 
 /// What the simulated network needs to know about a message.
 pub(crate) trait Packet: Clone + Display {

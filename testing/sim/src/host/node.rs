@@ -21,7 +21,7 @@ use fastrand::Rng;
 
 use super::commands::{self, Connection};
 use super::node_disk::NodeDisk;
-use super::{Exit, Host, Io, Ticket, entry_bytes};
+use super::{Exit, Host, Io, Keeper, Ticket, entry_bytes};
 use crate::Count;
 use crate::model::{Reply, Request, Step};
 use crate::rng::RngExt;
@@ -254,6 +254,14 @@ impl Host for Node {
                     .map(|(to, peer_message)| (to, Packet(number, peer_message))),
             );
         }
+    }
+
+    fn lease_keeper(&self) -> Keeper<Packet> {
+        let keepers: Vec<_> = self.shards.iter().map(|(shard, _)| shard.lease_keeper()).collect();
+        Box::new(move |now| {
+            let probes = keepers.iter().enumerate().filter_map(|(number, it)| Some((number, it.as_ref()?.probes(now))));
+            probes.flat_map(|(number, it)| it.into_iter().map(move |(to, probe)| (to, Packet(number, probe)))).collect()
+        })
     }
 
     fn work(&mut self, io: &mut Io<Packet>) {

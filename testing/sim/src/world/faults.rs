@@ -66,6 +66,8 @@ pub(crate) enum Fault {
     SetAside,
     /// Every machine that was set aside returns, however many there are, with or without a reboot. All partitions heal.
     ReturnAll,
+    /// A thread holds the victim's shard locks, and waits for a core.
+    HoldLock,
 }
 
 impl Fault {
@@ -98,6 +100,7 @@ impl<H: Host> World<H> {
             Fault::Pause if self.io.rng.bool() => self.pause(id, until),
             Fault::Pause => self.pause_before_sending = Some((id, span)),
             Fault::Backlog => self.machines[id].behind_until = until,
+            Fault::HoldLock => self.hold_lock(id, until),
             Fault::SlowDisk => self.machines[id].slow_until = until,
             Fault::Drift => self.drift(id),
             Fault::Stop => {

@@ -58,7 +58,7 @@ impl<H: Host> World<H> {
             }
             process.wakes_at = Time::NEVER;
         }
-        let Some(input) = self.take(id, input) else { return };
+        let Some(input) = self.pass_lock(id, input).and_then(|input| self.take(id, input)) else { return };
         self.hand_in(id, input);
         if !is_wake && self.io.rng.percent(self.scenario.batching) {
             let delay = self.io.rng.scaled(self.scenario.latency, 3);
@@ -94,7 +94,7 @@ impl<H: Host> World<H> {
         None
     }
 
-    fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
+    pub(super) fn hand_in(&mut self, id: NodeId, input: Input<H::Packet>) {
         if let Input::Packet(from, _) = input {
             self.io.received[from.0 as usize] = self.count_received(from, id);
         }
@@ -171,7 +171,7 @@ impl<H: Host> World<H> {
 
     /// Sends the pending packets. Sometimes the process pauses between deciding and sending, so that its messages
     /// arrive long after they were true.
-    fn send_packets(&mut self, id: NodeId) {
+    pub(super) fn send_packets(&mut self, id: NodeId) {
         let mut leaves = self.event_queue.now;
         if let Some((_, span)) = self.pause_before_sending.take_if(|(who, _)| *who == id && !self.io.packets.is_empty())
         {

@@ -6,6 +6,7 @@ use ed_raft::{Message, NodeId, Time};
 use super::clock::{Clock, HONEST_RATES, TRUE_RATE};
 use super::defects::Defect;
 use super::disks::DataLoss;
+use super::locks::Lock;
 use super::stops::Stop;
 use super::uplink::Uplink;
 use super::watch::Seen;
@@ -38,8 +39,9 @@ pub(super) struct Machine<H: Host> {
     pub(super) has_returned: bool,
 }
 
-pub(super) struct Process<H> {
+pub(super) struct Process<H: Host> {
     pub(super) host: H,
+    pub(super) lock: Lock<H::Packet>,
     pub(super) paused_until: Time,
     /// When the process is next due to work.
     pub(super) wakes_at: Time,
@@ -89,6 +91,7 @@ impl<H: Host> World<H> {
         machine.process_number += 1;
         machine.process = Some(Process {
             host: H::start(id, &self.scenario, is_new, &mut machine.disk, &mut self.io),
+            lock: Lock::new(),
             paused_until: Time::ZERO,
             wakes_at: Time::NEVER,
             is_flushing: false,

@@ -13,6 +13,7 @@ mod faults;
 mod feed;
 mod healing;
 mod inputs;
+mod locks;
 mod machine;
 mod moves;
 mod network;
