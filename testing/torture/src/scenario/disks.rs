@@ -4,6 +4,8 @@
 //! is a trap: synced puts are on a bare majority that includes the victim, and the rest of that majority is then
 //! partitioned. If the victim helps the nodes that missed those puts to elect a leader, the puts are lost.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use edkv_lab::{DiskFile, Node, wait_until};
 
@@ -56,16 +58,25 @@ pub(super) fn full(harness: &mut Harness) -> Result<()> {
 /// refuse puts, accept deletes, and recover by itself once there is space.
 pub(super) fn filling(harness: &mut Harness) -> Result<()> {
     const DISK_BYTES: u64 = 64 << 30;
+    const FILL_EVERY: Duration = Duration::from_secs(3);
     let all: Vec<&Node> = harness.nodes().iter().collect();
-    let wait_until_full = |node: &Node, is_full| {
-        wait_until(
-            &format!("{}'s disk to be full: {is_full}", node.id()),
-            || Ok(node.status()?.disk.is_full == is_full),
-        )
+    let wait_for_room =
+        |node: &Node| wait_until(&format!("{}'s disk to have room", node.id()), || Ok(!node.status()?.disk.is_full));
+    // A node that had a long log reclaims it, and rightly has room again. The other program then takes that too.
+    let keep_filling = |node: &Node| {
+        let mut taken_at = Instant::now();
+        wait_until(&format!("{}'s disk to be full", node.id()), || {
+            let is_full = node.status()?.disk.is_full;
+            if !is_full && taken_at.elapsed() > FILL_EVERY {
+                node.take_free_space(DISK_BYTES)?;
+                taken_at = Instant::now();
+            }
+            Ok(is_full)
+        })
     };
     for (victims, is_killed) in [(&all[..1], false), (&all[..], false), (&all[..], true)] {
         victims.iter().try_for_each(|node| node.take_free_space(DISK_BYTES))?;
-        victims.iter().try_for_each(|node| wait_until_full(node, true))?;
+        victims.iter().try_for_each(|node| keep_filling(node))?;
         if is_killed {
             victims.iter().try_for_each(|node| harness.kill(node))?;
             harness.record_fault("Every node starts on a full disk".into(), WithoutMajority::Everybody, || {
@@ -81,7 +92,7 @@ pub(super) fn filling(harness: &mut Harness) -> Result<()> {
             harness.expect(expect::only_puts_are_refused(span));
         }
         victims.iter().try_for_each(|node| node.set_disk_size(DISK_BYTES, 0))?;
-        victims.iter().try_for_each(|node| wait_until_full(node, false))?;
+        victims.iter().try_for_each(|node| wait_for_room(node))?;
         let from = harness.load.now();
         harness.heal()?;
         harness.expect(expect::puts_are_taken(from..harness.load.now()));
