@@ -35,5 +35,13 @@ The node now reports that it is *stuck*. The shards that need it take a write on
 Tests: `flushall_frees_a_disk_after_a_stream_of_expiries_while_it_was_full`, `a_stuck_disk_that_commits_need_takes_no_write_that_logs_more_than_it_frees`, and
 `a_follower_that_copies_have_overfilled_catches_up_after_flushall`.
 
-The cost: a stuck disk refuses `EXPIRE`, and an `HDEL` or `ZREM` whose key is longer than what it removes. Those writes are bounded by the size of the data, and not by the space that is left.
-So data that are many times the disk's size, removed a few bytes at a time, could still use that space up. Delete whole keys there.
+The cost: a stuck disk refuses `EXPIRE`, and an `HDEL` or `ZREM` whose key is longer than what it removes.
+
+## A third way: deleting field by field
+
+Those writes were bounded by the size of the data, and not by the space that was left. With 160 MiB of copied hashes on a disk of 64 MiB, `HDEL`s of long fields filled the log, and no further write was taken.
+Now, in the last 4 MiB of a stuck disk, a write must delete keys or free 1,024 times what it logs. Only gigabytes of such writes could use that room up.
+
+Tests: `flushall_frees_a_disk_after_copies_have_been_trimmed_field_by_field` and `a_stuck_disk_keeps_its_last_room_for_writes_that_free_far_more_than_they_log`.
+
+The cost: in that state nearly every `HDEL` and `ZREM` gets `DISKFULL`. Delete whole keys there.

@@ -25,7 +25,22 @@ Now only a snapshot that halves its shard may, and a full node takes one at a ti
 
 The new test of one full disk then failed about once in twelve runs on two busy cores, for an older reason. A leader had taken 22 MiB of puts before it measured its smaller disk.
 It checkpointed them from memory while their entries still waited for the log. The entries then never fitted, and the checkpoints could free nothing without them.
-Now no checkpoint begins while the unflushed entries are over twice the log's credit. Only that race shows this: no test fails every time without the rule.
+Now no checkpoint begins while the unflushed entries are over twice the log's credit. Only a race blocks the log, so
+`a_disk_that_fills_during_a_burst_logs_the_burst_before_it_begins_a_checkpoint` checks the order.
+
+## What leaving a follower behind then broke
+
+**A dropped snapshot stopped a shard.** On disks of 128, 48 and 64 MiB, two fills of about forty stalled for five leases and were then refused, with only the smallest disk full.
+In the one whose logs were kept, the full leader had handed over, and the third node was sent a snapshot. It dropped that to make room, and told nobody, so the leader would have waited ten leases.
+The same silence delayed full followers after deletes. A follower now says so, and a voter that is not full is sent another snapshot after one lease.
+Test: `a_voter_that_drops_a_snapshot_and_has_room_again_is_soon_sent_another`.
+
+**The old replica of a move was never deleted.** That waits until every voter has flushed the removal, and a voter that was left behind never did. Such a voter now catches up, if that fits.
+Test: `a_full_voter_hears_of_a_move_so_that_the_old_replica_is_deleted`. If it does not fit, the old replica stays: a voter that still lists it may need its vote and its log.
+That is a known issue. So is that repair replaces only silent nodes, and no full one.
+
+**`filling-disk` once waited in vain for a disk to be full,** at full load. Puts now go on while the first disk is full, so logs grow longer. The scenario took the free space only once,
+and a node with a long log rightly makes room by reclaiming it: with 220 MiB of keys that had been written three times, it had 436 MiB free again. The scenario now takes that space too.
 
 ## The tests
 

@@ -4,9 +4,9 @@
 //! space. A *short* disk is reported to the leader.
 //!
 //! While a quorum has room, short disks do no more harm than dead nodes: a short leader hands over, and a short follower
-//! is *left behind*, unless catching up would shrink its data. Otherwise the leader accepts only writes that shrink the
-//! data, and sends those to short followers too. Either way a short follower is sent only what it has room for, so that
-//! it can always take the snapshot that follows enough deletes.
+//! is *left behind*, unless catching up would shrink its data or let a removed replica be deleted. Otherwise the leader
+//! accepts only writes that shrink the data, and sends those to short followers too. Either way a short follower is sent
+//! only what it has room for, so that it can always take the snapshot that follows enough deletes.
 
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ pub const DISK_FULL: &str = "DISKFULL too few replicas of this shard have disk s
                              taken; `edkv status` names the nodes";
 /// On a short leader, writes wait at most this many leases for a handover. Then deletes are taken again.
 const LEASES_TO_AWAIT_A_HANDOVER: u32 = 15;
+/// A stuck disk keeps this last room for deletes of keys, and for writes that free (below) so many times what they log.
+const LAST_BYTES: u64 = 4 << 20;
+const LAST_BYTES_REPAID_TIMES: u32 = 1 << 10;
 /// Upper bounds on a checkpoint's size: for its headers and membership, and (below) for each epoch.
 const CHECKPOINT_OVERHEAD_BYTES: u64 = 512;
 const EPOCH_BYTES: u64 = 32;
@@ -39,6 +42,11 @@ pub struct DiskRoom {
 }
 
 impl DiskRoom {
+    /// On a stuck disk, how many bytes a write must free for each byte that it logs.
+    fn price(self) -> Option<u32> {
+        self.is_stuck.then_some(if self.left_bytes < LAST_BYTES { LAST_BYTES_REPAID_TIMES } else { 1 })
+    }
+
     /// New data are stored in the log and in a checkpoint, and need room for the checkpoint after that.
     fn fits_entries(self, bytes: u64) -> bool {
         bytes <= if self.is_stuck { self.left_bytes } else { self.passing_bytes } / 3
@@ -133,11 +141,6 @@ impl Shard {
         }
     }
 
-    /// Drops the incoming snapshot. The leader sends another after its timeout.
-    pub fn abandon_incoming_snapshot(&mut self) {
-        self.output.garbage.extend(self.incoming.take().map(|incoming| Box::new(incoming) as _));
-    }
-
     /// The room that member `id` last reported, if its disk was short.
     pub(super) fn short_disk_of(&self, id: NodeId) -> Option<DiskRoom> {
         self.reports.shortage_of(id)?.disk
@@ -172,7 +175,7 @@ impl Shard {
         let is_stalled = self.disk_watch.commit_wait.is_some_and(|(_, since)| now.time - since >= longest);
         let is_needed =
             self.replica.membership().is_voter(follower.id) && (is_stalled || !self.has_quorum_with_room(now));
-        if !is_needed && ours >= theirs {
+        if !is_needed && ours >= theirs && !self.holds_up_gc(follower) {
             return Supply::Nothing;
         }
         // A stuck disk never frees the log, so it takes only the entries that cannot commit without it.
@@ -250,10 +253,9 @@ impl Shard {
             shortage.disk.is_some() && age < longest && self.replica.membership().is_voter(id)
         });
         let needed = voters.filter(|_| !self.has_quorum_with_room(now));
-        let theirs = needed
-            .map(|(id, shortage, _)| shortage.disk.is_some_and(|room| room.is_stuck) && self.is_sent_entries(now, id));
-        let is_any_stuck = own.map(|room| room.is_stuck).into_iter().chain(theirs).max()?;
-        Some(if is_any_stuck { Growth::MustRepay(DISK_FULL) } else { Growth::MustShrink(DISK_FULL) })
+        let theirs = needed.map(|(id, shortage, _)| shortage.disk?.price().filter(|_| self.is_sent_entries(now, id)));
+        let price = own.map(DiskRoom::price).into_iter().chain(theirs).max()?;
+        Some(price.map_or(Growth::MustShrink(DISK_FULL), |times| Growth::MustRepay(DISK_FULL, times)))
     }
 
     fn is_sent_entries(&self, now: Now, id: NodeId) -> bool {

@@ -105,7 +105,7 @@ pub enum PeerMessage {
     ChunksStored {
         /// The transfer that the chunks belong to.
         transfer: TransferId,
-        /// The number of chunks flushed so far.
+        /// The number of chunks flushed so far. Zero if the follower has dropped the transfer.
         chunks: u64,
     },
     /// From a replica that is no longer in the placement: asks the leader for permission to be deleted.

@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ed_raft::{Change, ChangeError, HistoryId, Index, NodeId, Term, Time};
+use ed_raft::{Change, ChangeError, FollowerState, HistoryId, Index, NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
 
 use super::output::LogEntry;
@@ -262,6 +262,12 @@ impl Shard {
         let (_, changed_by) = *self.moving.changed_by.get_or_insert((term, commit));
         let mut lags = self.replica.membership().voters().filter_map(|voter| self.replica.lag(voter.id));
         self.replica.last_flushed() >= changed_by && lags.all(|lag| lag <= commit.since(changed_by))
+    }
+
+    /// Whether a removed replica cannot be deleted until `follower` has flushed more of the log.
+    pub(super) fn holds_up_gc(&self, follower: &FollowerState) -> bool {
+        self.replica.membership().is_voter(follower.id)
+            && self.moving.changed_by.is_some_and(|(led, index)| led == self.replica.term() && follower.flushed < index)
     }
 
     pub(super) fn on_gc_ack(&mut self, now: Now, GcAck { history, commit }: GcAck) {

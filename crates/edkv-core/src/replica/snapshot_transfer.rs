@@ -70,6 +70,8 @@ pub(super) struct Outgoing {
     period: (Time, u64),
     /// Whether the snapshot has blocked a write in this period.
     has_blocked_a_write: bool,
+    /// When the follower said that it had dropped the transfer.
+    dropped_at: Option<Time>,
 }
 
 /// Produces a snapshot's chunks, in order. Reading keys is slow, so this runs without the shard's lock.
@@ -229,14 +231,21 @@ impl Shard {
             self.receive_chunk(now, from, transfer, 0, SnapshotChunk::Begin);
             self.postponed.iter_mut().for_each(|postponed| postponed.offered_at = offered_at);
         }
+        let mut transfers = std::mem::take(&mut self.outgoing);
         let is_over = |outgoing: &mut Outgoing| {
             let follower = self.replica.followers().find(|it| it.id == outgoing.source.to);
             let queue = follower.map_or(Duration::ZERO, |it| longest_queue.min(it.answered - it.answered_append));
-            !self.replica.is_awaiting_snapshot(outgoing.source.to)
+            // Commits may need a voter that lacked room only until its next checkpoints. Others keep the whole timeout,
+            // because each attempt takes some of their room.
+            let to = outgoing.source.to;
+            let may_retry = self.replica.membership().is_voter(to) && self.short_disk_of(to).is_none();
+            !self.replica.is_awaiting_snapshot(to)
+                || outgoing.dropped_at.is_some_and(|at| may_retry && now.time - at > self.replica.config().lease)
                 || now.time - outgoing.progressed_at > timeout + queue
                 || outgoing.holds_writers_back(now.time, self.replica.config())
         };
-        let over: Vec<Outgoing> = self.outgoing.extract_if(.., is_over).collect();
+        let over: Vec<Outgoing> = transfers.extract_if(.., is_over).collect();
+        self.outgoing = transfers;
         // A transfer that has just ended is not begun again at once, so that another shard can take its permit.
         if may_start && self.is_store_current() {
             let mut wanted = self.replica.snapshots_wanted(now.time);
@@ -280,6 +289,7 @@ impl Shard {
             timed: None,
             period: (now.time, 0),
             has_blocked_a_write: false,
+            dropped_at: None,
         });
     }
 
@@ -300,7 +310,21 @@ impl Shard {
         outgoing.request_chunks(now.time, &mut self.output.chunks)
     }
 
+    /// Drops the incoming snapshot, and tells the sender that none of its chunks is stored.
+    pub fn abandon_incoming_snapshot(&mut self) {
+        let Some(incoming) = self.incoming.take() else { return };
+        if incoming.from != self.replica.id() {
+            let message = PeerMessage::ChunksStored { transfer: incoming.transfer, chunks: 0 };
+            self.output.peer_messages.push((incoming.from, message));
+        }
+        self.output.garbage.push(Box::new(incoming));
+    }
+
     pub(super) fn chunks_stored(&mut self, now: Now, from: NodeId, transfer: TransferId, chunks: u64) {
+        if chunks == 0 {
+            let dropped = self.outgoing.iter_mut().filter(|it| (it.source.to, it.source.transfer) == (from, transfer));
+            return dropped.for_each(|it| it.dropped_at = Some(now.time));
+        }
         let is_new = |it: &&mut Outgoing| {
             (it.source.to, it.source.transfer) == (from, transfer) && chunks > it.stored && chunks <= it.requested
         };

@@ -164,6 +164,18 @@ fn a_stuck_disk_that_commits_need_takes_no_write_that_logs_more_than_it_frees() 
 }
 
 #[test]
+fn a_stuck_disk_keeps_its_last_room_for_writes_that_free_far_more_than_they_log() {
+    for (left_bytes, is_kept) in [(8 * MIB, false), (MIB, true)] {
+        let mut group = Group::new();
+        group.fill(2);
+        set_disk(&mut group, 1, with_room(MIB));
+        set_disk(&mut group, 2, Some(DiskRoom { is_stuck: true, passing_bytes: 0, left_bytes }));
+        assert_eq!(is_refused(&mut group, &[b"set", &0u32.to_le_bytes(), &[0; 100_000]]), is_kept);
+        delete(&mut group, 0..2);
+    }
+}
+
+#[test]
 fn a_replica_that_was_left_behind_can_be_moved() {
     let mut group = Group::new();
     set_disk(&mut group, 2, with_room(0));
@@ -202,6 +214,27 @@ fn a_full_follower_takes_no_snapshot_beside_another_shards() {
     }
 }
 
+/// With node 1 left behind, commits wait for that snapshot.
+#[test]
+fn a_voter_that_drops_a_snapshot_and_has_room_again_is_soon_sent_another() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.fill(8);
+    group.shards[0].set_budget(Budget { retained: Some(0), ..Budget::default() });
+    group.shards[0].set_budget(Budget::default());
+    set_disk(&mut group, 1, with_room(0));
+    group.cut_off.clear();
+    let has_begun = (0..2_000).any(|_| {
+        tick(&mut group);
+        group.shards[2].state_size().is_receiving
+    });
+    assert!(has_begun);
+    group.shards[2].abandon_incoming_snapshot();
+    // Three leases.
+    (0..600).for_each(|_| tick(&mut group));
+    assert_eq!(counts(&group), [8; 3]);
+}
+
 #[test]
 fn a_backlog_reaches_a_nearly_full_follower_no_faster_than_its_window_allows() {
     let mut group = Group::new();
@@ -215,4 +248,32 @@ fn a_backlog_reaches_a_nearly_full_follower_no_faster_than_its_window_allows() {
         assert!(counts(&group)[2] - before < 10);
     }
     assert_eq!(counts(&group), [1_000; 3]);
+}
+
+/// Whether node 1 deletes its replica after a move to node 3, while node 2 is full and has `room`.
+fn is_deleted_beside_a_full_voter(room: u64) -> bool {
+    let mut group = Group::new();
+    set_disk(&mut group, 2, with_room(room));
+    group.fill(1);
+    group.set_target(&[0, 2, 3], &[1]);
+    group.set_target(&[0, 2, 3], &[]);
+    wait(&mut group);
+    assert_eq!(group.voters(), [0, 2, 3]);
+    let before = counts(&group)[2];
+    group.set(0, b"k", b"v").unwrap();
+    wait(&mut group);
+    assert_eq!(counts(&group)[2], before, "the full voter is no longer left behind");
+    group.shards[1].is_gone()
+}
+
+/// Otherwise two full nodes would each keep the other from deleting the replicas that have moved away.
+#[test]
+fn a_full_voter_hears_of_a_move_so_that_the_old_replica_is_deleted() {
+    assert!(is_deleted_beside_a_full_voter(10 * MIB));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a full voter keeps an old replica from being deleted")]
+fn an_old_replica_is_deleted_although_a_full_voter_cannot_catch_up() {
+    assert!(is_deleted_beside_a_full_voter(0), "known issue: a full voter keeps an old replica from being deleted");
 }

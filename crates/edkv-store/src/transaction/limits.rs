@@ -34,9 +34,9 @@ pub enum Growth {
     /// Storing a value fails with this error unless the data shrinks, so that only finitely many writes succeed.
     /// Deletes and new expiries still work.
     MustShrink(&'static str),
-    /// A write fails with this error unless it only deletes keys, or frees as many bytes as its effect has. The size of
-    /// the data then bounds the size of all the writes that succeed.
-    MustRepay(&'static str),
+    /// A write fails with this error unless it only deletes keys, or frees so many times the bytes of its effect. The
+    /// size of the data then bounds the size of all the writes that succeed.
+    MustRepay(&'static str, u32),
 }
 
 impl Growth {

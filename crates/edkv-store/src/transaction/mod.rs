@@ -316,7 +316,7 @@ impl<'a> Transaction<'a> {
             return Err(Abort::Version(change.kind.version()));
         }
         // Fail at once. Waiting for the window could hide the error for as long as the disk is full.
-        if let Growth::MustShrink(error) | Growth::MustRepay(error) = self.context.growth
+        if let Growth::MustShrink(error) | Growth::MustRepay(error, _) = self.context.growth
             && self.context.room == 0
             && change.stores_value()
         {
@@ -397,8 +397,8 @@ impl<'a> Transaction<'a> {
             Growth::Refused(error) => (self.growth > 0).then_some(Abort::Growth(error)),
             Growth::MustShrink(error) => (self.has_stored_value && self.growth >= 0).then_some(Abort::Growth(error)),
             // A read may remove expired members, and must not fail for that.
-            Growth::MustRepay(error) => {
-                let owed = self.growth + self.scratch.effect.len() as isize;
+            Growth::MustRepay(error, times) => {
+                let owed = self.growth + self.scratch.effect.len() as isize * times as isize;
                 (self.has_write && self.has_edited && owed > 0).then_some(Abort::Growth(error))
             }
         }

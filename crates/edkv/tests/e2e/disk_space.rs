@@ -8,7 +8,7 @@ use edkv_lab::{Cluster, DiskFile, Flushes, Node, Options, wait_for};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
-use crate::support::{Records, Router, led_by_a0, ok, receipt, single, small, start, wait_until};
+use crate::support::{Records, Router, holds_within, led_by_a0, ok, receipt, single, small, start, wait_until};
 
 const MIB: u64 = 1 << 20;
 const SMALL_DISK: u64 = 64 * MIB;
@@ -312,6 +312,72 @@ fn flushall_frees_a_disk_after_a_stream_of_expiries_while_it_was_full() {
         Ok(false)
     };
     assert!(is_freed().unwrap(), "expiries have used up the reserve");
+}
+
+/// Each `HDEL` frees as much as it logs, but all of them together would log twice the disk's size.
+#[test]
+fn flushall_frees_a_disk_after_copies_have_been_trimmed_field_by_field() -> Result<()> {
+    let window = Window { age: Duration::from_secs(600), ..Window::default() };
+    let cluster = start(Options { shards: 1, window, ..single() })?;
+    let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
+    let (fields, value) = (Vec::from_iter((0..64).map(|it| format!("{it:02}").repeat(30 << 10))), "x".repeat(4 << 10));
+    fields.iter().try_for_each(|field| router.call(&["HSET", "{0}template", field, &value]).map(drop))?;
+    receipt(&router.call(&["ED.SET", "{0}", "", "DURABLE"])?)?;
+    // The node measures its disk between flushes, so it takes every copy.
+    node.set_flushes(Flushes::Hung)?;
+    let copies = Vec::from_iter((0..40).map(|it| format!("{{0}}{it}")));
+    copies.iter().try_for_each(|copy| router.call(&["COPY", "{0}template", copy]).map(drop))?;
+    node.set_disk_size(SMALL_DISK, 0)?;
+    node.set_flushes(Flushes::Normal)?;
+    wait_until("the disk to be full", || Ok(node.status()?.disk.is_full))?;
+
+    let mut trimmed = 0;
+    for (copy, field) in copies.iter().flat_map(|copy| fields.iter().map(move |field| (copy, field))) {
+        if is_disk_full(&router.call(&["HDEL", copy, field]).context("the log has no room left")?) {
+            break;
+        }
+        trimmed += 1;
+    }
+    assert!(trimmed > 0, "no field could be deleted");
+    let mut client = node.connect()?;
+    wait_until("FLUSHALL", || Ok(client.call(&["FLUSHALL"])? == ok()))?;
+    wait_for_puts(&mut router, true)
+}
+
+/// A checkpoint of the burst would take the room that its entries need, and free nothing until those were written.
+#[test]
+fn a_disk_that_fills_during_a_burst_logs_the_burst_before_it_begins_a_checkpoint() -> Result<()> {
+    let window = Window { age: Duration::from_secs(600), bytes: 32 * MIB, ..Window::default() };
+    let cluster = start(Options { shards: 1, window, ..single() })?;
+    let (node, mut router, burst) = (cluster.node("a0"), Router::new(&cluster), large(0..400));
+    // These leave enough log for a checkpoint to be due on a small disk. The durable put leaves the log idle.
+    (0..10).try_for_each(|version| router.save(&Records { numbers: 0..20, ..Records::large(version) }))?;
+    receipt(&router.call(&["ED.SET", "small", "1", "DURABLE"])?)?;
+    let marks = router.mark_all()?;
+    let logged = || -> Result<u64> { node.files(DiskFile::Log)?.iter().map(|it| Ok(it.metadata()?.len())).sum() };
+
+    // The whole burst waits behind one flush, after which the node finds that its disk is small.
+    let before = logged()?;
+    node.set_flushes(Flushes::Hung)?;
+    assert_eq!(router.call(&["SET", "first", &"x".repeat(1 << 20)])?, ok());
+    holds_within(5, || Ok(logged()? >= before + MIB));
+    let start_of_burst = receipt(&router.call(&["ED.SET", "second", "1"])?)?;
+    for (key, value) in burst.pairs() {
+        assert_eq!(router.call(&["SET", &key, &value])?, ok());
+    }
+    let earlier = node.files(DiskFile::Checkpoint)?;
+    node.set_disk_size(SMALL_DISK, 0)?;
+    node.set_flushes(Flushes::Slow(Duration::from_secs(2)))?;
+    wait_until("the burst to be logged", || {
+        let has_begun = node.files(DiskFile::Checkpoint)?.iter().any(|file| !earlier.contains(file));
+        let fate = node.connect()?.call(&["ED.FATE", "second", &start_of_burst, "TIMEOUT", "100"])?;
+        let is_logged = fate.as_str() == Some("DURABLE");
+        assert!(is_logged || !has_begun, "a checkpoint began first");
+        Ok(is_logged)
+    })?;
+    node.set_flushes(Flushes::Normal)?;
+    router.sync_from(&marks)?;
+    router.check(&burst)
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use edkv_lab::{Cluster, Node, Options, Threads, wait_for};
 
-use crate::support::{Records, Router, small, start, wait_until};
+use crate::support::{Records, Router, holds_within, small, start, wait_until};
 
 const MIB: u64 = 1 << 20;
 const REPAIR_AFTER: Duration = Duration::from_secs(5);
@@ -113,4 +113,24 @@ fn repair_waits_for_room_in_memory_and_on_disk() -> Result<()> {
     successor.set_disk_size(1 << 40, 0)?;
     cluster.wait_repaired(&[dead])?;
     router.check(&records)
+}
+
+/// Its shards have one copy fewer meanwhile, as with a dead node.
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: repair does not replace a full node")]
+fn a_node_whose_disk_stays_full_is_repaired() {
+    let is_repaired = || -> Result<bool> {
+        let cluster = start(repairing(2))?;
+        let full = cluster.node("b0");
+        full.set_disk_size(64 * MIB, 0)?;
+        Router::new(&cluster).save(&Records { numbers: 0..1500, ..Records::large(0) })?;
+        wait_until("b0 to be full", || Ok(full.status()?.disk.is_full))?;
+        let number = cluster.placement().node_named("b0").expect("it is an initial node").number;
+        let groups = cluster.placement().groups_on(number).count();
+        Ok(holds_within(3 * REPAIR_AFTER.as_secs(), || {
+            Ok(cluster.current_placement()?.groups_on(number).count() < groups)
+        }))
+    };
+    assert!(is_repaired().unwrap(), "known issue: repair does not replace a full node");
 }
