@@ -35,6 +35,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A link is reported as broken once this many reviews in a row have found it silent and its peer alive. That leaves
 /// time to dial a peer that has just returned.
 const REVIEWS_TO_BREAK: u32 = 3;
+/// Gossip may go on bringing a dead peer's last heartbeats for this long after its last answer.
+const GOSSIP_LAG: Duration = Duration::from_secs(5);
 
 pub(crate) struct Links {
     cluster: &'static Cluster,
@@ -121,10 +123,7 @@ impl Links {
         let placement = self.cluster.placement();
         let mut broken = Vec::new();
         for (&(peer, _), link) in &self.links {
-            let heard_at = self.cluster.detector.heard_at(&placement, now, peer);
-            let has_failed = heard_at.is_some_and(|heard_at| heard_at > link.answered_at.get() + SILENT_AFTER);
-            link.failed_reviews.update(|count| if has_failed { count.saturating_add(1) } else { 0 });
-            broken.extend((link.failed_reviews.get() >= REVIEWS_TO_BREAK).then_some(peer));
+            broken.extend(link.review(self.cluster.detector.heard_at(&placement, now, peer)).then_some(peer));
         }
         self.cluster.broken_links.lock().insert(self.worker, broken);
     }
@@ -184,6 +183,13 @@ impl Link {
         }
     }
 
+    /// Whether the link is broken, given when gossip last brought a heartbeat of its peer.
+    fn review(&self, heard_at: Option<Time>) -> bool {
+        let is_heard_after = |delay: Duration| heard_at > Some(self.answered_at.get() + delay);
+        self.failed_reviews.update(|count| if is_heard_after(SILENT_AFTER) { count.saturating_add(1) } else { 0 });
+        self.failed_reviews.get() >= REVIEWS_TO_BREAK && is_heard_after(GOSSIP_LAG)
+    }
+
     fn ping_if_idle(&self) {
         let mut queued = self.queued.borrow_mut();
         if queued.is_empty() {
@@ -211,5 +217,17 @@ impl Link {
             }
             self.wakeup.notified().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dead_peers_last_heartbeat_does_not_make_its_link_broken() {
+        let (link, at) = (Link::default(), |seconds| Some(Time::ZERO + Duration::from_secs(seconds)));
+        assert!((0..10).all(|_| !link.review(at(4))));
+        assert!(link.review(at(6)), "this peer is alive");
     }
 }

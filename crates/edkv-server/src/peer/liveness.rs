@@ -29,6 +29,8 @@ const ANSWER_EVERY: Duration = Duration::from_millis(250);
 pub(super) const SILENT_AFTER: Duration = Duration::from_secs(2);
 /// How much later than a new connection a silent one may be answered, and still be kept.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The grace period passes in steps, so that a pause of the dialler itself cannot use it up.
+const GRACE_STEPS: u32 = 10;
 
 /// A connection after its handshake, and the version of the peer's placement.
 pub(super) type Connected = (Stream, u64);
@@ -92,7 +94,9 @@ async fn dial_until_answered(cluster: &Cluster, peer: NodeId, worker: usize) -> 
     loop {
         let (mut stream, version) = dial(cluster, peer, worker, || ()).await;
         let answer = timeout(SILENT_AFTER, async { ping(&mut stream).await.and(stream.read_u8().await) }).await;
-        sleep(GRACE_PERIOD).await;
+        for _ in 0..GRACE_STEPS {
+            sleep(GRACE_PERIOD / GRACE_STEPS).await;
+        }
         if matches!(answer, Ok(Ok(_))) {
             return (stream, version);
         }

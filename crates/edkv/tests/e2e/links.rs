@@ -54,6 +54,22 @@ fn followers_that_cannot_reach_each_other_say_so_and_are_not_ready_until_they_ca
     cluster.wait_ready()
 }
 
+/// On waking, a node's timers are due before it has sent or read anything.
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_node_that_runs_only_for_moments_keeps_its_own_connections() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let node = cluster.node("c0");
+    for _ in 0..8 {
+        node.pause();
+        thread::sleep(Duration::from_millis(2600));
+        node.resume();
+        thread::sleep(Duration::from_millis(40));
+    }
+    assert!(!node.log().contains("a new one takes"), "{}", node.log_tail());
+    Ok(())
+}
+
 /// Closing a connection would lose the entries and the chunks of snapshots that are on their way.
 #[test]
 fn a_connection_is_kept_while_its_peer_is_paused_and_while_one_frame_takes_seconds() -> Result<()> {
