@@ -16,7 +16,7 @@ The meta group's entries have connections of their own. If the last reply was `P
 
 ## The test
 
-`an_admin_operation_is_confirmed_while_puts_are_queued_on_every_link` failed before.
+`an_admin_operation_is_confirmed_while_puts_are_queued_on_every_link` failed before. `an_operation_that_times_out_says_whether_the_meta_group_has_a_leader` has the two messages.
 
 ## The cost
 

@@ -28,6 +28,7 @@ One is used while the neighbour cannot be dialled, or does not answer on its con
 
 `whichever_nodes_are_down_the_rest_hear_each_other_soon` stops up to 95% of the nodes at random.
 `a_large_cluster_that_has_lost_a_zone_calls_no_serving_shard_failed` and `cluster_info_is_ok_while_both_neighbours_of_a_leader_are_paused` failed before.
+The second picks its nodes by the old graph. `cluster_info_is_ok_while_every_neighbour_of_a_leader_is_paused` and `a_node_whose_gossip_neighbours_are_all_dead_is_still_heard` ask for the routes, and fail without substitutes.
 
 With real processes on four cores, `CLUSTER INFO` said `ok` 1,600 times of 1,600 after a zone of 240 nodes was killed, and 3,200 of 3,200 while a zone of 480 nodes was frozen.
 In the second run `repair_after` was 10 s, and repair drained nobody.

@@ -4,14 +4,19 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpStream;
 use std::process::{Command, Output};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::{AdminOp, ClusterFile, NodeEntry};
+use edkv_cluster::{AdminOp, ClusterFile, NodeEntry, Timing};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard};
 
-use crate::support::{EDKV, Records, Router, is_refusal, led_by_a0, single, small, start, wait_until};
+use crate::support::{
+    EDKV, Records, Router, gossip_neighbours, is_refusal, led_by_a0, losing, nine_led_from_zone_c, single, small,
+    start, wait_until,
+};
 
 fn growing() -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
@@ -107,6 +112,21 @@ fn a_drain_that_does_not_fit_is_refused_or_else_waits_for_room() -> Result<()> {
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
+fn a_drain_that_waits_for_room_goes_on_when_keys_are_deleted() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, shards: 16, max_memory: Some(128 << 20), ..small() })?;
+    let (mut router, records) = (Router::new(&cluster), Records { numbers: 0..1536, ..Records::large(0) });
+    router.save(&records)?;
+    // Gossip brings the sizes, and then the moves that fit end. On a machine too slow for that, the test proves less.
+    thread::sleep(Duration::from_secs(6));
+    cluster.admin(&AdminOp::Pace(4))?;
+    cluster.admin(&AdminOp::Drain("a0".to_owned()))?;
+    thread::sleep(Duration::from_secs(10));
+    records.pairs().try_for_each(|(key, _)| router.call(&["DEL", &key]).map(drop))?;
+    wait_until_empty(cluster.node("a0"))
+}
+
+#[test]
 fn a_drained_node_hangs_up_on_all_but_its_gossip_neighbours() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, shards: 2, ..small() })?;
     let descriptors = format!("/proc/{}/fd", cluster.node("a0").pid().context("it is running")?);
@@ -140,20 +160,43 @@ fn a_dead_node_is_replaced_and_cannot_come_back_with_any_disk() -> Result<()> {
     router.check(&records)
 }
 
-/// Of these five nodes, `c0` gossips only to `a1` and `b1`, and the meta group must hear from `c0` that its shards have
-/// moved.
+/// The meta group must hear from `c1` that its shards have moved off the last of its neighbours.
 #[test]
 fn a_node_whose_gossip_neighbours_are_all_dead_is_still_heard() -> Result<()> {
-    let cluster = growing()?;
-    let added = [cluster.add_node("a")?, cluster.add_node("b")?];
-    cluster.wait_ready()?;
-    for node in added {
-        let number = cluster.current_placement()?.node_named(node.id()).context("it was added")?.number;
+    let cluster = nine_led_from_zone_c()?;
+    cluster.admin(&AdminOp::Pace(4))?;
+    let (muted, mut neighbours) = (cluster.node("c1"), gossip_neighbours(&cluster, "c1")?);
+    let led = BTreeSet::from_iter(muted.serving()?);
+    let follows = |node: &&Node| held(node).is_ok_and(|shards| !shards.is_disjoint(&led));
+    let last = neighbours.iter().position(follows).context("no neighbour follows c1")?;
+    neighbours.rotate_left(last + 1);
+    for node in neighbours {
+        let number = cluster.current_placement()?.node_named(node.id()).context("it is a member")?.number;
         node.kill();
         cluster.admin(&AdminOp::Drain(node.id().to_owned()))?;
         wait_until("the drain to end", || Ok(cluster.current_placement()?.groups_on(number).next().is_none()))?;
     }
+    ensure!(muted.status()?.meta_group.is_none(), "c1 may have told the meta group without gossip");
     Ok(())
+}
+
+#[test]
+fn an_operation_that_times_out_says_whether_the_meta_group_has_a_leader() -> Result<()> {
+    // The leader goes on accepting operations for this long after it is cut off.
+    let timing = Timing { lease: Duration::from_secs(10), ..small().timing };
+    let cluster = start(Options { shards: 1, timing, ..losing() })?;
+    let leads = |node: &&Node| node.status().is_ok_and(|it| it.meta_group.is_some_and(|replica| replica.serving));
+    let leader = wait_for("a leader", || cluster.nodes().iter().find(leads).context("there is none"))?;
+    let times_out_with = |why: &str| {
+        let Output { status, stderr, .. } = cluster.tool(&["node", "pace", "3", "--timeout", "1s"])?.output()?;
+        let printed = String::from_utf8(stderr)?;
+        ensure!(status.code() == Some(5) && printed.contains(why), "{status}: {printed}");
+        Ok(())
+    };
+    cluster.change_network(|network| cluster.nodes().iter().for_each(|node| network.isolate(&[node.id()])));
+    wait_for("the leader to be named", || times_out_with("leader has not made the operation durable in time"))?;
+    leader.kill();
+    wait_for("the majority to be named", || times_out_with("no majority of the meta group's nodes answers"))
 }
 
 #[test]

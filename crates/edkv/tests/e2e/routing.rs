@@ -5,11 +5,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Node, Options, State, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, SLOTS, key_for_shard, slot};
 
-use crate::support::{Router, holds_within, is_refusal, led_by_a0, small, start, wait_until};
+use crate::support::{
+    Router, gossip_neighbours, holds_within, is_refusal, led_by_a0, nine_led_from_zone_c, small, start, wait_until,
+};
 
 /// Fails unless every running node names the true leader of every shard, in `ED.SHARDS` and in `MOVED`.
 fn check_all_name_the_leaders(cluster: &Cluster) -> Result<()> {
@@ -156,9 +159,7 @@ fn cluster_info_counts_the_slots_that_serve_even_on_a_node_that_holds_none_of_th
 #[test]
 #[ignore = "cargo xtask slow"]
 fn cluster_info_is_ok_while_both_neighbours_of_a_leader_are_paused() {
-    let leader_zones = vec!["c".to_owned()];
-    let options = Options { shards: 9, nodes_per_zone: 3, leader_zones, threads: Threads::Each(1), ..small() };
-    let cluster = start(options).unwrap();
+    let cluster = nine_led_from_zone_c().unwrap();
     let is_ok = || {
         let info = cluster.node("b1").connect()?.call(&["CLUSTER", "INFO"])?;
         Ok(info.as_str().context("it is no text")?.contains("cluster_state:ok"))
@@ -173,6 +174,30 @@ fn cluster_info_is_ok_while_both_neighbours_of_a_leader_are_paused() {
     wait_until("one pause to do no harm", is_ok).unwrap();
     pause("a0");
     assert!(!holds_within(30, || Ok(!is_ok()?)), "two paused nodes mute a third");
+}
+
+/// Only a substitute can hear `c1`. Its neighbours are drained first, so that every shard keeps its majority.
+#[test]
+#[ignore = "cargo xtask slow"]
+fn cluster_info_is_ok_while_every_neighbour_of_a_leader_is_paused() -> Result<()> {
+    let cluster = nine_led_from_zone_c()?;
+    let neighbours = gossip_neighbours(&cluster, "c1")?;
+    for node in &neighbours {
+        cluster.admin(&AdminOp::Drain(node.id().to_owned()))?;
+    }
+    cluster.wait_ready()?;
+    ensure!(!cluster.node("c1").serving()?.is_empty(), "c1 leads nothing");
+    neighbours.iter().for_each(|node| node.pause());
+    // A shard counts as failed after 3.5 s without news of it.
+    thread::sleep(Duration::from_secs(5));
+    let is_ok = |node: &Node| {
+        let info = node.connect()?.call(&["CLUSTER", "INFO"])?;
+        anyhow::Ok(info.as_str().context("it is no text")?.contains("cluster_state:ok"))
+    };
+    let running = Vec::from_iter(cluster.nodes().iter().filter(|node| node.state() == State::Running));
+    let all_are_ok = || running.iter().try_fold(true, |all, node| anyhow::Ok(all && is_ok(node)?));
+    assert!(!holds_within(30, || Ok(!all_are_ok()?)), "paused nodes mute another");
+    Ok(())
 }
 
 #[test]

@@ -7,10 +7,12 @@ mod router;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use ed_raft::NodeId;
 use edkv_cluster::{Timing, Window};
+use edkv_core::rebalance::neighbours;
 pub(crate) use edkv_lab::wait_until;
-use edkv_lab::{Cluster, Options, Threads};
+use edkv_lab::{Cluster, Node, Options, Threads};
 
 pub(crate) use self::process::{Process, complaint, serve, serve_listening};
 pub(crate) use self::replies::{bulk, is_lost, is_refusal, ok, receipt};
@@ -56,6 +58,20 @@ pub(crate) fn losing() -> Options {
     let timing = Timing { lease: Duration::from_secs(4), ..small().timing };
     let window = Window { age: Duration::from_secs(600), ..Window::default() };
     Options { timing, window, ..led_by_a0() }
+}
+
+/// Starts three nodes in each zone, with every home in zone c.
+pub(crate) fn nine_led_from_zone_c() -> Result<Cluster> {
+    let leader_zones = vec!["c".to_owned()];
+    start(Options { shards: 9, nodes_per_zone: 3, leader_zones, threads: Threads::Each(1), ..small() })
+}
+
+/// The nodes that `id` gossips to while all are up.
+pub(crate) fn gossip_neighbours<'a>(cluster: &'a Cluster, id: &str) -> Result<Vec<&'a Node>> {
+    let placement = cluster.current_placement()?;
+    let neighbours = neighbours(&placement, NodeId(placement.node_named(id).context("it is no member")?.number));
+    let members = placement.nodes.iter().filter(|node| neighbours.contains(&NodeId(node.number)));
+    Ok(members.map(|node| cluster.node(&node.id)).collect())
 }
 
 /// Whether `condition` comes to hold within so many seconds. An error counts as false. This is for the tests of known
