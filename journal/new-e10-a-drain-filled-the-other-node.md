@@ -21,9 +21,18 @@ that does not fit. If moves come to lack room later, it reports them, and stops 
 ## The tests
 
 `a_drain_gives_no_node_more_than_it_can_hold` failed before. `a_small_node_gets_no_more_than_it_can_hold_when_it_is_added_or_becomes_a_home` has the other moves, and
-`a_drain_that_does_not_fit_is_refused_or_else_waits_for_room` has the commands.
+`a_drain_that_does_not_fit_is_refused_or_else_waits_for_room` has the commands. In `a_drain_that_waits_for_room_goes_on_when_keys_are_deleted`, room appears with no change to the placement.
+
+## Two holes in the first fix
+
+The planner knew the capacity only of a node that was up. If a drain was waiting for room and the full node was down for 10 s, moves to it began, and after its return 13 shards of 16 answered `OOM`.
+The planner now goes by the last capacity that a node reported (`a_drain_gives_nothing_to_a_full_node_that_is_silent_or_has_only_just_been_heard_of`).
+
+And moves from a full node to one that never started could not be undone, since the full node had no room for the shards that it still held. Going back now needs none
+(`moves_to_a_node_that_never_starts_go_back_to_a_full_node_that_still_has_the_data`).
 
 ## The cost
 
 A command that moves replicas first asks every node, which takes 2 s if one is frozen. A dead node cannot be removed until its replicas fit elsewhere. The first moves to
 a node that has not started yet are not checked. Nor is the room that a very large shard [takes from the keys' share](../docs/operations/sizing.md) of a node that had none so large.
+Nor are moves that begin before gossip has brought any sizes, as after a restart of every node. A move that has begun is not taken back for lack of room: `edkv node undrain` cancels it.

@@ -17,7 +17,7 @@ run out, and the elections keep the machine full. So it shows at a small scale t
 | 126 | 2 | Release build: not ready in 30 s | Ready in 8 s | 1.6 s |
 | 300 | 4 | Not run | Ready in 18 s | 2 s |
 
-The runs with the fix are of a debug build. Other work shared the machine. **A thousand nodes were not run again.**
+The runs with the fix are of a debug build. Other work shared the machine. **A thousand nodes were not run again,** so the cause is inferred from the smaller runs, and the README keeps the case among its known issues.
 
 ## The fix
 

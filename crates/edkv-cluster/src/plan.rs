@@ -50,7 +50,10 @@ impl Placement {
 
     /// Like [`Self::outcome`], but without the moves for which `health` shows no room.
     pub fn outcome_within(&self, health: &Health) -> Self {
-        self.outcome_with(Some(&Repairs { health, to_drain: BTreeSet::new() }))
+        let repairs = Repairs { health, to_drain: BTreeSet::new() };
+        // Plan once before any move ends, since one that is turned back needs no room.
+        let next = self.succeeded_by(self.planned(|_, _| false, Some(&repairs)));
+        next.as_ref().unwrap_or(self).outcome_with(Some(&repairs))
     }
 
     fn outcome_with(&self, repairs: Option<&Repairs>) -> Self {
@@ -133,7 +136,7 @@ impl<'a> Planner<'a> {
             let cost = |to: &&Node| (to.zone != from.zone, is_new(to), self.share(to, Role::of(placed, &to.zone)));
             let is_allowed = |to: &&Node| match from.state {
                 NodeState::Dead => self.may_repair(group, from, to),
-                _ => self.fits(to, group),
+                _ => !is_new(to) || self.fits(to, group),
             };
             let Some(to) = active.iter().copied().filter(is_open).filter(is_allowed).min_by_key(cost) else { continue };
             // An unfinished move to the draining node is redirected regardless of the pace. If the node is dead, that

@@ -24,6 +24,8 @@ pub struct Health {
     pub led: BTreeSet<u32>,
     /// The bytes of each group's keys, as last reported.
     pub sizes: BTreeMap<u32, u64>,
+    /// The capacity that each node last reported, however long ago. This counts for a node that is not known to be up.
+    pub last_capacities: BTreeMap<u32, u64>,
 }
 
 /// The failure detector's view of one node.
@@ -81,9 +83,13 @@ impl Health {
         self.size_of(groups) < capacity / 100 * MAX_FILL_PERCENT
     }
 
-    /// Whether `node` is up, and `groups` are more than its whole capacity.
+    /// Whether `groups` are more than the whole capacity of `node`. False if it has never reported one.
     pub(crate) fn would_overfill(&self, node: &Node, groups: impl Iterator<Item = u32>) -> bool {
-        matches!(self.nodes.get(&node.number), Some(&NodeHealth::Up { capacity, .. }) if self.size_of(groups) > capacity)
+        let capacity = match self.nodes.get(&node.number) {
+            Some(NodeHealth::Up { capacity, .. }) => Some(capacity),
+            _ => self.last_capacities.get(&node.number),
+        };
+        capacity.is_some_and(|&capacity| self.size_of(groups) > capacity)
     }
 
     fn size_of(&self, groups: impl Iterator<Item = u32>) -> u64 {

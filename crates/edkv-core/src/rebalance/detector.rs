@@ -158,6 +158,7 @@ impl Detector {
             nodes: placement.nodes.iter().filter_map(judge).collect(),
             led: groups.iter().filter(|(_, record)| record.is_live(now, timeout)).map(|(&group, _)| group).collect(),
             sizes: groups.iter().map(|(&group, record)| (group, record.bytes())).collect(),
+            last_capacities: nodes.iter().map(|(&node, record)| (node, record.bytes())).collect(),
         };
         let outages = placement.outages(&health);
         for node in placement.nodes.iter().filter(|node| outages.contains(node.zone.as_str())) {
@@ -169,9 +170,24 @@ impl Detector {
 
 #[cfg(test)]
 mod tests {
-    use edkv_cluster::ClusterFile;
+    use edkv_cluster::{AdminOp, ClusterFile};
 
     use super::*;
+
+    #[test]
+    fn a_drain_gives_nothing_to_a_full_node_that_is_silent_or_has_only_just_been_heard_of() {
+        let node = |id| format!("[[node]]\nid='{id}'\nzone='a'\nclient='{id}:1'\npeer='{id}:2'\n");
+        let file = format!("name='t'\nshards=2\nreplicas=1\n{}{}", node("a0"), node("a1"));
+        let placement = Placement::initial(&file.parse::<ClusterFile>().unwrap());
+        let drained = placement.apply(&AdminOp::Drain("a0".into())).unwrap().unwrap();
+        let (full, sender, hearer) = (NodeId(1), Detector::default(), Detector::default());
+        (0..2).for_each(|shard| sender.note_leading(&drained, Time::ZERO, shard, SIZE_UNIT));
+        hearer.merge(&drained, Time::ZERO, sender.heartbeats(&drained, Time::ZERO, full, SIZE_UNIT));
+        for second in 0..30 {
+            let health = hearer.assess(&drained, Time::ZERO + Duration::from_secs(second));
+            assert_eq!(drained.outcome_within(&health).shards_on(full.0).count(), 1, "after {second} s");
+        }
+    }
 
     #[test]
     fn the_delay_of_gossip_does_not_count_as_time_up() {
