@@ -5,7 +5,7 @@
 //! **generation**: a term later than any that the replica has seen. A later generation replaces an earlier one, like a
 //! ballot in Paxos.
 
-use ed_raft::{HistoryId, Term};
+use ed_raft::{HistoryId, Status, Term};
 use edkv_store::Work;
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +62,19 @@ impl Shard {
             self.leave_term(now, generation);
             self.store_fence(fence);
         }
+        self.is_fence_doubted = false;
         self.fence_flushed()
+    }
+
+    /// Call at a start. An old copy of a disk may restore a fence that was lifted long ago.
+    ///
+    /// If the disk is known to have lost data, dropping the fence is as safe as a wiped disk. Otherwise an unverified
+    /// replica holds a [roll call](super::roll_call) before its fence admits the new history.
+    pub(super) fn doubt_fence(&mut self, has_lost_data: bool) {
+        if has_lost_data && self.is_fenced() {
+            self.store_fence(Fence { history: None, ..self.fence });
+        }
+        self.is_fence_doubted = self.is_fenced() && !matches!(self.replica.disk_state().status, Status::Verified(_));
     }
 
     /// Cancels every recovery up to `generation`, even one whose request is still in flight. Returns
@@ -104,7 +116,7 @@ impl Shard {
     }
 
     pub(super) fn store_fence(&mut self, fence: Fence) {
-        (self.fence, self.fences_stored) = (fence, self.fences_stored + 1);
+        (self.fence, self.fences_stored, self.is_fence_doubted) = (fence, self.fences_stored + 1, false);
         self.output.log.push(LogEntry::Record(Record::Fence(fence)));
         self.schedule(Urgency::Immediate);
     }

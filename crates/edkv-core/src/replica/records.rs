@@ -254,6 +254,7 @@ impl Shard {
             reports: Reports::new(now),
             boot,
             fence: replay.fence,
+            is_fence_doubted: false,
             fences_stored: 0,
             fences_flushed: 0,
             search: HistorySearch::default(),
@@ -287,11 +288,7 @@ impl Shard {
             disk_watch: Default::default(),
             rng,
         };
-        // An old copy of a disk may restore a fence that was lifted long ago. Dropping the fence is as safe as a wiped
-        // disk.
-        if is_new_loss && shard.is_fenced() {
-            shard.store_fence(Fence { history: None, ..shard.fence });
-        }
+        shard.doubt_fence(is_new_loss);
         shard.update_store(Work::UNLIMITED);
         shard.uncommitted_on_disk = shard.replica.uncommitted_bytes();
         Ok(shard)

@@ -11,6 +11,9 @@
 //! nobody to refuse it, or only a voter that missed the rest. So an unverified replica with such a membership is in the
 //! same position, unless its own process began the history.
 //!
+//! A replica that starts unverified behind a [fence](super::fence) asks too, before it gives up its keys for a history
+//! that can still be cancelled.
+//!
 //! Such a replica asks every other node in its target how far that node has committed. Until all have answered, the
 //! replica counts in no quorum. Afterwards it refuses any log that ends before the furthest answer. Nothing is stored,
 //! so the rule also holds on a node whose disk was replaced after the deletion. Being filled and verified by a leader
@@ -113,11 +116,23 @@ impl Shard {
             .try_fold(Position::default(), |furthest, id| Some(furthest.max(self.answer_of(id)?.committed)))
     }
 
+    /// Whether the recovery that this replica is fenced for may have been cancelled. That is so until every other node has
+    /// answered, and if the history that the fence stopped has committed since. A history that is itself still
+    /// recovering has no put to lose.
+    pub(super) fn may_be_cancelled(&self) -> bool {
+        let own = self.replica.committed_meta().history();
+        let has_gone_on = |it: &CommitInfo| it.history == own && it.committed.term > self.fence.generation;
+        self.is_fence_doubted
+            && !self.is_recovering()
+            && self.other_holders().any(|id| self.answer_of(id).is_none_or(has_gone_on))
+    }
+
     /// Asks once a lease, even after an answer: a node may since have given up a superseded history. Returns the next
     /// query's time.
     pub(super) fn call_roll(&mut self, now: Now) -> Time {
         self.review_roll_call();
-        if !self.needs_roll_call() {
+        let doubts_fence = self.is_fence_doubted && self.is_fenced();
+        if !self.needs_roll_call() && !doubts_fence {
             self.roll_call.answers.clear();
             return Time::NEVER;
         }

@@ -3,9 +3,10 @@
 use ed_raft::{HistoryId, Refusal, Term};
 use edkv_core::recovery::QuorumStatus;
 use edkv_core::replica::{Budget, StepError};
+use edkv_log::{Batch, Recovered};
 use edkv_wire::resp::Writer;
 
-use crate::group::Group;
+use crate::group::{Group, log_with};
 
 impl Group {
     /// Every node is partitioned, so no replica knows a leader.
@@ -88,6 +89,45 @@ fn a_cancelled_recovery_gathers_nobody_and_gives_way_to_the_old_history() {
     group.set_target(&[0, 1, 2], &[]);
     assert_eq!(group.reconnect(&[1, 2]), [0]);
     assert!(group.served_history().is_some_and(|history| history != 100));
+}
+
+impl Group {
+    /// Node 1 begins a history, and is cut off. Returns node 0's disk, which has the fence.
+    fn begin_a_history_and_copy() -> (Self, Recovered) {
+        let mut group = Self { stored: Some(Batch::new()), ..Self::before_the_first_tick(0) };
+        group.wait();
+        group.cut_off.extend(0..3);
+        group.set_target(&[0, 1, 2], &[]);
+        group.fence(&[0, 1, 2], 100);
+        group.shards[1].force_new_history(group.now, Term(100)).unwrap();
+        group.wait();
+        let copy = log_with(HistoryId(0), &[0, 1, 2], &group.stored.take().unwrap());
+        (group, copy)
+    }
+}
+
+#[test]
+fn a_fence_on_an_old_disk_does_not_bring_back_a_cancelled_recovery() {
+    let (mut group, copy) = Group::begin_a_history_and_copy();
+    group.lift(&[0, 2], 100);
+    group.reconnect(&[0, 2]);
+    group.set(0, b"trip", b"paid").unwrap();
+    group.wait();
+
+    group.start(0, Some(&copy));
+    (0..3).for_each(|_| _ = group.reconnect(&[1]));
+    assert_ne!(group.served_history(), Some(100));
+    assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+}
+
+#[test]
+fn a_replica_that_reboots_behind_its_fence_joins_once_every_node_has_answered() {
+    let (mut group, disk) = Group::begin_a_history_and_copy();
+    group.start(0, Some(&disk));
+    assert_eq!(group.reconnect(&[0, 1]), [0; 0]);
+    group.start(2, None);
+    assert_eq!(group.reconnect(&[2]), [0]);
+    assert_eq!(group.served_history(), Some(100));
 }
 
 /// Nodes that lose their disks forget their fences, so the abandoned recovery may well have the later generation.

@@ -1,0 +1,32 @@
+# A fence on an old disk brought back a cancelled recovery
+
+2027-01-05
+
+## How it showed
+
+By reading, and then in a test. A recovery began a history on one node, which was then cut off. The other two cancelled it, and took synced puts. One of them was then rebooted on a copy of its disk
+from during the recovery. When the first node returned, that replica joined it. The cancelled history served, with no operator, and the third replica set the synced puts aside.
+
+## The cause
+
+A fence does two things: it stops the old history, and it admits the new one. A replica dropped its fence if its disk was *known* to be old. After a reboot nothing is known, and the fence kept both powers.
+
+## The fix
+
+A replica with keys that starts unverified behind a fence holds [a roll call](../docs/internals/protocol.md#the-roll-call). It joins a history that can still be cancelled only once every other node has answered, and none
+has committed in the old history since the fence. An empty replica need not ask, since only verified ones vouch for a cancellation while a node is missing. A new `edkv recover` ends the doubt too. In the case above the shard now waits for the operator.
+
+The first attempt simply let such a fence admit nothing. A recovery then no longer finished by itself after a power cut, which the simulator's `recovery` target demands. The second counted a commit of any other history, and an
+abandoned recovery then held up the next (seed 4320).
+
+## The tests
+
+`a_fence_on_an_old_disk_does_not_bring_back_a_cancelled_recovery` fails without the fix. `a_replica_that_reboots_behind_its_fence_joins_once_every_node_has_answered` shows that a reboot does not stop a recovery.
+
+## The cost
+
+If a fenced node restarts unverified before it has joined, and the recovery needs it, then it needs every node of the shard, or another `edkv recover`. No format changed, and nothing was measured.
+
+## What is left
+
+The answers show only a commit. If the old history has had no leader since the cancellation, such a disk can still bring the recovery back. The old history's keys are then set aside.
