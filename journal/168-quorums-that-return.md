@@ -57,5 +57,6 @@ client by the operator. That is a new feature. Naming the cluster in the member 
 `a_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address`, Python's `OldDisksThatReturn`, and `the_placement_comes_to_rest_when_a_node_returns_beside_its_copy`.
 
 `machines_that_were_given_up_in_a_recovery_do_not_serve_the_old_history_when_they_return`,
+`a_second_machine_with_a_frozen_nodes_id_does_not_take_its_place`,
 `a_node_that_a_recovery_has_never_heard_of_keeps_no_old_history_alive` and
 `a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address` are expected to fail.

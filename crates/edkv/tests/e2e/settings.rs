@@ -227,23 +227,36 @@ fn a_copy_of_a_running_node_does_not_start_at_other_addresses() -> Result<()> {
     Ok(())
 }
 
-#[test]
-#[ignore = "cargo xtask slow"]
-fn the_placement_comes_to_rest_when_a_node_returns_beside_its_copy() {
-    let cluster = start(Options { spares_per_zone: 1, ..small() }).unwrap();
+/// Freezes `c0`, and starts another machine with its id. Returns whether that one takes the address.
+fn start_a_copy_of_c0(cluster: &Cluster) -> Result<bool> {
     let (original, spare, file) = (cluster.node("c0"), cluster.node("c1"), cluster.dir().join("staging.toml"));
     let there = at_addresses_of(spare, original);
     let nodes = vec![cluster.node("a0").entry(), cluster.node("b0").entry(), there.clone()];
-    fs::write(&file, ClusterFile { nodes, ..cluster.file().clone() }.to_toml()).unwrap();
+    fs::write(&file, ClusterFile { nodes, ..cluster.file().clone() }.to_toml())?;
     let mut copy = Command::new(EDKV);
     copy.args(["serve", "--threads", "1", "--node", "c0", "--cluster"]).arg(file);
     copy.arg("--data").arg(spare.data_dir()).arg("--runtime-dir").arg(spare.runtime_dir());
     original.pause();
-    spare.start_stand_in(&mut copy).unwrap();
-    let placement = || cluster.node("a0").placement();
-    wait_until("the copy to take the address", || Ok(placement()?.nodes.iter().any(|it| it.entry() == there))).unwrap();
+    spare.start_stand_in(&mut copy)?;
+    let has_taken = || Ok(cluster.node("a0").placement()?.nodes.iter().any(|it| it.entry() == there));
+    Ok(wait_until("the copy to take the address", has_taken).is_ok())
+}
 
-    original.resume();
+#[test]
+#[should_panic(expected = "known issue: a second machine takes a frozen node's place")]
+fn a_second_machine_with_a_frozen_nodes_id_does_not_take_its_place() {
+    let cluster = start(Options { spares_per_zone: 1, ..small() }).unwrap();
+    assert!(!start_a_copy_of_c0(&cluster).unwrap(), "known issue: a second machine takes a frozen node's place");
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn the_placement_comes_to_rest_when_a_node_returns_beside_its_copy() {
+    let cluster = start(Options { spares_per_zone: 1, ..small() }).unwrap();
+    assert!(start_a_copy_of_c0(&cluster).unwrap(), "the copy did not take the address");
+    let placement = || cluster.node("a0").placement();
+
+    cluster.node("c0").resume();
     let is_restless = holds_within(60, || Ok(placement()?.version > 8));
     assert!(!is_restless, "two machines take one node's address in turn");
 }
