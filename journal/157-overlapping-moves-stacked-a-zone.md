@@ -25,12 +25,15 @@ Removing first is worse, since two voters survive the loss of neither. Only Raft
 For one swap, joint consensus is simple: the old and the new voter [share a vote](../docs/internals/protocol.md#replication-and-members), which counts only if both agree. With three replicas, that adds just one
 quorum to the three of four: the two voters that stay. A move uses it when the new replica is in the zone of a voter. A move to a fourth zone needs nothing, since any zone's loss leaves three voters of four.
 
+At first the count of lost disks still took the two for two voters of four. If that zone came back empty in mid-swap, the shard stopped for good, with a sound majority. Losses now count by votes.
+
 A replica's status does not say who shares a vote. So for the moment that such a shard takes to elect a leader without the zone, `edkv status` says that it is waiting.
 
 ## The tests
 
 `each_move_swaps_its_voter_without_waiting_for_another_move` and `three_moves_at_once_take_turns_wherever_the_home_is`, which fail without the fix.
 For the shared vote: `a_shard_serves_after_losing_a_zone_just_as_a_move_there_swaps_its_voters`, three scripts in `members`, and the simulator's target `swaps`, with the seeded bug `share-a-vote-with-either`.
+The script `two_that_share_a_vote_are_one_loss` fails with the earlier count. `the_majorities_before_and_after_any_change_meet` tries every change of every shape of membership, up to seven nodes.
 
 ## The cost
 

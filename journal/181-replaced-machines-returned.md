@@ -20,7 +20,7 @@ Such a vote counts as a loss, if the candidate knows that the later admission ha
 
 `raft` 31032889 then stopped a shard of five with two lost disks. A third machine had returned, was admitted again, and reported itself verified. It crashed before that was on its disk,
 and so claimed its earlier admission again, and counted as a third loss. It now reports the earlier admission until the write ends, as a replica does with any other loss. That costs it one flush.
-The script `a_returned_machine_is_verified_only_once_its_disk_says_so` fails without this.
+The script `a_machine_whose_disk_was_copied_is_verified_only_once_its_disk_says_so` fails without this.
 
 At first only a candidate counted them. A deposed leader that had not yet stepped down took the two as every other voter, and confirmed a sync without the put. A leader now counts one too,
 if it has heard the replacement as verified. Without that condition, `raft` 4157 and `node` 739 stopped as described below.

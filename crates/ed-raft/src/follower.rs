@@ -6,7 +6,7 @@ use crate::log::Log;
 use crate::raft_core::RaftCore;
 use crate::{
     AppendEntries, AppendResponse, Body, CommittedMeta, Entry, Header, HistoryId, Index, Message, NodeId, Outcome,
-    Position, RoundId, Time,
+    Payload, Position, RoundId, Time,
 };
 
 /// Arriving bytes put off an election only within this many leases of the last grant. The bytes may be other groups'.
@@ -176,7 +176,12 @@ fn extend(core: &mut RaftCore, previous: Index, entries: Vec<Entry>) -> Index {
         if index <= core.log.last().index {
             core.truncate(index.previous());
         }
+        let is_membership = matches!(entry.payload, Payload::Membership(_));
         core.log.append(entry);
+        // A later entry may admit this disk again.
+        if is_membership {
+            core.note_replacement();
+        }
     }
     index
 }

@@ -34,8 +34,8 @@ number! {
 }
 number! {
     /// A random id for one continuous life of a member's stored state. It changes whenever the disk may be out of date.
-    /// Its high bits are its *lineage*, which changes only when the disk is known to have lost data.
-    Incarnation(u64)
+    /// Its high 64 bits are its *lineage*, which changes only when the disk is known to have lost data.
+    Incarnation(u128)
 }
 number! {
     /// A random id for a group's log, like Redis's replication id. A group that is recreated or recovered gets a new
@@ -55,21 +55,18 @@ impl Term {
 }
 
 impl Incarnation {
-    /// The first byte of an incarnation that has a lineage. Those that earlier builds stored are wholly random.
-    const MARK: u64 = 0xed;
-    /// The number of bits below the lineage.
-    const OWN_BITS: u32 = 32;
-    const LINEAGE_MASK: u64 = (1 << 24) - 1;
+    /// The lineage of a group's first disks.
+    pub(crate) const FIRST_LINEAGE: u64 = 1;
 
-    /// Two lineages that are equal by chance only make a replaced disk pass for an old copy.
-    pub(crate) fn lineage(self) -> Option<u64> {
-        (self.0 >> 56 == Self::MARK).then_some(self.0 >> Self::OWN_BITS & Self::LINEAGE_MASK)
+    /// A `random` incarnation in `lineage`, or else the first of a new lineage.
+    pub(crate) fn new(random: u64, lineage: Option<u64>) -> Self {
+        let lineage = lineage.unwrap_or(random.max(Self::FIRST_LINEAGE + 1));
+        Self(u128::from(lineage) << 64 | u128::from(random))
     }
 
-    /// This random incarnation, in `lineage` or else in a new one. Lineage 0 is kept for a group's first disks.
-    pub(crate) fn in_lineage(self, lineage: Option<u64>) -> Self {
-        let lineage = lineage.unwrap_or((self.0 >> Self::OWN_BITS & Self::LINEAGE_MASK).max(1));
-        Self(Self::MARK << 56 | lineage << Self::OWN_BITS | self.0 & ((1 << Self::OWN_BITS) - 1))
+    /// `None` for an incarnation that an earlier build stored, in 64 bits.
+    pub(crate) fn lineage(self) -> Option<u64> {
+        Some((self.0 >> 64) as u64).filter(|&lineage| lineage != 0)
     }
 }
 

@@ -104,10 +104,10 @@ impl Member {
         }
     }
 
-    /// Whether `disk_state` is of a disk that was replaced, and has returned with a reboot, unaware of that.
+    /// Whether `disk_state` is of a disk that was replaced, and has returned, unaware of that.
     pub(crate) fn is_replaced_disk(&self, disk_state: DiskState) -> bool {
         let admitted = self.admission.and_then(|latest| latest.incarnation.lineage());
-        disk_state.status == Status::Unverified
+        matches!(disk_state.status, Status::Unverified | Status::Verified(_))
             && admitted.zip(disk_state.incarnation.lineage()).is_some_and(|(admitted, own)| admitted != own)
     }
 
@@ -190,11 +190,10 @@ impl Membership {
         self.sharers().fold(self.clone(), |membership, &it| membership.with(Member { vote: Vote::Whole, ..it }))
     }
 
-    /// Whether half or more of the voters are `reported` to have lost data. No voter may then be left that holds a
-    /// durable entry or knows of a later term, so even every voter is no quorum.
+    /// Whether the voters that are `reported` to have lost data have half or more of the votes. No voter may then be left
+    /// that holds a durable entry or knows of a later term, so even every voter is no quorum.
     pub(crate) fn has_lost_half(&self, reported: impl Fn(NodeId) -> Option<DiskState>) -> bool {
-        let losses = self.voters().filter(|voter| reported(voter.id).is_some_and(|it| voter.is_loss(it)));
-        2 * losses.count() >= self.voters().count()
+        !self.is_majority(|voter| reported(voter.id).is_none_or(|it| !voter.is_loss(it)))
     }
 
     /// This membership with `member` added, replacing any member with the same id.

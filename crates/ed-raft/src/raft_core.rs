@@ -103,7 +103,7 @@ impl RaftCore {
     pub(crate) fn start(id: NodeId, config: Config, stored: Stored, boot: Boot, now: Time) -> Self {
         let mut rng = fastrand::Rng::with_seed(boot.seed);
         let stored_hard = stored.hard;
-        let hard = HardState::at_start(&stored, boot, Incarnation(rng.u64(..)), config.lease);
+        let hard = HardState::at_start(&stored, boot, rng.u64(..), config.lease);
         let log = Log::restore(stored);
         let mut core = Self {
             id,
@@ -186,7 +186,8 @@ impl RaftCore {
         self.log = Log::after(committed_meta);
         self.enter_term(first.term);
         self.hard.releases = Releases::None;
-        self.hard.disk_state = DiskState { incarnation: Incarnation(self.random()), status: Status::Unverified };
+        let incarnation = Incarnation::new(self.random(), self.hard.disk_state.incarnation.lineage());
+        self.hard.disk_state = DiskState { incarnation, status: Status::Unverified };
         (self.ending_loss, self.election, self.conflict) = Default::default();
         self.drop_messages();
         self.campaign_after(now);
@@ -406,11 +407,17 @@ impl RaftCore {
         self.note_replacement();
         let member = self.log.committed_meta().membership().member(self.id);
         let admission = member.and_then(|member| member.admitted_at(self.hard.disk_state.incarnation));
-        if let Some(index) = admission.filter(|&index| index <= self.disk.flushed()) {
+        // A returned machine's own earlier admission must not end the loss that its replacement's has shown.
+        let is_latest =
+            || member.map(|it| it.admission) == self.log.membership().member(self.id).map(|it| it.admission);
+        let may_count = |&index: &Index| {
+            index <= self.disk.flushed() && (!self.hard.disk_state.status.has_lost_data() || is_latest())
+        };
+        if let Some(index) = admission.filter(may_count) {
             self.end_loss();
             if !self.disk_state().status.has_lost_data() {
                 let earlier = std::mem::replace(&mut self.hard.disk_state.status, Status::Verified(index));
-                // A replaced machine that has returned counts as a loss for as long as it claims its earlier admission.
+                // A machine that has returned counts as a loss for as long as it claims its earlier admission.
                 if matches!(earlier, Status::Verified(at) if at < index) {
                     self.ending_loss = Some((earlier, self.disk.write_for(&self.hard_to_store())));
                 }
@@ -419,10 +426,11 @@ impl RaftCore {
     }
 
     /// Records a loss if the log shows that another disk has taken this one's place.
-    fn note_replacement(&mut self) {
+    pub(crate) fn note_replacement(&mut self) {
         if self.log.membership().member(self.id).is_some_and(|it| it.is_replaced_disk(self.hard.disk_state)) {
+            let stored = self.disk_state().status;
             self.hard.disk_state.status = Status::Damaged;
-            self.ending_loss = Some((Status::Unverified, self.disk.write_for(&self.hard_to_store())));
+            self.ending_loss = Some((stored, self.disk.write_for(&self.hard_to_store())));
         }
     }
 

@@ -42,7 +42,7 @@ pub struct HardState {
 
 impl HardState {
     /// The hard state to start with. `disk_state` is kept only if the disk's incarnation is unchanged.
-    pub(crate) fn at_start(stored: &Stored, boot: Boot, fresh: Incarnation, lease: Duration) -> Self {
+    pub(crate) fn at_start(stored: &Stored, boot: Boot, random: u64, lease: Duration) -> Self {
         let (has_snapshot, stored) = (stored.committed_meta.history().is_some(), stored.hard);
         let status = match stored {
             Some(stored) if stored.disk_incarnation == boot.disk_incarnation => return stored,
@@ -53,8 +53,9 @@ impl HardState {
         };
         let (term, vote, releases) =
             stored.map(|stored| (stored.term, stored.vote, stored.releases)).unwrap_or_default();
-        let lineage = stored.and_then(|stored| stored.disk_state.incarnation.lineage()).unwrap_or_default();
-        let incarnation = fresh.in_lineage((!status.has_lost_data()).then_some(lineage));
+        let lineage = stored.and_then(|stored| stored.disk_state.incarnation.lineage());
+        let lineage = lineage.unwrap_or(Incarnation::FIRST_LINEAGE);
+        let incarnation = Incarnation::new(random, (!status.has_lost_data()).then_some(lineage));
         let disk_state = DiskState { incarnation, status };
         let lease = stored.map_or(lease, |stored| stored.lease);
         Self { term, vote, releases, lease, disk_state, disk_incarnation: boot.disk_incarnation, loss: boot.loss }

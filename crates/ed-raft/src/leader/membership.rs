@@ -154,3 +154,40 @@ impl Leader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    const NODES: u32 = 7;
+
+    /// Each majority of `membership`, with one bit for each node.
+    fn majorities(membership: &Membership) -> Vec<u32> {
+        (0..1 << NODES).filter(|set| membership.is_majority(|voter| set >> voter.id.0 & 1 == 1)).collect()
+    }
+
+    /// Visits every membership of seven nodes that changes can reach. Nodes are alike, so one of each shape is enough.
+    #[test]
+    fn the_majorities_before_and_after_any_change_meet() {
+        let ids = || (0..NODES).map(NodeId);
+        let singles = [Change::Add, Change::Promote, Change::PromoteUnfit, Change::Demote, Change::Remove];
+        let changes = Vec::from_iter(ids().flat_map(|id| {
+            singles.map(|change| change(id)).into_iter().chain(ids().map(move |voter| Change::Share(id, voter)))
+        }));
+        let (mut waiting, mut shapes) = (vec![Membership::of_voters([NodeId(0)])], BTreeSet::new());
+        while let Some(before) = waiting.pop() {
+            if !shapes.insert((before.members().len(), before.voters().count(), before.sharers().count())) {
+                continue;
+            }
+            let earlier = majorities(&before);
+            for after in changes.iter().filter_map(|change| change.applied_to(&before)) {
+                let later = majorities(&after);
+                assert!(earlier.iter().all(|one| later.iter().all(|other| one & other != 0)), "{before:?} {after:?}");
+                waiting.extend((!later.is_empty()).then_some(after));
+            }
+        }
+        assert!(shapes.contains(&(7, 6, 2)), "no swap in a group of five was reached");
+    }
+}
