@@ -313,6 +313,22 @@ fn a_replica_that_an_old_disk_brought_back_elects_nobody_after_a_move_to_all_its
     assert!(!group.elects_with_another_old_disk(), "an old membership serves");
 }
 
+/// Node 3 has never run. But node 2 cannot tell this move from one that is further on, and has been forgotten by old disks.
+#[test]
+#[should_panic(expected = "known issue: the voters wait for the new node")]
+fn all_the_voters_serve_after_a_power_cut_during_a_move_to_a_node_that_is_down() {
+    let mut group = Group::new();
+    group.cut_off.insert(3);
+    group.announce(moving(&[0, 1, 3], &[3], &[2]));
+    (0..3).for_each(|node| group.start(node, Some(&first_log(HistoryId(0), &[0, 1, 2]))));
+    (0..5).for_each(|_| group.wait());
+    let served = group.serving();
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.serving().len(), 1);
+    assert!(!served.is_empty(), "known issue: the voters wait for the new node");
+}
+
 /// Node 3 dies before the move to it has got anywhere. Node 2 then loses its disk, and node 0 reboots.
 #[test]
 fn a_shard_whose_roll_call_waits_for_a_dead_node_can_be_recovered() {
