@@ -64,8 +64,8 @@ impl Incarnation {
         Self(u128::from(lineage) << 64 | u128::from(random))
     }
 
-    /// `None` for an incarnation that an earlier build stored, in 64 bits.
-    pub(crate) fn lineage(self) -> Option<u64> {
+    /// The lineage, or `None` for an incarnation that an earlier build stored, in 64 bits.
+    pub fn lineage(self) -> Option<u64> {
         Some((self.0 >> 64) as u64).filter(|&lineage| lineage != 0)
     }
 }

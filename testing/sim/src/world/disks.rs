@@ -39,14 +39,24 @@ impl<H: Host> World<H> {
         2 * (others.count() as u32 + 1) < self.scenario.fewest_voters && !self.had_disaster
     }
 
-    /// Whether half of `voters` have lost data, or are returned machines that are superseded or unverified. A replacement's last
+    /// Whether half of `voters` have lost data, or are returned machines that are superseded. A replacement's last
     /// message can get it admitted after the old machine is back, so no limit on the faults can rule this out.
     pub(super) fn are_half_lost(&self, voters: &[NodeId]) -> bool {
         let is_lost = |&&id: &&NodeId| {
             let machine = &self.machines[id];
-            machine.loss.is_some() || self.is_replaced(id, true) || (machine.has_returned && !self.is_verified(id))
+            machine.loss.is_some() || self.is_replaced(id, true) || (machine.has_returned && self.is_superseded(id))
         };
         2 * voters.iter().filter(is_lost).count() >= voters.len()
+    }
+
+    /// Whether a replica of `id` has recorded a loss, or some log admits a disk of another lineage in its place.
+    fn is_superseded(&self, id: NodeId) -> bool {
+        (0..self.scenario.shards).any(|shard| {
+            let Some(own) = self.replica(id, shard).map(|replica| replica.disk_state()) else { return false };
+            let logs = self.scenario.machines().filter_map(|at| self.replica(at, shard));
+            let mut admissions = logs.filter_map(|replica| replica.membership().member(id)?.admission);
+            own.status.has_lost_data() || admissions.any(|it| it.incarnation.lineage() != own.incarnation.lineage())
+        })
     }
 
     pub(super) fn corrupt_disk(&mut self, fault: Fault, id: NodeId) {
