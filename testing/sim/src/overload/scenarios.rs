@@ -125,6 +125,11 @@ pub(super) struct Plan {
 }
 
 impl Plan {
+    /// With one loud client, and many quiet ones.
+    fn flooded(self) -> Self {
+        Self { clients: [vec![loud(100_000)], quiet(1_000, 3_000)].concat(), ..self }
+    }
+
     /// The first leaders have been elected by then.
     pub(super) const LOAD_BEGINS: Time = Time(500_000_000);
 
@@ -303,10 +308,7 @@ impl Scenario {
             Self::OverloadEnds => overload_ends(2, 24, (10_000, 16_000)),
             Self::OverloadBarelyEnds => overload_ends(2, 12, (50_000, 56_000)),
             Self::SlowerVoter => overload_ends(8, 13, (32_000, 38_000)),
-            Self::Flood => {
-                let clients = [vec![loud(100_000)], quiet(1_000, 3_000)].concat();
-                Plan { clients, ..Plan::one_leader(0, (3000, 6000), narrow(0, 20)) }
-            }
+            Self::Flood => Plan::one_leader(0, (3000, 6000), narrow(0, 20)).flooded(),
             Self::BusyCores => Plan::full_cores(0.0, 100_000, 15),
             Self::SharedCores => Plan::full_cores(0.5, 100_000, 15),
             Self::BrieflyBusyCores => Plan::full_cores(0.0, 60_000, 10),
