@@ -14,25 +14,34 @@ and gave that up only when no byte was free, so a large put was refused for ever
 ## The fix
 
 Each replica reports its node's part, which now also depends on the disk's size, and the leader logs the smallest. A node also sums its feeds. While they exceed half of the
-keys' share, or half of what its disk can now hold, each drops what exceeds its part. That is local, so a disk that another program fills costs no other replica its changes.
+keys' share, or half of what its disk can now hold, it reports that it is crowded, and each of its shards' leaders logs an entry that drops what exceeds the part.
+A report counts for one lease, so a crowded node that is down costs nobody a change.
+
+At first each replica dropped changes on its own. A crowded follower then lacked changes that its leader kept, and a handover to it made a consumer stale, even one that was keeping up.
+That came with `83c31a08`.
 
 A hard limit at the part would be simpler, but one change larger than the part would then make every consumer stale, on a node with memory to spare.
 
 A consumer first gets a second to read a large change. That second used to be the feed's, and not the change's: a change that came at its end was dropped at once, and a consumer that
-was keeping up got `STALE`. Now a shard drops only what it held when the second began.
+was keeping up got `STALE`. Now a shard drops only what it held when the second began. A new leader gives that second too, since its consumers may not have found it yet.
 
 ## The tests
 
 `a_node_with_no_keys_takes_a_large_put_whatever_its_feeds_hold` and `a_node_with_no_keys_takes_puts_although_its_feeds_are_set_larger_than_its_disk` fail without the fix.
 `a_feed_keeps_no_more_than_a_follower_has_room_for` and `a_crowded_node_drops_a_large_change_once_a_consumer_has_had_time_to_read_it` cover the two rules in `edkv-core`.
 `a_consumer_gets_its_time_for_each_large_change_on_a_crowded_node` fails if all changes share one second.
+`a_handover_to_a_crowded_node_makes_no_consumer_stale`, `a_new_leader_gives_consumers_time_before_it_drops_a_large_change` and
+`every_replica_drops_what_a_crowded_follower_has_no_room_for_until_it_is_down` fail if replicas drop changes on their own.
+The first was rewritten. Its crowded node had sent no report, and had to keep a large change for seconds while it led, which is the first bug of this page.
 
 ## The cost
 
-A consumer can be made stale sooner: one small or crowded member shortens the whole shard's feed. While consumers read every shard, a burst of large changes can still give `OOM` for up to two seconds.
-Reports between replicas have one more field. No speed was measured.
+A consumer can be made stale sooner: one small or crowded member shortens the whole shard's feed, even if another program has filled that member's disk.
+A crowded node gets its room back only when the entry commits, so not from a shard that has no quorum. While consumers read every shard, a burst of large changes can still give `OOM` for up to two seconds.
+Reports between replicas have two more fields, and the log has a new entry. No speed was measured.
 
 ## What is left
 
-A crowded follower drops changes that its leader keeps, so a handover to it can make a consumer stale. To log each drop would make the replicas agree, but then one crowded
-follower would make that consumer stale with no handover. That is a known issue, shown by `a_handover_to_a_crowded_node_makes_no_consumer_stale`.
+A node whose keys have used up their share still stops its feeds' growth on its own, as in `89a44e3`. So a later handover to it can make a consumer stale. That is a known issue, shown by
+`a_handover_to_a_node_that_was_full_makes_no_consumer_stale`. We did not try to log that limit. It holds `max_memory` at every commit, which an entry that follows a report would not,
+and a full node with a new, empty replica would cut the whole shard's feed to a few blocks.

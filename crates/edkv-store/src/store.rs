@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use edkv_wire::Version;
 use edkv_wire::resp::Writer;
-use edkv_wire::{FeedId, Version};
 use smallvec::SmallVec;
 
 use crate::commands::Spec;
@@ -269,11 +269,6 @@ impl Store {
     /// [`Self::commit_all`], even of no effects, shrinks it to `part`. Otherwise a feed exceeds its setting by up to one entry.
     pub fn limit_feed(&mut self, part: Option<usize>) {
         self.feed.limit(part);
-    }
-
-    /// Drops the feed's oldest changes until it fits in `part`, but none after `through`. A few blocks always fit.
-    pub fn shrink_feed(&mut self, part: usize, through: FeedId, garbage: &mut Garbage) {
-        self.feed.shrink(part, through, garbage);
     }
 
     /// Starts to watch `key`.

@@ -58,11 +58,10 @@ impl Shard {
     fn apply(&mut self, mut work: Work) {
         self.store.limit_feed((self.budget.free_for_keys == 0).then_some(self.budget.feed as usize));
         let effects = self.replica.unapplied().map(|(index, effect)| (index.0, effect));
-        let (mut garbage, first_left) = match self.store.commit_all(effects, &mut work) {
+        let (garbage, first_left) = match self.store.commit_all(effects, &mut work) {
             Ok(outcome) => outcome,
             Err(error) => panic!("shard {} cannot apply a committed entry: {error}", self.number),
         };
-        self.shrink_crowded_feed(&mut garbage);
         if garbage.is_large() {
             self.output.garbage.push(Box::new(garbage));
         } else if !garbage.is_empty() {

@@ -45,7 +45,7 @@ pub struct Budget {
     /// The most that this node wants a feed to keep, whatever `feed.keep` says. On a full node, also the most that any
     /// feed holds.
     pub feed: u64,
-    /// A feed is reduced to this. The host sets this while the feeds together exceed their share of memory or disk.
+    /// The shard's leader reduces the feed to this. The host sets this while the feeds together exceed their share of memory or disk.
     pub crowded_feed: Option<u64>,
     /// A write that would raise [`Usage::window`] above this is blocked.
     pub window: Option<u64>,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use ed_raft::{Index, Refusal, Time};
-use edkv_store::{FeedChanges, FeedSetting, Garbage, Stale};
+use edkv_store::{FeedChanges, FeedSetting, Stale, Transaction};
 use edkv_wire::FeedId;
 
 use super::{Now, Shard};
@@ -33,10 +33,12 @@ pub enum FeedError {
 pub(super) struct FeedState {
     /// The setting in this node's placement.
     wanted: FeedSetting,
-    /// The log entry of the last setting that this replica proposed in its current term.
+    /// The log entry of the last setting or shrinking that this replica proposed in its current term.
     pub(super) proposed: Index,
     followed_until: Time,
-    /// Since when the feed has exceeded [`Budget::crowded_feed`](super::Budget::crowded_feed), and its end at that time.
+    /// Since when this replica has been serving.
+    serving_since: Option<Time>,
+    /// Since when the feed has exceeded its part of a crowded node, and its end at that time.
     crowded_since: Option<(Time, FeedId)>,
 }
 
@@ -86,18 +88,34 @@ impl Shard {
         }
     }
 
-    /// Shrinks a feed that exceeds its part of a crowded node, as one large change makes it do. A consumer that is
-    /// following the shard first gets time to read that change, and later changes get their own time.
-    pub(super) fn shrink_crowded_feed(&mut self, garbage: &mut Garbage) {
-        let now = self.reports.latest;
-        let part = self.budget.crowded_feed.map(|part| part as usize).filter(|&part| self.store.feed().exceeds(part));
-        let end = self.store.feed().end();
-        let (since, end_then) = self.feed.crowded_since.take().unwrap_or((now.time, end));
-        match part {
-            Some(part) if !self.is_followed(now) => self.store.shrink_feed(part, end, garbage),
-            Some(_) if now.time - since < FOLLOWED_FOR => self.feed.crowded_since = Some((since, end_then)),
-            Some(part) => self.store.shrink_feed(part, end_then, garbage),
-            None => {}
+    /// On a leader, shrinks a feed that exceeds its part of any member's crowded node, as one large change makes it do.
+    /// That is logged, so that the next leader has the same changes. A consumer that is following the shard first gets
+    /// time to read that change, and later changes get their own time.
+    pub(super) fn shrink_crowded_feed(&mut self, now: Now) {
+        if !self.store.feed().is_on() || !self.is_serving(now) {
+            (self.feed.serving_since, self.feed.crowded_since) = (None, None);
+            return;
+        }
+        // The last leader's consumers may not have found this one yet.
+        let is_new = now.time - *self.feed.serving_since.get_or_insert(now.time) < FOLLOWED_FOR;
+        let (feed, lease) = (self.store.feed(), self.replica.config().lease);
+        let reported = self.shortages(now).filter_map(|(_, it, age)| it.crowded_feed.filter(|_| age <= lease));
+        let Some(part) = reported.chain(self.budget.crowded_feed).min().filter(|&part| feed.exceeds(part)) else {
+            self.feed.crowded_since = None;
+            return;
+        };
+        let (since, end_then) = *self.feed.crowded_since.get_or_insert((now.time, feed.end()));
+        let through = match is_new || self.is_followed(now) {
+            true if now.time - since < FOLLOWED_FOR => return,
+            true => end_then,
+            false => feed.end(),
+        };
+        if self.feed.proposed > self.replica.committed_meta().last().index || self.writable(now).is_err() {
+            return;
+        }
+        let shrink = |transaction: &mut Transaction, _: &mut _| transaction.shrink_feed(part, through);
+        if let Ok(receipt) = self.execute(now, &mut Default::default(), shrink) {
+            (self.feed.proposed, self.feed.crowded_since) = (Index(receipt.index), None);
         }
     }
 

@@ -449,6 +449,7 @@ impl Shard {
         self.renew_leeway();
         self.review_unreported(now);
         self.log_feed_setting(now);
+        self.shrink_crowded_feed(now);
         let expire_at = self.expire(now);
         let next_chunk_at = self.drive_transfers(now, may_transfer, limits);
         self.gather_writes();

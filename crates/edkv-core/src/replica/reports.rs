@@ -22,6 +22,8 @@ pub struct Shortage {
     pub replicas: u64,
     /// The most that the node wants one feed to keep, if there is a limit.
     pub feed: Option<u64>,
+    /// See [`Budget::crowded_feed`](super::Budget::crowded_feed).
+    pub crowded_feed: Option<u64>,
     /// Set if the node has no disk space for more data.
     pub disk: Option<DiskRoom>,
     /// Set if disk space is so low that the leader should keep at most these bytes uncommitted.

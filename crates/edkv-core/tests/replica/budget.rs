@@ -324,8 +324,10 @@ fn a_crowded_node_drops_a_large_change_once_a_consumer_has_had_time_to_read_it()
         })
     };
     assert!(is_kept(&mut group, 500));
-    assert_eq!([1, 2].map(|node| group.shards[node].usage().feed), [0, 0]);
+    assert_eq!([1, 2].map(|node| group.shards[node].usage().feed), [group.shards[0].usage().feed; 2]);
     assert!(!is_kept(&mut group, 1000));
+    (0..100).for_each(|_| group.tick());
+    assert_eq!([0, 1, 2].map(|node| group.shards[node].usage().feed), [0; 3]);
 }
 
 /// Feeds that keep their whole parts crowd a node all the time, so a large change may come at any point of a wait.
@@ -349,9 +351,42 @@ fn a_consumer_gets_its_time_for_each_large_change_on_a_crowded_node() {
     assert_eq!(group.shards[0].usage().feed, 0);
 }
 
+/// For how many milliseconds a consumer can read a large change that is put at `put_at`, while node 1 is crowded. From
+/// 1,000 ms on, the shard's home is `home`.
+fn readable_for(put_at: u32, home: u32) -> u32 {
+    let mut group = Group::with_feed(1000);
+    let (history, start) = group.shards[0].feed_end(group.now).unwrap().unwrap();
+    group.shards[1].set_budget(Budget { crowded_feed: Some(1000), ..Budget::default() });
+    group.shards[1].set_shortage(Shortage { crowded_feed: Some(1000), ..Shortage::default() });
+    let (mut put, mut stale) = (None, None);
+    for time in 0..7_000 {
+        if time == 1_000 {
+            group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(home)));
+        }
+        group.tick();
+        let Some(&leader) = group.serving().first() else { continue };
+        assert!(time < 3_000 || leader == home, "the handover is late");
+        if time >= put_at && put.is_none() {
+            put = group.set(leader, b"k", &LARGE).is_ok().then_some(time);
+        }
+        if group.shards[leader as usize].read_feed(group.now, history, start).unwrap().is_err() {
+            stale.get_or_insert(time);
+        }
+    }
+    stale.unwrap_or(7_000) - put.unwrap()
+}
+
 #[test]
-#[should_panic(expected = "known issue: a handover makes a consumer stale")]
 fn a_handover_to_a_crowded_node_makes_no_consumer_stale() {
+    for put_at in (0..=3_000).step_by(100) {
+        let (with, without) = (readable_for(put_at, 1), readable_for(put_at, 0));
+        assert!(without >= 1_000 && with >= 1_000, "put at {put_at}: {with} ms with a handover, {without} ms without");
+    }
+}
+
+/// The old leader has not heard that the node is crowded, and the consumer is slow to find the new one.
+#[test]
+fn a_new_leader_gives_consumers_time_before_it_drops_a_large_change() {
     let mut group = Group::with_feed(1000);
     let (history, start) = group.shards[0].feed_end(group.now).unwrap().unwrap();
     group.shards[1].set_budget(Budget { crowded_feed: Some(1000), ..Budget::default() });
@@ -359,10 +394,48 @@ fn a_handover_to_a_crowded_node_makes_no_consumer_stale() {
     group.wait();
     assert!(group.shards[0].read_feed(group.now, history, start).unwrap().is_ok());
     group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(1)));
+    let has_moved = (0..6_000).any(|_| {
+        group.tick();
+        group.serving() == [1]
+    });
+    assert!(has_moved);
+    (0..500).for_each(|_| group.tick());
+    assert!(group.shards[1].read_feed(group.now, history, start).unwrap().is_ok());
+    group.wait();
+    assert_eq!([0, 1, 2].map(|node| group.shards[node].usage().feed), [0; 3]);
+}
+
+#[test]
+fn every_replica_drops_what_a_crowded_follower_has_no_room_for_until_it_is_down() {
+    let mut group = Group::with_feed(1000);
+    group.shards[1].set_shortage(Shortage { crowded_feed: Some(1000), ..Shortage::default() });
+    group.set(0, b"k", &LARGE).unwrap();
+    group.wait();
+    assert_eq!([0, 1, 2].map(|node| group.shards[node].usage().feed), [0; 3]);
+
+    group.cut_off.insert(1);
+    group.wait();
+    group.set(0, b"l", &LARGE).unwrap();
+    group.wait();
+    assert!([0, 2].iter().all(|&node| group.shards[node].usage().feed > 100_000));
+}
+
+/// Keys that use up their share still make a replica drop changes on its own.
+#[test]
+#[should_panic(expected = "known issue: a handover to a full node makes a consumer stale")]
+fn a_handover_to_a_node_that_was_full_makes_no_consumer_stale() {
+    let mut group = Group::with_feed(1 << 20);
+    let (history, start) = group.shards[0].feed_end(group.now).unwrap().unwrap();
+    group.shards[1].set_budget(Budget { free_for_keys: 0, ..Budget::default() });
+    group.wait();
+    group.set(0, b"k", &LARGE).unwrap();
+    group.wait();
+    assert!(group.shards[0].read_feed(group.now, history, start).unwrap().is_ok());
+    group.shards[1].set_budget(Budget::default());
+    group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(1)));
     (0..3).for_each(|_| group.wait());
-    let leader = group.serving()[0] as usize;
-    let changes = group.shards[leader].read_feed(group.now, history, start).unwrap();
-    assert!(changes.is_ok(), "known issue: a handover makes a consumer stale");
+    let changes = group.shards[1].read_feed(group.now, history, start).unwrap();
+    assert!(changes.is_ok(), "known issue: a handover to a full node makes a consumer stale");
 }
 
 /// Other shards' leaders are told of the same free memory.

@@ -179,6 +179,7 @@ impl Replicas {
             free_for_keys,
             replicas: self.memory.replica_count(),
             feed,
+            crowded_feed: budget.and_then(|it| it.crowded_feed),
             is_catching_up: self.is_catching_up.load(Ordering::Relaxed),
             ..Shortage::default()
         }

@@ -27,7 +27,7 @@ const BLOCK_BYTES: usize = 16 << 10;
 const SMALLEST_PART_BYTES: usize = 4 << 10;
 /// How much a feed may still grow once its node is out of memory, so that a consumer at the end is not made stale.
 const GRACE_BYTES: usize = 4 * BLOCK_BYTES;
-/// Upper bounds on the encoding of an [`Entry`] without its effect, and (below) on an effect that holds a setting.
+/// Upper bounds on the encoding of an [`Entry`] without its effect, and (below) on a log entry's [`Part`].
 const ENTRY_HEADER_BYTES: usize = 14;
 const SETTING_BYTES: usize = 40;
 
@@ -85,6 +85,8 @@ enum Part<'a> {
         bytes: &'a [u8],
         is_last: bool,
     },
+    /// Only in the log. Drops the oldest blocks until the rest fit in `part`, but no change after `through`.
+    Shrink { part: u64, through: FeedId },
 }
 
 impl<'a> Change<'a> {
@@ -103,6 +105,11 @@ impl Part<'_> {
 
 pub(crate) fn is_valid(body: &[u8]) -> bool {
     matches!(postcard::take_from_bytes::<Part>(body), Ok((_, [])))
+}
+
+/// The body of the change that [`Transaction::shrink_feed`](crate::Transaction::shrink_feed) logs.
+pub(crate) fn shrink_body(part: u64, through: FeedId) -> Vec<u8> {
+    Part::Shrink { part, through }.to_body()
 }
 
 impl FeedSetting {
@@ -178,6 +185,7 @@ impl Feed {
                     decode(&std::mem::take(&mut self.arriving)).for_each(|(entry, _)| self.push(entry));
                 }
             }
+            Ok(Part::Shrink { part, through }) => self.shrink_to((part as usize).max(GRACE_BYTES), through, garbage),
             Err(_) => {}
         }
         self.trim(garbage);
@@ -209,14 +217,9 @@ impl Feed {
         self.shrink_to(self.ceiling.unwrap_or(usize::MAX), self.end(), garbage);
     }
 
-    /// Whether [`Store::shrink_feed`](crate::Store::shrink_feed) would drop anything.
-    pub fn exceeds(&self, part: usize) -> bool {
-        self.bytes > part.max(GRACE_BYTES)
-    }
-
-    /// See [`Store::shrink_feed`](crate::Store::shrink_feed).
-    pub(crate) fn shrink(&mut self, part: usize, through: FeedId, garbage: &mut Garbage) {
-        self.shrink_to(part.max(GRACE_BYTES), through, garbage);
+    /// Whether [`Transaction::shrink_feed`](crate::Transaction::shrink_feed) would drop anything.
+    pub fn exceeds(&self, part: u64) -> bool {
+        self.bytes > (part as usize).max(GRACE_BYTES)
     }
 
     fn shrink_to(&mut self, most: usize, through: FeedId, garbage: &mut Garbage) {

@@ -7,6 +7,7 @@ mod undo;
 
 use std::sync::Arc;
 
+use edkv_wire::FeedId;
 use edkv_wire::MAX_KEY_BYTES;
 use edkv_wire::resp::Writer;
 use edkv_wire::{Version, Versions};
@@ -17,7 +18,7 @@ pub(crate) use self::queue::SharedQueue;
 pub(crate) use self::undo::Undo;
 use crate::commands::{Error, Spec};
 use crate::effect::{Change, Effect, Kind, MAX_EFFECT_BYTES, encode};
-use crate::feed::FeedSetting;
+use crate::feed::{FeedSetting, shrink_body};
 use crate::keyspace::Keyspace;
 use crate::record::Record;
 use crate::table::{Key, Table};
@@ -208,6 +209,12 @@ impl<'a> Transaction<'a> {
     /// Changes the feed's setting, from the commit of this entry on. The transaction must do nothing else.
     pub fn set_feed(&mut self, setting: FeedSetting) {
         self.abort = self.write(Change::feed(&setting.to_body(self.context.index))).err();
+    }
+
+    /// Drops the feed's oldest changes, when this entry commits, until it fits in `part`. A few blocks always fit, and no
+    /// change after `through` is dropped. The transaction must do nothing else.
+    pub fn shrink_feed(&mut self, part: u64, through: FeedId) {
+        self.abort = self.write(Change::feed(&shrink_body(part, through))).err();
     }
 
     /// Deletes expired keys, until `budget` of them are gone or a tenth as many leaves have been searched.
