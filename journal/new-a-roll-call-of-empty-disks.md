@@ -22,6 +22,18 @@ So `edkv recover` accepts the shard, and shows the operator the old replica.
 
 `removed_members_elect_nobody_when_all_the_present_ones_have_lost_their_disks`, which fails without the fix.
 
+`former_replicas_serve_nothing_when_all_the_present_ones_have_lost_their_disks` takes real processes through the same, and through the recovery.
+
+## Two gaps in that fix
+
+If the shard is moving back to both removed members, they are two of its nodes, and so a majority with data. They still serve the old state. That is a known issue, and its test is
+`removed_members_that_a_shard_is_moving_back_to_elect_nobody_when_all_the_present_ones_have_lost_their_disks`. We tried abstaining whenever every node that is not joining has lost its data.
+The test passed, but 5 of 2,100 `node` seeds newly stopped a shard. Moves that are reversed before their first message, and one lost disk, leave the nodes in the same state.
+To tell the two apart, the placement would have to record that a move is a reversal.
+
+On real processes, `edkv recover` failed halfway with "no longer as shown". Recovering the meta group gives every shard a new revision, which voided the answers for up to a lease,
+and the shard seemed to be electing. The report of a loss now goes by each node's latest answer. The test is `a_roll_call_still_reports_a_loss_just_after_a_new_revision`, which fails without that.
+
 ## A second history among the answers
 
 `relapse` with old disks then showed a shard that never served again. A recovery had begun on one node, and been given up. That node's answer was the furthest, so it refused every log of

@@ -19,10 +19,14 @@ A version's middle bits name the history that made it. A recovered meta group th
 ## The test
 
 `a_recovered_meta_group_never_goes_on_from_the_placement_of_a_recovery_that_it_missed`. The seed fails without the fix, and passes with it.
+`a_node_that_returns_from_an_abandoned_recovery_undoes_nothing` does the same on real processes.
 
 ## What remains
 
 Nodes hold the abandoned placement until the leader has answered it, and one that it lists as removed exits. One pair of recoveries in 4,096 has the same middle bits.
+
+The exit is a known issue, which `a_member_goes_on_although_an_abandoned_recovery_had_removed_it` shows. It would not be enough for that node to keep running: the others refuse it for as long as they
+hold the abandoned placement, and the meta group may need its vote to answer that placement.
 
 ## The cost
 

@@ -88,7 +88,7 @@ impl Shard {
         let own = self.replica.committed_meta().history();
         // A new history expects to meet the one that it replaces, whose log ends in an earlier term.
         let is_new = self.lacks_zones(self.replica.membership());
-        let answers = self.other_holders().filter_map(|id| self.answer_of(id));
+        let answers = self.latest_answers();
         let answered = answers.filter(|it| !is_new || it.committed > self.replica.last()).filter_map(|it| it.history);
         let has_rival = BTreeSet::from_iter(answered.chain(own)).len() > 1;
         let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
@@ -100,10 +100,16 @@ impl Shard {
     /// Whether the nodes that have not reported a loss are fewer than a majority of the shard's replicas. No answer need
     /// then show a later membership. Only a new history begins that way.
     fn have_too_many_lost_data(&self) -> bool {
-        let lost = self.other_holders().filter(|&id| self.answer_of(id).is_some_and(|it| it.has_lost_data)).count();
+        let lost = self.latest_answers().filter(|it| it.has_lost_data).count();
         lost > 0
             && 2 * (self.holders().count() - lost) <= self.members_wanted()
             && !self.lacks_zones(self.replica.membership())
+    }
+
+    /// The answers, even those under an earlier target. Recovering the meta group changes every target's revision, and
+    /// `edkv recover` must still see a shard's loss just afterwards.
+    fn latest_answers(&self) -> impl Iterator<Item = &CommitInfo> {
+        self.other_holders().filter_map(|id| self.roll_call.answers.get(&id))
     }
 
     /// The furthest answer, if every other node has answered under the present target, and enough have their data.

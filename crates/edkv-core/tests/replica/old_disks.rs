@@ -200,6 +200,38 @@ fn removed_members_elect_nobody_when_all_the_present_ones_have_lost_their_disks(
     assert_eq!(QuorumStatus::of(&Vec::from_iter(names.into_iter().zip(&statuses))), QuorumStatus::DisksLost);
 }
 
+/// The same, while the shard is moving back to both removed members. The nodes are in just the state that they would be
+/// in if moves to nodes 3 and 4 had been reversed before their first message, and node 0 had lost its disk.
+#[test]
+#[should_panic(expected = "known issue: removed members serve an old state")]
+fn removed_members_that_a_shard_is_moving_back_to_elect_nobody_when_all_the_present_ones_have_lost_their_disks() {
+    let mut group = Group::new();
+    group.move_away_from_two_nodes();
+    group.cut_off.extend(0..5);
+    group.announce(Target { revision: 3, ..moving(&[0, 1, 2], &[1, 2], &[3, 4]) });
+    for node in [1, 2] {
+        group.start(node, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    }
+    [0, 3, 4].into_iter().for_each(|node| group.start(node, None));
+    group.cut_off.clear();
+    (0..5).for_each(|_| group.wait());
+    assert!(group.serving().is_empty(), "known issue: removed members serve an old state");
+}
+
+/// A recovery of the meta group gives every shard a new revision. `edkv recover` goes on only if the shards still
+/// look stuck just afterwards.
+#[test]
+fn a_roll_call_still_reports_a_loss_just_after_a_new_revision() {
+    let mut group = Group::new();
+    group.move_away_from_two_nodes();
+    group.start(1, Some(&first_log(HistoryId(0), &[0, 1, 2])));
+    [0, 3, 4].into_iter().for_each(|node| group.start(node, None));
+    (0..5).for_each(|_| group.wait());
+    assert!(group.shards[1].status(group.now, |_| None).suspects_data_loss);
+    group.shards[1].set_target(Target { revision: 1 << 36, ..moving(&[0, 3, 4], &[], &[]) });
+    assert!(group.shards[1].status(group.now, |_| None).suspects_data_loss);
+}
+
 /// Node 3 began a history that nobody joined. Its log is the longest, so its answer refuses every voter's.
 #[test]
 fn a_shard_whose_roll_call_meets_an_abandoned_recovery_can_be_recovered() {

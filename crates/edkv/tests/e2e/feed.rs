@@ -6,6 +6,8 @@ use edkv_lab::{Cluster, Connection, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, FeedId, key_for_shard};
 
+use crate::backups::edkv;
+use crate::recovery::start_listening;
 use crate::support::{Records, Router, bulk, holds_within, is_refusal, losing, ok, single, small, start, wait_until};
 
 /// One shard with the feed on.
@@ -334,4 +336,35 @@ fn a_node_with_no_keys_takes_puts_although_its_feeds_are_set_larger_than_its_dis
         let is_taken = holds_within(10, || put_and_delete(&cluster, shard, &value));
         assert!(is_taken, "feeds keep a node with no keys at DISKFULL");
     }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_consumer_goes_on_through_a_move_and_begins_again_after_each_kind_of_recovery() -> Result<()> {
+    let cluster = start(with_feed(1 << 20, Options { spares_per_zone: 1, ..small() }))?;
+    let [a1, b0, c0] = ["a1", "b0", "c0"].map(|id| cluster.node(id));
+    let save = |count| Router::new(&cluster).save(&Records::small(0..count));
+    let mut consumer = Consumer::at_end(&cluster)?;
+    save(50)?;
+    edkv(&cluster, &["backup", "monday", "--timeout=60s"], "", 0)?;
+    let kept = consumer.clone().catch_up(&cluster)?;
+    cluster.admin(&AdminOp::Replace { old: "a0".to_owned(), new: cluster.start_spare("a")?.entry() })?;
+    cluster.node("a0").wait_for_exit()?;
+    wait_until("a1 to lead", || Ok(a1.serving()? == [0]))?;
+    assert!(consumer.catch_up(&cluster)? == kept, "after a move");
+
+    let through_a1 = format!("--addr={}", a1.addresses().client);
+    for source in ["--wait=10m", "--from=monday", "--empty"] {
+        cluster.kill_all();
+        [b0, c0].iter().try_for_each(|node| node.wipe_disk())?;
+        start_listening(&[a1, b0, c0])?;
+        edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--shards=0", &through_a1, source], "", 0)?;
+        cluster.wait_ready()?;
+        let end = Consumer::at_end(&cluster)?;
+        assert!(is_stale(&consumer.read(&cluster, "")?), "after {source}");
+        consumer = end;
+        save(20)?;
+        assert_eq!(consumer.catch_up(&cluster)?.len(), 20, "after {source}");
+    }
+    Ok(())
 }

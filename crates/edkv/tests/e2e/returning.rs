@@ -13,7 +13,7 @@ use crate::identity::delete_member_files;
 use crate::init::{edkv, start_empty};
 use crate::recovery::{confirms_a_put, start_listening};
 use crate::settings::{at_addresses_of, restart_with};
-use crate::support::{Router, address, bulk, single, small, start};
+use crate::support::{Records, Router, address, bulk, single, small, start};
 
 fn ever_confirm_a_put(nodes: &[&Node]) -> bool {
     wait_until("a durable put", || Ok(nodes.iter().any(|node| confirms_a_put(node, 0)))).is_ok()
@@ -178,4 +178,113 @@ async fn a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_
         Ok(Client::connect_with([address(&cluster, "a0")], options).await?.get_durable("trip").await?.value)
     };
     assert!(run().await.unwrap().is_none(), "known issue: a new client reads the earlier cluster's key");
+}
+
+/// The cluster is recovered from `a0`, and `abandoned` runs. Then `a0` is lost and `b0` is stopped. A recovery from `c0`,
+/// which was down all along, knows of none of that. `b0` has the higher version of the placement.
+fn with_an_abandoned_recovery(abandoned: impl FnOnce(&Cluster) -> Result<()>) -> Result<Cluster> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    let recover = |source: &Node, empty: &Node| {
+        empty.wipe_disk()?;
+        empty.delete_marker()?;
+        start_listening(&[source, empty])?;
+        edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)
+    };
+    c0.kill();
+    let term = || Ok(a0.status()?.meta_group.map_or(0, |it| it.term));
+    let first_term = wait_for("a0's term", term)?;
+    while a0.placement()?.generation() < first_term + 3 {
+        cluster.kill_all();
+        recover(a0, b0)?;
+        cluster.admin(&AdminOp::Pace(3))?;
+        cluster.current_placement()?;
+    }
+    abandoned(&cluster)?;
+    let version = wait_for("b0 to save the placement", || {
+        let (version, saved) = (b0.placement()?.version, fs::read_to_string(b0.data_dir().join("cluster_meta"))?);
+        ensure!(version >= cluster.current_placement()?.version && saved.contains(&version.to_string()), "it has not");
+        Ok(version)
+    })?;
+    cluster.kill_all();
+    recover(c0, a0)?;
+    let pace = ["ED.PLACE", &serde_json::to_string(&AdminOp::Pace(7))?];
+    wait_until("a new pace", || {
+        [a0, c0].iter().try_for_each(|node| node.connect()?.call(&pace).map(drop))?;
+        Ok(a0.placement()?.pace == 7 && c0.placement()?.pace == 7)
+    })?;
+    ensure!(c0.placement()?.version < version, "the abandoned placement has the lower version");
+    Ok(cluster)
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_node_that_returns_from_an_abandoned_recovery_undoes_nothing() -> Result<()> {
+    let cluster = with_an_abandoned_recovery(|_| Ok(()))?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
+    router.save(&records)?;
+    let b0 = cluster.node("b0");
+    start_listening(&[b0])?;
+    wait_until("b0 to take the present pace", || Ok(b0.placement()?.pace == 7))?;
+    cluster.wait_ready()?;
+    router.check(&records)
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: an abandoned placement stops a member")]
+fn a_member_goes_on_although_an_abandoned_recovery_had_removed_it() {
+    let run = || -> Result<bool> {
+        let cluster = with_an_abandoned_recovery(|cluster| {
+            cluster.admin(&AdminOp::Replace { old: "c0".to_owned(), new: cluster.start_spare("c")?.entry() })?;
+            wait_until("c0's removal", || Ok(cluster.node("b0").placement()?.has_removed("c0")))
+        })?;
+        let [b0, c0] = ["b0", "c0"].map(|id| cluster.node(id));
+        start_listening(&[b0])?;
+        let is_stopped = || c0.log().contains("node c0 has been removed");
+        wait_until("one placement to win", || Ok(is_stopped() || b0.placement()?.pace == 7))?;
+        Ok(is_stopped())
+    };
+    assert!(!run().unwrap(), "known issue: an abandoned placement stops a member");
+}
+
+/// `a0` and `b0` get old disks from before the shards left them. The other nodes keep only their placement.
+#[test]
+#[ignore = "cargo xtask slow"]
+fn former_replicas_serve_nothing_when_all_the_present_ones_have_lost_their_disks() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let [a0, a1, b0, b1, c0] = ["a0", "a1", "b0", "b1", "c0"].map(|id| cluster.node(id));
+    for node in [a0, b0] {
+        node.stop()?;
+        node.save_disk()?;
+        node.start()?;
+        cluster.wait_ready()?;
+    }
+    for (old, zone) in [("a0", "a"), ("b0", "b")] {
+        cluster.add_node(zone)?;
+        cluster.admin(&AdminOp::Drain(old.to_owned()))?;
+        cluster.wait_ready()?;
+    }
+    ensure!(ever_confirm_a_put(&[a1, b1, c0]), "nobody leads");
+    cluster.stop_all()?;
+    for node in [a1, b1, c0] {
+        let path = node.data_dir().join("cluster_meta");
+        let cluster_meta = fs::read(&path)?;
+        node.wipe_disk()?;
+        fs::create_dir_all(node.data_dir()).and_then(|()| fs::write(path, cluster_meta))?;
+    }
+    [a0, b0].iter().try_for_each(|node| node.restore_disk().and_then(|()| node.delete_marker()))?;
+    start_listening(&[a1, b1, c0, a0, b0])?;
+    wait_for("the advice to recover", || {
+        let printed = edkv(&cluster, &["status"], 6)?;
+        ensure!(
+            printed.contains("shards 0-5: half or more") && printed.contains("repaired: half or more"),
+            "{printed}"
+        );
+        Ok(())
+    })?;
+    assert!([a0, b0].iter().all(|node| !confirms_a_put(node, 0)));
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    assert!(printed.contains("Recovered: shards 0-5 and the meta group"), "{printed}");
+    cluster.wait_ready()
 }
