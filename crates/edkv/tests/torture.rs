@@ -16,8 +16,26 @@ use edkv_torture::scenario::{self, Scenario, Setup};
 const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
 const LEFT_BEHIND: &str = env!("CARGO_TARGET_TMPDIR");
 
+/// Set in a process that runs one test for another.
+const IS_APART: &str = "EDKV_TEST_IS_APART";
+
 fn play(name: &str, replicas: usize) {
-    play_with(name, &replicas.to_string(), Setup::short(EDKV, replicas));
+    let test = format!("{name}::with_{replicas}_replicas");
+    apart(&test, || play_with(name, &replicas.to_string(), Setup::short(EDKV, replicas)));
+}
+
+/// Runs `test` in a process of its own. A scenario's clients and relays hold up to a thousand sockets, so with one
+/// scenario for each core, a shared process would run out of descriptors.
+fn apart(test: &str, body: impl FnOnce()) {
+    if std::env::var_os(IS_APART).is_some() {
+        return body();
+    }
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    let output = command.args(["--ignored", "--exact", "--nocapture", test]).env(IS_APART, "1").output().unwrap();
+    let [said, complained] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    print!("{said}{complained}");
+    assert!(output.status.success(), "see above");
+    assert!(said.contains("1 passed"), "there is no test {test}");
 }
 
 fn play_with(name: &str, variant: &str, setup: Setup) {
@@ -62,7 +80,9 @@ macro_rules! with_the_feed {
             $(#[test]
             #[ignore = "cargo xtask torture"]
             fn $name() {
-                super::play_with(stringify!($name), "feed", super::Setup::short(super::EDKV, 3).with_feed());
+                super::apart(concat!("with_the_feed::", stringify!($name)), || {
+                    super::play_with(stringify!($name), "feed", super::Setup::short(super::EDKV, 3).with_feed());
+                });
             })*
         }
     };
