@@ -74,7 +74,7 @@ impl Cluster {
         }
         self.follow_advice(&placement);
         // Empty nodes join by themselves only on the word of a majority. Otherwise `edkv recover` admits them.
-        if self.is_orderly && self.runs.is_empty() && 2 * self.members().count() <= placement.nodes.len() {
+        if self.runs.is_empty() && 2 * self.members().count() <= placement.nodes.len() {
             self.start_recover(Placement::clone(&placement), Some(Default::default()));
         }
     }
