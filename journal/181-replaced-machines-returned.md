@@ -34,7 +34,7 @@ Those stops were right, as the next section shows. So both conditions are gone: 
 [The protocol](../docs/internals/protocol.md#when-data-is-known-to-be-gone) has the argument. That rule alone would have stopped a shard for good if two nodes were started empty by mistake, and then put right.
 So a leader appends no admission while half of the disks are lost.
 
-An old machine that has rebooted needs [another rule](new-l4-replaced-machines-booted-again.md).
+An old machine that has rebooted needs [another rule](216-replaced-machines-booted-again.md).
 
 ## Why a shard must sometimes stop for nothing
 

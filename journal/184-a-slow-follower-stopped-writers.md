@@ -27,6 +27,6 @@ snapshot checks for itself that the snapshot fits.
 ## The cost
 
 On a nearly full node, a follower that takes under 5 MB a second stays behind for as long as overwrites keep more alive than the node has room for, and a move to such a node waits too.
-At first [any write had that effect](new-h6-a-slow-follower-never-caught-up.md). Writes can wait two to four leases at each attempt.
+At first [any write had that effect](209-a-slow-follower-never-caught-up.md). Writes can wait two to four leases at each attempt.
 A faster follower still sets the pace of writes while its snapshot is read. A full follower whose flushes take over five leases can be sent up to 2 MiB
 of growth for each shard with each flush, until it needs a snapshot. No format changed.

@@ -48,3 +48,5 @@ After one success, a client may have 256 KiB of small calls refused, where it ha
 
 On one core with ten busy loops, one shard's calls still timed out. A node reads such a connection slowly, and a client that resends a long backlog may then spend the window's open time on calls that are refused. That is a guess.
 A machine that is starved enough fails the scenario whatever the system does.
+
+It failed again at `6c43f4c1`, with five replicas, beside the other scenarios, a release build and other tests, at a load average of 100 to 140. Of 350,000 ordinary calls, 1,920 ran out of time with the window full. The five promises were kept.

@@ -37,7 +37,7 @@ Sampling the follower showed a heap of up to 243 MiB, of which the two copies of
 
 - Four chunks were in flight whatever their size. Each held a whole value of 4 MiB, and the follower has several copies of a chunk until its flush. Now a chunk is empty while the
   three before it hold 4 MiB. `a_follower_is_sent_one_of_the_largest_values_for_each_flush` fails without that.
-- Large blocks [stranded memory in the allocator](new-e16-fragmentation-took-the-keys-share.md).
+- Large blocks [stranded memory in the allocator](212-fragmentation-took-the-keys-share.md).
 
 The failure itself did not recur for us: 72 runs passed before these changes, 8 or 16 at a time on four cores. So the evidence is the margin. In four runs of the same load the follower's peak
 was 232 to 248 MiB before, and 230 to 233 after. In 20 runs of the test, 16 at a time, it was 224 to 230, which is the allocator's ceiling. Another 12 runs ended early, because the machine's disk filled.

@@ -197,6 +197,11 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 158 [A recovered shard served with two voters, and one move gave a zone both of a quorum](158-a-recovered-shard-had-two-voters.md)
 - 166 [The lost seed that broke `history`](166-the-lost-seed.md)
 - 180 [An old disk brought back a deleted replica, which voted with the next old disk](180-an-old-disk-brought-back-a-deleted-replica.md)
+- 194 [An abandoned placement replaced the meta group's own](194-an-abandoned-placement-returned.md)
+- 208 [A replaced machine returned after a move, and voted with the next old disk](208-a-machine-returned-after-a-move.md)
+- 215 [Removed members took a shard over when all its present disks were lost](215-a-roll-call-of-empty-disks.md)
+- 216 [Two replaced machines booted again, and passed for a power cut](216-replaced-machines-booted-again.md)
+- 218 [A fence on an old disk brought back a cancelled recovery](218-an-old-fence-brought-back-a-cancelled-recovery.md)
 
 ### Hangs, and shards that stopped
 
@@ -215,6 +220,13 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 183 [The lead went to a replica that had not applied its log](183-the-lead-went-to-an-unapplied-log.md)
 - 184 [One slow or hung follower stopped writers](184-a-slow-follower-stopped-writers.md)
 - 186 [The table of epochs outgrew a frame](186-the-table-of-epochs-outgrew-a-frame.md)
+- 192 [Nodes named different leaders for ever after two recoveries](192-two-leaders-of-one-epoch.md)
+- 193 [A move waited for five of a lease that had been undone](193-a-pause-outlived-its-lease.md)
+- 195 [A stalled link was never dialled again](195-stalled-links.md)
+- 196 [Gossip was slow or mute without a zone](196-gossip-without-a-zone.md)
+- 206 [One full disk stopped every shard on its node](206-one-full-disk-stopped-its-shards.md)
+- 209 [A slow follower never finished its snapshot](209-a-slow-follower-never-caught-up.md)
+- 213 [One follower's full memory stops a shard's growth](213-a-full-follower-stops-growth.md)
 
 ### The clients and the import
 
@@ -228,6 +240,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 160 [redis-rs applied a pipeline twice](160-redis-rs-applied-a-pipeline-twice.md)
 - 169 [The import deleted keys on the wrong server's word](169-the-import-deleted-on-a-wrong-servers-word.md)
 - 170 [The import missed keys, and exited with 0](170-the-import-missed-keys.md)
+- 201 [A scope's sync outlasted its timeout](201-a-sync-outlasted-its-timeout.md)
+- 202 [With a slow name server, the clients dialled no node](202-clients-and-slow-names.md)
+- 205 [A feed reader's snapshot chases a renamed key](205-a-snapshot-chases-a-rename.md)
 
 ### Security
 
@@ -253,6 +268,17 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 178 [A health probe that fitted in a burst](178-a-probe-that-fitted-in-a-burst.md)
 - 185 [A slow follower never took a checkpoint, and a move left one behind](185-a-slow-follower-never-checkpointed.md)
 - 191 [A snapshot beside a checkpoint passed `max_memory`](191-a-snapshot-beside-a-checkpoint.md)
+- 197 [A drain filled the zone's other node](197-a-drain-filled-the-other-node.md)
+- 198 [The status was healthy beyond `max_memory`](198-healthy-beyond-max-memory.md)
+- 199 [An admin operation waited behind puts](199-an-admin-operation-waited-behind-puts.md)
+- 200 [A starved read kept the lease from being renewed](200-a-starved-read-held-the-lease.md)
+- 203 [A full node refused an overwrite of the same size](203-an-overwrite-split-a-leaf.md)
+- 204 [A search of a narrow polygon was refused](204-a-polygon-was-its-rectangle.md)
+- 207 [A quota was forgotten, and met again and again](207-a-quota-was-forgotten.md)
+- 210 [Change feeds filled a node that had no keys](210-feeds-filled-an-empty-node.md)
+- 211 [Copies, TLS clients and finished syncs passed `max_memory`](211-three-ways-past-max-memory.md)
+- 212 [Fragmentation took the keys' share](212-fragmentation-took-the-keys-share.md)
+- 214 [`edkv dev` with many nodes was never ready](214-dev-with-many-nodes.md)
 
 ### Limits, and whether they can be lifted
 
@@ -272,3 +298,5 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 188 [A returned machine had caught up, and still counted as a lost disk](188-a-returned-machine-had-caught-up.md)
 - 189 [What the fixes cost at Kestrel's load](189-what-the-fixes-cost.md)
 - 190 [`greedy` failed again on a starved machine](190-greedy-failed-on-a-starved-machine.md)
+- 217 [Making the simulator see the bugs that it had passed](217-the-simulator-and-the-old-memberships.md)
+- 219 [The torture scenarios ran out of descriptors](219-torture-ran-out-of-descriptors.md)

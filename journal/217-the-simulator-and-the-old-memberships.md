@@ -47,8 +47,8 @@ Each target's seeds run up from the first, with no gaps. The builds from 1203000
 | 1209000000 | `6a21b849` | 35,100 of all targets, in the same proportions as from 1207000000 | |
 
 `relapse` 59, 406 and 734 were the new target's fault: most nodes were empty, and its operator did not run `edkv recover` to admit them, as [the documents](../docs/operations/troubleshooting.md#a-node-waits-to-join) say. The other failures
-were the system's, and are fixed: [a pause that outlived its lease](new-a-pause-outlived-its-lease.md), [an abandoned placement](new-an-abandoned-placement-returned.md), and
-[two gaps in the roll call](new-a-roll-call-of-empty-disks.md). A trial of the seeded bugs also found [two leaders of one epoch](new-two-leaders-of-one-epoch.md).
+were the system's, and are fixed: [a pause that outlived its lease](193-a-pause-outlived-its-lease.md), [an abandoned placement](194-an-abandoned-placement-returned.md), and
+[two gaps in the roll call](215-a-roll-call-of-empty-disks.md). A trial of the seeded bugs also found [two leaders of one epoch](192-two-leaders-of-one-epoch.md).
 
 ## Seeds that had not been explained
 
