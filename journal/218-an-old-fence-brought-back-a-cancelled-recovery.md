@@ -19,13 +19,17 @@ has committed in the old history since the fence. An empty replica need not ask,
 The first attempt simply let such a fence admit nothing. A recovery then no longer finished by itself after a power cut, which the simulator's `recovery` target demands. The second counted a commit of any other history, and an
 abandoned recovery then held up the next (seed 4320).
 
+A second reader then replaced the recovery with a later one, instead of cancelling it. The third replica answered from that later history, which did not count, so its synced puts were set aside in the same way. An answer
+now says whether its history can still be cancelled, and any other history that cannot counts. That adds a field to the answer.
+`a_fence_on_an_old_disk_does_not_bring_back_a_recovery_that_a_later_one_replaced` fails without it.
+
 ## The tests
 
 `a_fence_on_an_old_disk_does_not_bring_back_a_cancelled_recovery` fails without the fix. `a_replica_that_reboots_behind_its_fence_joins_once_every_node_has_answered` shows that a reboot does not stop a recovery.
 
 ## The cost
 
-If a fenced node restarts unverified before it has joined, and the recovery needs it, then it needs every node of the shard, or another `edkv recover`. No format changed, and nothing was measured.
+If a fenced node restarts unverified before it has joined, and the recovery needs it, then it needs every node of the shard, or another `edkv recover`. No stored format changed, and nothing was measured.
 
 ## What is left
 

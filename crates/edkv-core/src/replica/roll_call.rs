@@ -44,6 +44,8 @@ pub struct CommitInfo {
     committed: Position,
     /// Whether the sender is empty, or knows that it may have committed more.
     has_lost_data: bool,
+    /// See [`Shard::is_recovering`].
+    is_recovering: bool,
 }
 
 #[derive(Default)]
@@ -122,12 +124,13 @@ impl Shard {
             .try_fold(Position::default(), |furthest, id| Some(furthest.max(self.answer_of(id)?.committed)))
     }
 
-    /// Whether the recovery that this replica is fenced for may have been cancelled. That is so until every other node has
-    /// answered, and if the history that the fence stopped has committed since. A history that is itself still
+    /// Whether the recovery that this replica is fenced for may have been cancelled or replaced. That is so until every other
+    /// node has answered, and if any other history has committed since the fence. A history that is itself still
     /// recovering has no put to lose.
     pub(super) fn may_be_cancelled(&self) -> bool {
         let own = self.replica.committed_meta().history();
-        let has_gone_on = |it: &CommitInfo| it.history == own && it.committed.term > self.fence.generation;
+        let is_rival = |it: &CommitInfo| it.history == own || (it.history != self.fence.history && !it.is_recovering);
+        let has_gone_on = |it: &CommitInfo| is_rival(it) && it.committed.term > self.fence.generation;
         self.is_fence_doubted
             && !self.is_recovering()
             && self.other_holders().any(|id| self.answer_of(id).is_none_or(has_gone_on))
@@ -156,7 +159,7 @@ impl Shard {
             let committed_meta = self.replica.committed_meta();
             let (history, committed) = (committed_meta.history(), committed_meta.last());
             let has_lost_data = self.replica.disk_state().status.has_lost_data();
-            let info = CommitInfo { query, history, committed, has_lost_data };
+            let info = CommitInfo { query, history, committed, has_lost_data, is_recovering: self.is_recovering() };
             self.output.peer_messages.push((from, PeerMessage::CommitInfo(info)));
         }
     }

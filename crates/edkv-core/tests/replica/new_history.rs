@@ -120,6 +120,23 @@ fn a_fence_on_an_old_disk_does_not_bring_back_a_cancelled_recovery() {
     assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
 }
 
+/// Only node 2 can say that the shard went on, and it says so from a third history.
+#[test]
+fn a_fence_on_an_old_disk_does_not_bring_back_a_recovery_that_a_later_one_replaced() {
+    let (mut group, copy) = Group::begin_a_history_and_copy();
+    group.fence(&[0, 2], 200);
+    group.shards[0].force_new_history(group.now, Term(200)).unwrap();
+    group.reconnect(&[0, 2]);
+    assert_eq!(group.served_history(), Some(200));
+    group.set(0, b"trip", b"paid").unwrap();
+    group.wait();
+
+    group.start(0, Some(&copy));
+    (0..3).for_each(|_| _ = group.reconnect(&[1]));
+    assert_ne!(group.served_history(), Some(100));
+    assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+}
+
 #[test]
 fn a_replica_that_reboots_behind_its_fence_joins_once_every_node_has_answered() {
     let (mut group, disk) = Group::begin_a_history_and_copy();
