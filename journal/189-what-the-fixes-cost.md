@@ -30,4 +30,16 @@ and stole up to three cores. The figure in brackets is the cores stolen in that 
 
 The later build had the worse runs, and used about 3% more processor time. Every run of either build that lost over half a core missed the budget, so these do not show whose fault that was.
 
+`6c43f4c1` adds lease probes that take no lock, acknowledgements on every link, a second look at the clock in each flush, incarnations of 128 bits, and a tree for the client's unsent calls.
+It was timed in the same way, three times each, on an idle machine. There was no election.
+
+| | Put p99 | Sync p99 | Servers' cores |
+|---|---|---|---|
+| Our client, `89a44e3` | 0.42, 0.40, 0.41 | 10.1, 9.9, 9.9 | 8.6, 7.9, 6.7 |
+| Our client, `6c43f4c1` | 0.43, 0.42, 0.42 | 9.9, 10.0, 9.9 | 8.5, 8.6, 7.7 |
+| Plain connections, `89a44e3` | 0.38, 0.33, 0.35 | 10.5, 10.1, 9.9 | 12.1, 11.7, 11.8 |
+| Plain connections, `6c43f4c1` | 0.35, 0.37, 0.33 | 10.5, 10.7, 10.0 | 12.0, 12.2, 12.0 |
+
+Latency is unchanged, within the spread of the runs. The whole benchmark's median processor time was 2.7% higher, which is also within it.
+
 What each fix costs in availability, or in a change of format, is on its own page.
