@@ -14,7 +14,7 @@ and gave that up only when no byte was free, so a large put was refused for ever
 ## The fix
 
 Each replica reports its node's part, which now also depends on the disk's size, and the leader logs the smallest. A node also sums its feeds. While they exceed half of the
-keys' share, or half of what its disk can now hold, it reports that it is crowded, and each of its shards' leaders logs an entry that drops what exceeds the part.
+keys' share, or an eighth of its disk, it reports that it is crowded, and each of its shards' leaders logs an entry that drops what exceeds the part.
 A report counts for one lease, so a crowded node that is down costs nobody a change.
 
 At first each replica dropped changes on its own. A crowded follower then lacked changes that its leader kept, and a handover to it made a consumer stale, even one that was keeping up.
@@ -24,6 +24,9 @@ A hard limit at the part would be simpler, but one change larger than the part w
 
 A consumer first gets a second to read a large change. That second used to be the feed's, and not the change's: a change that came at its end was dropped at once, and a consumer that
 was keeping up got `STALE`. Now a shard drops only what it held when the second began. A new leader gives that second too, since its consumers may not have found it yet.
+
+At first a node was also crowded while other programs left its disk little room. [The check of the promises](179-the-promises-checked-from-outside.md) then found that one disk, full for half a second,
+made every replica drop its whole feed. That rule is gone, and only the file system's size counts, since a refusal that soon passes looks like a quota. The test is `a_disk_that_another_program_fills_costs_the_feed_no_change`.
 
 ## The tests
 
@@ -36,11 +39,13 @@ The first was rewritten. Its crowded node had sent no report, and had to keep a 
 
 ## The cost
 
-A consumer can be made stale sooner: one small or crowded member shortens the whole shard's feed, even if another program has filled that member's disk.
+A consumer can be made stale sooner: one small or crowded member shortens the whole shard's feed.
 A crowded node gets its room back only when the entry commits, so not from a shard that has no quorum. While consumers read every shard, a burst of large changes can still give `OOM` for up to two seconds.
 Reports between replicas have two more fields, and the log has a new entry. No speed was measured.
 
 ## What is left
+
+Feeds can still fill a disk that other programs have mostly taken, as in `89a44e3`: `a_node_with_no_keys_takes_puts_although_other_programs_leave_its_feeds_little_disk`. To drop changes for that was the worse bug.
 
 A node whose keys have used up their share still stops its feeds' growth on its own, as in `89a44e3`. So a later handover to it can make a consumer stale. That is a known issue, shown by
 `a_handover_to_a_node_that_was_full_makes_no_consumer_stale`. We did not try to log that limit. It holds `max_memory` at every commit, which an entry that follows a report would not,

@@ -62,6 +62,8 @@ struct Quota {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Measurement {
     pub(crate) capacity: Capacity,
+    /// The total, whatever quota has been met.
+    pub(crate) file_system: u64,
     pub(crate) used: u64,
     /// The part of the reserve that segments and checkpoints may use.
     pub(crate) reserved: u64,
@@ -106,12 +108,14 @@ impl Reserve {
         let (used_before, mut capacity) = (self.0.used.load(Relaxed), self.0.disk.capacity()?);
         let used = used_before.max(self.0.used.load(Relaxed));
         let size = self.0.disk.open(FILE_NAME).and_then(|file| file.size()).unwrap_or(0);
+        let file_system = capacity.total;
         if let Some(Quota { bytes, .. }) = state.quota {
             capacity.total = capacity.total.min(bytes);
             capacity.free = capacity.free.min(bytes.saturating_sub(used + size));
         }
         Ok(Some(Measurement {
             capacity,
+            file_system,
             used,
             reserved: size.saturating_sub(state.minimum),
             is_probe_due: state.quota.is_some_and(|quota| quota.reviews_until_probe == 0),

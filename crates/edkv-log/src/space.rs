@@ -44,14 +44,14 @@ pub struct StateSize {
 pub struct Space {
     /// The file system's size.
     pub total_bytes: u64,
+    /// The size of the file system, even under a quota. A refusal that soon passes looks like a quota too.
+    pub file_system_bytes: u64,
     /// The file system's free space.
     pub free_bytes: u64,
     /// The size of the segments and checkpoints.
     pub used_bytes: u64,
     /// The part of the reserve that segments and checkpoints may use.
     pub reserved_bytes: u64,
-    /// How much data fit in all, even in one group, beside what other programs now use.
-    pub capacity_bytes: u64,
     /// How much the data may still grow.
     pub growth_bytes: u64,
     /// Whether the data may not grow, or only by what is [to come](StateSize::to_come). The host should then accept
@@ -206,12 +206,10 @@ impl<'a> Review<'a> {
         let (growth_bytes, usable) = if is_stuck { (0, self.room) } else { (self.growth(), self.headroom) };
         let space = Space {
             total_bytes: self.measured.capacity.total,
+            file_system_bytes: self.measured.file_system,
             free_bytes: self.measured.capacity.free,
             used_bytes: self.measured.used,
             reserved_bytes: self.measured.reserved,
-            capacity_bytes: (self.measured.capacity.free + self.measured.reserved + self.measured.used)
-                .saturating_sub(self.margin)
-                / 3,
             growth_bytes,
             is_full: growth_bytes == 0 || self.is_full_once_caught_up(),
             is_stuck,
@@ -367,7 +365,7 @@ mod tests {
             let size = StateSize { data, to_come, ..StateSize::default() };
             let group = GroupUse { group: 0, size, checkpoint: 0, first_record: None, written: None, may_begin: true };
             let capacity = crate::Capacity { total: 64 << 20, free: 64 << 20 };
-            let measured = Measurement { capacity, used: 0, reserved: 0, is_probe_due: false };
+            let measured = Measurement { file_system: 0, capacity, used: 0, reserved: 0, is_probe_due: false };
             Review::new(&[group], &[], measured, Options::default(), false).decide(Vec::new(), false).0.is_full
         };
         assert!(!is_full(1 << 20, 0) && is_full(40 << 20, 0));

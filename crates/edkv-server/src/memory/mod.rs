@@ -82,7 +82,7 @@ pub(crate) struct Memory {
     /// takes over when it is next charged, within a heartbeat.
     largest: (AtomicU64, AtomicUsize),
     /// See [`Self::set_disk_for_feeds`].
-    disk_for_feeds: [AtomicU64; 2],
+    disk_for_feeds: AtomicU64,
     accounts: Accounts,
     /// Values for the garbage thread to drop. The queue stays short, because dropping a value is far quicker than
     /// building it.
@@ -107,7 +107,7 @@ impl Memory {
     pub(crate) fn new(allocator: Allocator, max_memory: Option<u64>) -> Self {
         let default_limit = monitor::default_limit();
         let (limit, replica_count, replicas, largest, accounts, garbage, is_freeing) = Default::default();
-        let disk_for_feeds = [u64::MAX; 2].map(AtomicU64::new);
+        let disk_for_feeds = AtomicU64::new(u64::MAX);
         let memory = Self {
             allocator,
             default_limit,
@@ -133,13 +133,10 @@ impl Memory {
         self.allocator.gauges.ceiling.store(self.shares().ceiling(), Relaxed);
     }
 
-    /// Feeds are also kept on disk. Sets what they may take there as `usual`, by the disk's size, and what they may take
-    /// `now`, beside other programs' files. Only the first affects other nodes' replicas.
-    pub(crate) fn set_disk_for_feeds(&self, usual: u64, now: u64) {
-        for (limit, bytes) in self.disk_for_feeds.iter().zip([usual, now]) {
-            if limit.load(Relaxed) != bytes {
-                limit.store(bytes, Relaxed);
-            }
+    /// Feeds are also kept on disk. Sets what they may take there. That limits every replica of this node's shards.
+    pub(crate) fn set_disk_for_feeds(&self, bytes: u64) {
+        if self.disk_for_feeds.load(Relaxed) != bytes {
+            self.disk_for_feeds.store(bytes, Relaxed);
         }
     }
 
@@ -180,8 +177,7 @@ impl Memory {
     /// The current limits on each replica.
     #[inline]
     pub(crate) fn budget(&self) -> Budget {
-        let [usual, now] = self.disk_for_feeds.each_ref().map(|limit| limit.load(Relaxed));
-        self.shares().with_disk_for_feeds(usual, now).budget(Totals {
+        self.shares().with_disk_for_feeds(self.disk_for_feeds.load(Relaxed)).budget(Totals {
             usage: self.replicas.get(),
             replicas: self.replica_count(),
             // Connections are evicted for their own memory, so theirs must not block other clients' writes.

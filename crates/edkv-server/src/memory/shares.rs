@@ -14,8 +14,6 @@ pub(super) struct Shares {
     keys: u64,
     /// The feeds count as keys, and leave at least half of that share to the keys themselves.
     feeds: u64,
-    /// What the disk has room for at the moment.
-    feeds_now: u64,
     /// For a second copy of one replica's keys: a snapshot that arrives, or old versions that a checkpoint keeps alive.
     copy: u64,
     /// For requests, replies, and everything else that connections hold.
@@ -53,7 +51,6 @@ impl Shares {
         Self {
             keys: sixteenths(9, 0),
             feeds: sixteenths(9, 0) / 2,
-            feeds_now: u64::MAX,
             copy: sixteenths(1, 8 * MIB),
             clients: sixteenths(2, MIN_CLIENTS),
             log: sixteenths(1, MIN_LOG),
@@ -71,8 +68,8 @@ impl Shares {
     }
 
     #[inline]
-    pub(super) fn with_disk_for_feeds(self, usual: u64, now: u64) -> Self {
-        Self { feeds: self.feeds.min(usual), feeds_now: now, ..self }
+    pub(super) fn with_disk_for_feeds(self, bytes: u64) -> Self {
+        Self { feeds: self.feeds.min(bytes), ..self }
     }
 
     /// Snapshots are rare, so the room for a large one is borrowed while it arrives, and not kept free.
@@ -142,11 +139,10 @@ impl Shares {
         // The equal parts add up to half of the share, so that shards within their part leave room for the others.
         let part = |used: u64, share: u64| (used >= share).then(|| share / 2 / replicas.max(1));
         let garbage = if is_freeing { heap.saturating_sub(usage.keys) } else { 0 };
-        let feeds = self.feeds.min(self.feeds_now);
         Budget {
             free_for_keys: self.for_keys().saturating_sub(usage.keys),
             feed: self.feeds / replicas.max(1),
-            crowded_feed: (usage.feed > feeds).then(|| feeds / replicas.max(1)),
+            crowded_feed: (usage.feed > self.feeds).then(|| self.feeds / replicas.max(1)),
             window: part(usage.window + garbage.min(excess), log),
             // Twice the windows' share, so that a follower whose disk keeps up with one leader's never drops entries.
             unflushed: part(usage.unflushed, 2 * log),

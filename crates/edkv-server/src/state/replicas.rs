@@ -197,8 +197,8 @@ impl Replicas {
     }
 
     /// See [`Memory::set_disk_for_feeds`].
-    pub(crate) fn set_disk_for_feeds(&self, usual: u64, now: u64) {
-        self.memory.set_disk_for_feeds(usual, now);
+    pub(crate) fn set_disk_for_feeds(&self, bytes: u64) {
+        self.memory.set_disk_for_feeds(bytes);
     }
 
     pub(super) fn capacity(&self) -> u64 {

@@ -112,7 +112,8 @@ impl SpaceMonitor {
         };
         *disk.status.lock() = status;
         // A disk holds at least a quarter of its size in data, if no other program uses it. Feeds get half of that.
-        self.storage.replicas.set_disk_for_feeds(total_bytes / 8, self.space.capacity_bytes / 2);
+        // Other programs and quotas must not count: changes that were dropped for a passing shortage never come back.
+        self.storage.replicas.set_disk_for_feeds(self.space.file_system_bytes / 8);
         let replicas = disk.sizes.iter().filter(|size| size.lock().is_some()).count() as u64;
         disk.window.store(self.space.in_flight_bytes / replicas.max(1), Relaxed);
         let Space { is_stuck, passing_bytes, left_bytes, .. } = self.space;

@@ -97,6 +97,37 @@ impl Consumer {
 }
 
 #[test]
+fn a_disk_that_another_program_fills_costs_the_feed_no_change() -> Result<()> {
+    const DISK_BYTES: u64 = 64 << 30;
+    let cluster = start(with_feed(64 << 20, small()))?;
+    let (consumer, node) = (Consumer::at_end(&cluster)?, cluster.node("c0"));
+    let mut router = Router::new(&cluster);
+    (0..100).try_for_each(|_| router.call(&["SET", "trip", &"x".repeat(10_000)]).map(drop))?;
+    let kept = consumer.clone().catch_up(&cluster)?;
+
+    node.take_free_space(DISK_BYTES)?;
+    wait_until("the disk to be full", || Ok(node.status()?.disk.is_full))?;
+    // A consumer's grace is two seconds at most. On a busy machine this wait may miss a bug, but cannot fail wrongly.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    node.set_disk_size(DISK_BYTES, 0)?;
+    cluster.wait_ready()?;
+    assert!(consumer.clone().catch_up(&cluster)? == kept);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: feeds fill what other programs have left")]
+fn a_node_with_no_keys_takes_puts_although_other_programs_leave_its_feeds_little_disk() {
+    let cluster = start(Options { shards: 4, ..with_feed(32 << 20, single()) }).unwrap();
+    cluster.node("a0").set_disk_size(64 << 30, (64 << 30) - (64 << 20)).unwrap();
+    let value = "x".repeat(256 << 10);
+    for shard in (0..4).cycle().take(512) {
+        let is_taken = holds_within(10, || put_and_delete(&cluster, shard, &value));
+        assert!(is_taken, "known issue: feeds fill what other programs have left");
+    }
+}
+
+#[test]
 fn every_kind_of_write_has_its_change() -> Result<()> {
     let cluster = start(with_feed(1 << 20, single()))?;
     let (mut router, mut consumer) = (Router::new(&cluster), Consumer::at_end(&cluster)?);
