@@ -158,6 +158,13 @@ A development build ran two scenarios at a time on four cores, at times beside a
 After more changes to recoveries, a development build ran eight of the later scenarios in the same way: `recover` and `there-and-back` with three replicas, `recover-twice` and `recover-cancel`
 with three and five, `replaced-machines` with five, and `staged-start` with three. All were kept, and so were the four scenarios of CI.
 
+## `6c43f4c1`, with seed 799233
+
+A release build ran the 30 first scenarios, the 9 later ones and two of the limits, once each. The clients made 20,828,195 calls, and failures lost 84,199 unsynced writes. No client stalled for over 0.04 s.
+**39 of the 41 kept every rule. `mix-3` and `limit-full-follower-3` broke F2:** after one disk had been full for a moment, every replica had dropped its feed.
+
+That came with [the fix for full feeds](210-feeds-filled-an-empty-node.md), and is mended. Both scenarios then kept F2 with this seed. The other 39 were not run again. `long-lease-3` again took 18 s to heal.
+
 ## In CI
 
 CI runs four scenarios with seed 61583, which take 80 s. None of them forbids the loss of unsynced puts, so a stall that causes an election fails nothing. Partitions are left out, since repeated ones

@@ -50,6 +50,18 @@ Each target's seeds run up from the first, with no gaps. The builds from 1203000
 were the system's, and are fixed: [a pause that outlived its lease](193-a-pause-outlived-its-lease.md), [an abandoned placement](194-an-abandoned-placement-returned.md), and
 [two gaps in the roll call](215-a-roll-call-of-empty-disks.md). A trial of the seeded bugs also found [two leaders of one epoch](192-two-leaders-of-one-epoch.md).
 
+## A million seeds
+
+`6c43f4c1` ran 1,015,525 seeds, from 1500000000, 1600000000 and 1700000000: 195,500 each of `raft`, `wild-clocks`, `returns` and `swaps`, about 39,000 each of `node`, `recovery`, `sorted-sets`, `feed` and `long-faults`,
+and about 9,700 each of `cluster`, `rewind`, `relapse` and `held-locks`. None lost synced data or gave a wrong answer. Four failed, and none of them is fixed.
+
+| Seed | Rule | What happened |
+|---|---|---|
+| `long-faults` 1500018259 | `deletion` | The check is wrong. The voter had flushed the removal. It was then installing a snapshot, during which a replica reports only its commit index as flushed, and the check asks the replica. |
+| `feed` 1700000397 | `progress` | After a replaced machine, an empty disk and a reboot, a shard's leader had one unverified and one empty follower for too long. The shard recovered later. Not traced. |
+| `long-faults` 1700001059 | `progress` | A learner on a replaced machine that had returned never caught up. The voters served. Not traced. |
+| `long-faults` 1700004003 | `progress` | A node did not stop in time. Not traced. |
+
 ## Seeds that had not been explained
 
 - **`raft` 5549 and 6298** break `outage` at `c762139c`: a leader on a crawling link keeps the lead for 9 s, because one follower needs a snapshot. Both pass with only `47e91ca7` applied, which fixed that.
