@@ -31,6 +31,9 @@ enum Task {
     Slow(Selection),
     /// The short form of every torture scenario, on real processes
     Torture {
+        // Off by default. Gains faults at Kestrel's load, which alone strains the bound on memory. The gain was not
+        // measured. Off because it wants 16 cores or more. Turn it on after a change to the node's threads or sockets.
+        // See journal/022-torture-at-full-load.md.
         /// Run `edkv torture` at full load instead, which wants 16 cores or more
         #[arg(long)]
         full: bool,
@@ -39,6 +42,8 @@ enum Task {
     },
     /// Check the promises from outside: break real clusters under load, and judge what their clients saw
     Promises {
+        // Off by default. Takes 80 s, where a whole run takes 20 minutes. Off because it runs only four scenarios, and
+        // no partition. Turn it on in CI. See journal/179-the-promises-checked-from-outside.md.
         /// Run only what CI runs, with a development build
         #[arg(long, conflicts_with = "args")]
         short: bool,

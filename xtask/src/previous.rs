@@ -7,6 +7,8 @@ use anyhow::Result;
 
 use crate::shell::{Run, build, root, target_dir};
 
+// Off by default, since there was no release to download. Gains a test against a program that does not share this
+// source. No gain was measured. Set it before a release. See journal/099-one-cluster-version.md.
 /// Tells tests where the old build is. Set it to test against a real release, or another commit.
 pub(crate) const VARIABLE: &str = "EDKV_PREVIOUS";
 

@@ -12,8 +12,15 @@ pub struct Config {
     pub heartbeat: Duration,
     /// The minimum election timeout. Replicas whose leases end together campaign at random times within half of this.
     pub stagger: Duration,
+    // Off by default. Gains a head start in elections, which was not measured. No journal entry covers it, and no
+    // reason for the default is recorded. Turn it on for the one replica that should lead. edkv does so for a shard's
+    // home, since a put is fast only from the leader's zone.
     /// Whether this replica campaigns before the others, because the host prefers it as leader.
     pub preferred: bool,
+    // Off (0) by default, so the lowest id wins. Another value for each group spreads a lost zone's groups evenly over
+    // the other zones, on average. That was seen in the simulator, and not measured on real processes. No reason for
+    // the default is recorded. Set it when a host runs many groups, as edkv does. See
+    // journal/155-overloads-that-passed-by-their-seed.md.
     /// Decides between pre-votes that cross with equal logs: the lowest id wins, after an exclusive or with this. The
     /// members of a group should agree on it. Groups should differ, or one node would win most of their elections.
     pub tie_break: u32,

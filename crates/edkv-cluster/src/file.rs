@@ -63,6 +63,8 @@ pub struct ClusterFile {
     /// The lease and the heartbeat interval.
     #[serde(default)]
     pub timing: Timing,
+    // Off by default, as it needs memory on every replica. Turn it on to give consumers each shard's durable changes.
+    // The figures are at `Feed::keep` in settings.rs, from journal/112-consumers-take-turns.md.
     /// The change feed.
     #[serde(default, skip_serializing_if = "Feed::is_off")]
     #[cfg_attr(previous_version, serde(skip))]
@@ -84,6 +86,9 @@ pub struct NodeEntry {
     pub client: String,
     /// The address for other nodes.
     pub peer: String,
+    // Off by default. Gains health checks and metrics, which was not measured. No journal entry covers it, and no
+    // reason for the default is recorded. Set it when something probes or scrapes the node. It asks for no password:
+    // see docs/operations/security.md.
     /// The address for `/health`, `/ready` and `/metrics`, if any.
     pub http: Option<String>,
 }

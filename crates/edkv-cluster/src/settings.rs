@@ -109,6 +109,10 @@ impl Timing {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Feed {
+    // Off by default. Gains a stream of each shard's durable changes, which at Kestrel's load arrive with a p99 of 14.1
+    // to 15.1 ms. Off because it needs memory on every replica. Following every shard also raised put p99 by 13% to
+    // 30%, and the servers' cores from 8.3-8.6 to 9.4-9.7. Turn it on when something consumes the changes. See
+    // journal/105-the-feed-is-replicated-state.md, and journal/112-consumers-take-turns.md for the figures.
     /// The bytes of changes that each shard keeps. At 0 the feed is off.
     #[serde(with = "size")]
     pub keep: u64,

@@ -39,16 +39,28 @@ pub(crate) struct Args {
     /// Listen for other nodes on this address
     #[arg(long, value_name = "HOST:PORT")]
     listen_peer: Option<String>,
+    // Off by default, unless the node has an `http` address. Gains health checks and metrics, which was not measured.
+    // Set it behind NAT, a proxy or a container's port mapping. No journal entry covers it, and no reason for the
+    // default is recorded.
     /// Serve /health, /ready and /metrics on this address
     #[arg(long, value_name = "HOST:PORT")]
     listen_http: Option<String>,
     /// The most threads that serve clients. Only as many run as the load needs [default: three for every four cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    // Off by default with fewer than four cores. On 32 cores it cut put p99 from 0.55-0.68 ms to 0.44-0.47, and the
+    // gain on a small machine was not measured there. Off because it costs CPU: 9.1-9.2 cores against 6.1-6.4, though
+    // those runs with it also had TLS on. Turn it on where the node has cores to spare. See
+    // journal/027-keeping-client-threads-awake.md, which calls it `--linger`.
     /// How long a thread polls before sleeping, when waiting for a lock or, under heavy traffic, for the next request.
     /// Trades CPU for latency [default: 200us, or 0s with fewer than four cores]
     #[arg(long, value_name = "TIME", env = "EDKV_BUSY_POLL", value_parser = edkv_cluster::parse_duration)]
     busy_poll: Option<Duration>,
+    // Off by default, so the watchdog runs. Saves two processes: the watchdog took 1.2 MiB and no processor time, and
+    // the memory holder's share was not measured. Off because a crash then costs a lease: the longest gap was 273 ms,
+    // against 64 to 111. No case for turning it on is recorded, other than in tests and benchmarks. See
+    // journal/034-a-will-and-its-executor.md, where the watchdog is "the executor", and journal/090-shorter-gaps.md for
+    // the holder.
     /// Do not start the watchdog, a small child process that tells the other nodes immediately if this node dies
     #[arg(long, env = "EDKV_NO_WATCHDOG")]
     no_watchdog: bool,

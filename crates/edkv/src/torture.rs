@@ -37,9 +37,15 @@ pub(crate) struct Args {
     /// Run each scenario with these numbers of replicas
     #[arg(long, value_delimiter = ',', default_value = "3,5", value_parser = replicas_parser())]
     replicas: Vec<usize>,
+    // Off by default. Fits a small or busy machine, a gain that was not measured. Off because the light load does not
+    // strain the bound on memory, and some scenarios get a longer lease or window. Turn it on with under 16 cores, and
+    // in CI. No journal entry weighs it: see docs/internals/torture.md.
     /// Use a light load and short pauses, for a small machine. The full load needs 16 cores or more
     #[arg(long)]
     short: bool,
+    // Off by default, like the feed. Gains a check of the feed's promises, which caught the mutant
+    // `feed-shows-speculation`. No other gain was measured, and no other reason is recorded. Turn it on after a change
+    // to the feed. See journal/105-the-feed-is-replicated-state.md.
     /// Switch the change feed on, follow every shard, and check the changes too
     #[arg(long)]
     feed: bool,
@@ -48,6 +54,9 @@ pub(crate) struct Args {
     /// The program that the nodes run [default: this one]
     #[arg(long, value_name = "PATH")]
     server: Option<PathBuf>,
+    // Off by default, since it needs a second build. Gains the scenarios that upgrade. No gain was measured. Set it
+    // after a change of format, and before a release to the last release's program. See
+    // journal/099-one-cluster-version.md.
     /// A build of the previous cluster version. Without one, the scenarios that upgrade are left out
     #[arg(long, value_name = "PATH", env = "EDKV_PREVIOUS")]
     previous: Option<PathBuf>,

@@ -30,6 +30,9 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    // What a new build adds is off until this runs. Gains the new version's features, and nothing was timed. Off so
+    // that nodes can still be rolled back. Run it once every node has the new build and the way back is no longer
+    // needed. See journal/099-one-cluster-version.md.
     /// Enable what the new build adds, once every node runs that build. No node can be rolled back afterwards
     Finalize {
         #[command(flatten)]

@@ -38,6 +38,8 @@ pub struct Options {
     pub window: Window,
     /// As in the cluster file.
     pub timing: Timing,
+    // Off by default, as in the cluster file, since it needs memory. Turn it on to test consumers. The figures are at
+    // `Feed::keep`, from journal/112-consumers-take-turns.md.
     /// As in the cluster file.
     pub feed: Feed,
     /// As in the cluster file.
@@ -50,8 +52,13 @@ pub struct Options {
     pub port: Option<u16>,
     /// Where the nodes keep their data and logs, which then outlive the cluster. By default, a temporary directory.
     pub dir: Option<PathBuf>,
+    // Off by default, as on a node. Covers passwords and TLS, and has no measured gain. Turn it on to test or time
+    // those. See journal/024-where-strangers-wait.md.
     /// Whether the nodes have passwords, TLS for clients, and mutual TLS among themselves.
     pub secure: bool,
+    // Off by default. With it a thousand nodes were once ready in 17 s, and without it not in 32. That may have been
+    // luck: a later try was not ready in 90 s. No reason for the default is recorded. Turn it on for over 100 nodes, as
+    // `edkv dev` does. See journal/051-a-thousand-nodes-on-one-machine.md.
     /// Whether the nodes run at the lowest priority. The scheduler divides a busy machine among threads, so hundreds of
     /// nodes would otherwise starve the relay, and network delays would exceed a lease.
     pub low_priority: bool,

@@ -8,6 +8,9 @@ use super::quorum_status::recency;
 use super::view::View;
 use crate::replica::StepError;
 
+// `source`, `prefer` and `ruled_out` are off by default, since each may give up synced puts. Each lets a recovery go on
+// that would be refused. No gain was measured. When to set them, and their journal entries, are beside their flags in
+// crates/edkv/src/recovery/recover.rs.
 /// What the operator asked for.
 #[derive(Clone, Debug, Default)]
 pub struct Options {

@@ -139,6 +139,8 @@ impl Session {
         self.reply_ok(args)
     }
 
+    // RESP3 is off until a connection sends `HELLO 3`, as in Redis. It gains typed replies, such as maps, which was not
+    // measured. Turn it on if the client's library wants it. No journal entry covers it.
     /// `HELLO [version [AUTH user password] [SETNAME name]]`
     pub(super) fn hello(&mut self, args: Args) -> Result<(), Stop> {
         let HelloArgs { protocol, login, name } = HelloArgs::parse(args)?;

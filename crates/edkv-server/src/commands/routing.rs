@@ -21,6 +21,11 @@ pub(super) struct Batch {
     /// The shards that have refused a request of this batch. The client will retry that request, so the batch's later
     /// writes to the shard are refused too, to keep them in order.
     refused: Vec<(u32, Refusal)>,
+    // Off until the connection sends `ED.RESUME`. Keeps a pipelined write from overtaking a refused one: of eight runs
+    // of torture's `greedy`, none then failed a call before its timeout, against three. No reason for the default is
+    // recorded, but a refusal stands until the client resumes, so the client must take part. Turn it on in a client
+    // that pipelines writes and sends refused ones again, as our Rust client does. See
+    // journal/092-a-refusal-stands-until-the-client-resumes.md and journal/119-a-write-overtook-a-refused-one.md.
     /// `Some` once the client has sent `ED.RESUME`. Refusals then outlast their batch, until the next `ED.RESUME` for
     /// the shard.
     unresumed: Option<Vec<(u32, Refusal)>>,

@@ -56,9 +56,17 @@ struct Policy {
     /// Only the keys that match this pattern, as in SCAN
     #[arg(long = "match", value_name = "PATTERN", default_value = "*")]
     pattern: OsString,
+    // Off by default. Lets a rerun bring changed keys up to date, a gain that was not measured: with --delete, a rerun
+    // over 1,000,000 unchanged strings took 20 s, and the first copy 36. Off because a rerun after the cutover would
+    // undo synced writes. Turn it on for the last run before the cutover, and never after. See
+    // journal/103-importing-by-comparing.md.
     /// Overwrite a key that edkv holds with another value or expiry [default: keep the key, and name it]
     #[arg(long)]
     replace: bool,
+    // Off by default. Makes edkv an exact copy of the source. No gain was measured. Off so that several sources can go
+    // into one cluster, and a rerun deletes no new key. Turn it on for the last run before the cutover, and never
+    // after. See journal/103-importing-by-comparing.md, journal/169-the-import-deleted-on-a-wrong-servers-word.md and
+    // docs/operations/migrating.md.
     /// Delete the keys that edkv has and the source lacks [default: keep the keys, and count them]
     #[arg(long)]
     delete: bool,

@@ -29,6 +29,9 @@ pub(super) struct RateFlags {
     /// The most bytes to read from the source in a second
     #[arg(long, value_name = "SIZE", default_value = "50MiB", value_parser = positive_size)]
     rate: ByteSize,
+    // Off by default. Spares the source, which runs four or five commands for each key in each pass. The gain was not
+    // measured. Set it if the import slows the source's own clients. No journal entry covers it, and no reason for the
+    // default is recorded.
     /// The most keys to look at in a second [default: no limit]
     #[arg(long, value_name = "N")]
     keys_per_second: Option<NonZeroU32>,

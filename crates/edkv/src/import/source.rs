@@ -30,6 +30,8 @@ pub(super) struct SourceFlags {
     /// The address of the Redis or Valkey, or of any node of its cluster
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     from: String,
+    // The login and TLS flags are off by default. They gain access to a protected source. No gain was measured. Set
+    // those that the source requires. No journal entry covers them, and no reason for the default is recorded.
     /// The ACL user to log in as
     #[arg(long, value_name = "NAME")]
     from_user: Option<String>,

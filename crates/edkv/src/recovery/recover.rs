@@ -47,22 +47,39 @@ pub(crate) struct Args {
     /// its quorum, it is recovered first
     #[arg(long, alias = "shard", value_delimiter = ',', value_parser = shard_range)]
     shards: Vec<RangeInclusive<u32>>,
+    // Off by default. Brings back a shard that has lost every copy. No gain was measured. Off because the shard then
+    // has only the backup's keys. Use it when no replica is left. See journal/069-fencing-a-recovery.md and
+    // docs/operations/troubleshooting.md.
     /// Restore from this backup (a directory, or one shard's file). Applies to --shards, or else to the shards with no
     /// copy left
     #[arg(long, value_name = "BACKUP", group = "choice")]
     from: Option<PathBuf>,
+    // Off by default. Lets a shard that has lost every copy serve again. No gain was measured. Off because it gives up
+    // the shard's keys. Use it when no replica and no backup is left. See journal/069-fencing-a-recovery.md and
+    // docs/operations/troubleshooting.md.
     /// Restart with no keys. Applies to --shards, or else to the shards with no copy left
     #[arg(long, group = "choice")]
     empty: bool,
+    // Off by default. Lets a recovery go on that cannot tell which history is the latest. No gain was measured. Off
+    // because the wrong history lacks synced puts. Use it when the command refuses and lists the histories. See
+    // journal/144-the-abandoned-history-won.md.
     /// Where nothing shows which of a shard's histories is the latest, go on from the one on the first of these nodes
     #[arg(long, value_name = "NODES", value_delimiter = ',', conflicts_with = "cancel")]
     prefer: Vec<String>,
+    // Off by default. Lets a recovery go on without some silent nodes. No gain was measured. Off because they may be a
+    // quorum of the old history, and confirm puts that are later erased. Use it when the command refuses, the nodes
+    // cannot be started, and you are sure of them. See journal/145-a-recovery-fenced-the-former-nodes.md.
     /// Give your word that nothing has moved to these silent nodes, or that they will never run with their disks again
     #[arg(long, value_name = "NODES", value_delimiter = ',', conflicts_with = "cancel")]
     rule_out: Vec<String>,
+    // Off by default, since it undoes the command's work. Keeps a failed recovery from becoming an outage. No gain was
+    // measured. Use it when a recovery is pending and the old history should go on. See
+    // journal/069-fencing-a-recovery.md and journal/143-a-cancelled-recovery-took-effect.md.
     /// Cancel a pending recovery, so that the old history can continue
     #[arg(long, group = "choice")]
     cancel: bool,
+    // Off by default. Lets a script recover. No gain was measured. Off because a recovery may lose synced puts, so
+    // somebody should read the plan first. Use it only once that loss is accepted. No journal entry covers it.
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,

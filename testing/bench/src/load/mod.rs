@@ -56,6 +56,10 @@ pub struct Clients {
     /// How many threads send requests [default: chosen from the rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub generators: Option<u16>,
+    // Off by default. Meant to keep servers off the generators' cores, but nine pairs of runs on a busy machine showed
+    // no gain beyond the noise, which is why it is off. Later runs gave a put p99 of 30, 0.41 and 0.26 ms with it, and
+    // 0.48, 0.37 and 0.64 without. Try it only if nothing else runs on those cores. See journal/010-pacing-the-load.md
+    // and journal/050-the-core-that-the-disk-interrupts.md.
     /// Pin each of the --generators to its own core, and keep the servers off those cores
     #[arg(long, requires = "generators")]
     pub pin: bool,
@@ -75,18 +79,28 @@ pub struct Clients {
     /// Use only this part of the keys, and its share of the traffic
     #[arg(long, default_value = "1/1", value_name = "I/N")]
     pub part: Part,
+    // Off by default. Puts more calls in a packet: on 30 servers at 1,500,000 puts a second, put p99 was 3.7 to 5.0 ms,
+    // against 6.0 and 8.3. No reason for the default is recorded. Turn it on to measure a large cluster behind gateways
+    // that route by shard. See journal/039-calls-in-a-packet.md, and journal/020-on-separate-machines.md for the
+    // figures.
     /// Assign whole nodes to the parts, like a gateway that routes by shard. Otherwise each part talks to every node
     #[arg(long)]
     pub by_node: bool,
     /// Begin the warm-up at this Unix time, together with the other parts
     #[arg(long, value_name = "SECONDS", value_parser = unix_time)]
     pub begin_at: Option<SystemTime>,
+    // Off by default. Keeps a loss in a failover from counting as a wrong answer. No gain was measured. Off because it
+    // weakens the check of gets. Turn it on when something else causes failovers during the run. See "a lost preload"
+    // in journal/006-bugs-found.md.
     /// Expect failovers caused from outside: count a get of an older value as rolled back, not as wrong
     #[arg(long)]
     pub expect_losses: bool,
     /// Add a second client that offers this many puts a second to half of the keys. Only the first client is timed
     #[arg(long, value_name = "RATE", conflicts_with_all = ["hot", "begin_at"])]
     pub flood: Option<u32>,
+    // Off by default, like the feed. Gains a timing and a check of every change, and no speed: it raised put p99 by 13%
+    // to 30%. Turn it on to measure the feed, and compare with a run without it. See
+    // journal/112-consumers-take-turns.md.
     /// Follow every shard's change feed, and time and check each change. With --start, this sets feed.keep
     #[arg(long, conflicts_with_all = ["flood", "dispatch"])]
     pub follow: bool,

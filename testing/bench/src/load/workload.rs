@@ -38,6 +38,9 @@ pub struct Workload {
     /// Send everything to one shard, or to one key
     #[arg(long, value_enum)]
     pub hot: Option<Hot>,
+    // Off by default, as in Kestrel's load. Shows what waiting for a majority costs, and gains no speed: at 150,000
+    // puts a second, put p99 was 14.6 ms against 0.42. Turn it on for that comparison. See "Latency against load" in
+    // journal/113-earlier-figures.md.
     /// Make every put wait for a majority
     #[arg(long)]
     pub durable: bool,

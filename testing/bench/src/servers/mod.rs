@@ -53,6 +53,8 @@ pub struct Setup {
     /// Pin each node to this many cores of its own, like a small machine. Redis's processes share the same cores
     #[arg(long, value_name = "CORES", value_parser = clap::value_parser!(u16).range(1..))]
     pub node_cores: Option<u16>,
+    // Off by default, as on a node. Shows what security costs, and has no measured gain. Turn it on to measure a
+    // protected cluster. See journal/024-where-strangers-wait.md.
     /// Give edkv's nodes passwords, TLS for clients, and mutual TLS among themselves
     #[arg(long)]
     pub secure: bool,
