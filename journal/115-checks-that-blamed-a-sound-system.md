@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator, in the audit of `89a44e3` and in later sweeps.
+
 CI draws some of its seeds from the commit's hash, so a check that is wrong in one seed of 100,000 fails a commit now and then.
 Each seed below was traced at `89a44e3`. In each, the system did what its documents say.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 Twenty clients each sent `XREAD BLOCK 0` on an idle shard, with 80 kB of requests behind it, and closed their connections. The node kept all twenty.

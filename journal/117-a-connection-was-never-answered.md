@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 At Kestrel's load with partitions and failovers, over 1% of puts failed from some moment on, in five runs of six. With 2,000 plain

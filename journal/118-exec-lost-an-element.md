@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With little memory for replies, `MULTI`, two large `ECHO`s, `CLIENT INFO` and `EXEC` gave an array with an element missing. The client

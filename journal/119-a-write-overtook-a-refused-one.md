@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A connection sent `ED.RESUME`, and a put got `TRYAGAIN` from a partitioned leader. After the partition, the connection's next put was

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A node was paused for 5 s while a client sent heavy commands. A `GET` of 1 MiB was answered 5.1 s after the pause had ended.

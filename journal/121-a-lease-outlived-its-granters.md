@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 Set the lease to 30 s and back to 200 ms. Move both followers, or rebuild both from empty disks, and cut off the leader. The

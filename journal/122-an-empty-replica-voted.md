@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 A shard on a0, b0 and c0 left c0 while c0 was down, left b0, and began to move back to b0. After a power cut, a0 alone came back on an old disk, and those three

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 A shard moved off b1 while its leader's disk hung, and began to move back. After a power cut the leader's disk still listed b1, which was now empty. With one old disk

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 The network dropped a Python client's packets until its put failed as `Unknown`. When the network was back, the client wrote a newer value,

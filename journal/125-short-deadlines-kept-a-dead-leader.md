@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A service gave each put 100 ms with `asyncio.timeout`. The leader's machine died in silence, and every put failed for as long as anyone watched.

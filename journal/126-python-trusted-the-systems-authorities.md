@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A Python client accepted a node whose certificate `tls_ca` had not signed, because the machine's own list held the authority that had.

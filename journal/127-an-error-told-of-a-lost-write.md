@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 An isolated leader acknowledged the delete of a trip. A scope's `RENAME` of the trip then failed with `no such key`, and the scope's sync succeeded.

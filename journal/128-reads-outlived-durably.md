@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 `client.durably(lambda reads: map(reads.get, keys))` returned at once, and the reads ran when the caller used the `map`. They gave a fare that a failover then erased.

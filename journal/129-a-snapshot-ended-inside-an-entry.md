@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 While a snapshot was read, one `MULTI` wrote 2,000 fields under a key of 32 KiB, and renamed twenty other keys. The reader's copy lacked renamed keys from then on, with no error.

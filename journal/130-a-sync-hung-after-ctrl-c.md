@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Of 3,000 Python gets that were interrupted at random moments, some left a scope whose sync never returned, whatever its `timeout`.

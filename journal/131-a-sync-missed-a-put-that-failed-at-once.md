@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 `create_task(scope.put(key, value))`, with a value of 9 MiB, and then `await scope.sync()`. The put failed, and the sync succeeded.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Two of five replicas returned and needed 64 MiB each, and then the leader died. Four sound replicas were up, but no write was durable for

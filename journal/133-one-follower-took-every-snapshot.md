@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With five replicas of 64 shards, one disk hung, another node returned, and the leader died. After 20 s, 51 shards were still down. A follower behind

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator, and listed by the audit of `89a44e3`.
+
 ## How it showed
 
 The simulator's `expiry` rule requires that a serving leader use exactly its own clock while every clock is right. A few seeds in

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 A follower's clock jumps two hours ahead, so the operator stops the node and corrects the clock. Later the leader's clock jumps

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 One node of three is down, and the leader's clock is two hours behind. `TIME` on the follower, whose clock is right, gave the

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 A node was started on an old copy of its directory by mistake. The right files were then copied over those that were there. The node never started again:

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A follower was restarted while another program took all the space that the node released from its reserve. It exited with 1, where a running node waits.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the limits that the documents admitted.
+
 ## How it showed
 
 One node's data directory and runtime directory were both put back from an earlier moment, as by a snapshot of its machine. The node voted with its old

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With one of three replicas behind, all nodes were stopped cleanly and their markers deleted, as by a reboot. The last 900 bytes of the other

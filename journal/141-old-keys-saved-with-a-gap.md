@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A replica returned after a recovery, and its disk was full while it saved its old keys. The file that it wrote in the end lacked a key

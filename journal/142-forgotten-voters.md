@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 A node was down while both its peers were replaced, and the new nodes then lost their disks. `edkv recover` said that no shard had lost

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 A shard was recovered as empty while the node with its keys was cut off, and the command was killed. One node of the new history went

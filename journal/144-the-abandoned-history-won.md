@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 A shard was recovered from a replica that had missed three elections, and then took synced puts. Later it lost its quorum again, and a

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 A shard moved from a0, which was down, to a1. Later a1 and b0 were out of reach, c0 lost its disk, and a0 returned. `edkv recover`

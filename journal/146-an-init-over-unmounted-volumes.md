@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 Every node was restarted without its volume, and `edkv init` ran, as the manifests had it do at each deployment. Synced keys read as

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 The meta group was recovered from a node that had missed `edkv upgrade finalize`. When the other nodes returned they went back to version 1,

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With the other node of its zone drained, `edkv node remove a0` said "Done" and exited with 0. a0 kept every replica, and a script

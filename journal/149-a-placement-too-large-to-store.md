@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With very long host names, an admin operation stayed pending, and the command blamed the network.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 `edkv recover --from` loaded 300 MiB into nodes whose `max_memory` was 192 MiB.

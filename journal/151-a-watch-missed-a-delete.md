@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A key has expired, and its deletion is not logged yet. A client watches it. The shard's clock steps back, the client reads the key, and

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With `timing.heartbeat` at 2 s, setting the lease to 10 s and back to 200 ms deposed leaders and lost acknowledged puts, with no fault.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Zones are 220 ms apart, and the lease is 1 s. `edkv config set timing.lease 100ms` stopped every shard, and the meta group too, so the setting

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A cluster on disks of 64 MiB held 34 MiB of keys, and took puts. Restored from its own backup onto the same disks, it answered every put with `DISKFULL`, for good.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 The overload tests ran only seed 0. Of seeds 0 to 15, seven missed a bound in at least one of four scenarios, so any change that shifted the draws could fail CI.
 We printed every link's queue and every leader's limits through the failing runs. We found six causes, all in the system. No scenario and no bound has changed.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 A node's volume was copied while a recovery was filling the other two. Later that node alone was restored from the copy. It elected itself, overthrew two replicas that

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 While one move of a shard waited for a node that had not started, two more in another zone finished their copies. That zone then had three voters of five, and confirmed

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 A shard was recovered while its node in zone c was down, and served with voters in a and b. A move within b made the voters a0, b0 and b1, and zone b confirmed syncs alone.

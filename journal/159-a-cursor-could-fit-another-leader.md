@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the author of [the list of promises](../testing/promises/PROMISES.md), among the limits that the documents admitted.
+
 ## How it showed
 
 By reading: the guide admitted it. Each replica scans in the order of its own hash, and a cursor held 20 bits of a hash of the seed. One new leader in a million had the same bits,

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Through a planned handover, with redis-rs set up by our recipe, a pipeline of 500 `INCR`s added between 637 and 988.

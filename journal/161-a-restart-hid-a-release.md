@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 A leader hands over. The successor wins its term, and releases it before anyone has its settle entry. The others restart. The next leader

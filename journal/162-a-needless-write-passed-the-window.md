@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A `DEL` is speculative, and the majority stalls. A second `DEL` of that key, long after the window had filled, was acknowledged at once. If the

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the limits that the documents admitted.
+
 ## How it shows
 
 A put is synced on two replicas of three, while the third is cut off. Both are restored from copies that were made before the put, and rebooted. The

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the author of [the list of promises](../testing/promises/PROMISES.md), among the limits that the documents admitted.
+
 ## How it shows
 
 With two wrong clocks of three, synced keys expire early. With one wrong clock and one replica down, keys live longer, by up to the clock's error.

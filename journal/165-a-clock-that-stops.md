@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the limits that the documents admitted.
+
 ## How it shows
 
 A hypervisor pauses a leader's machine, and hides the pause from its clocks. The others elect a leader. When the machine resumes, its lease seems to run

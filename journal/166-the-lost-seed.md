@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator, before `89a44e3`.
+
 ## How it showed
 
 One sweep reported the rule `history`, and its seed was not kept. [The record](006-bugs-found.md) has no more than that, and that later sweeps of `node` did not repeat it. The question here is

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Restoring 30 MiB in 16 shards onto disks of 64 MiB, `edkv recover --from` stopped at the last shard: "the copy of the backup stalled, or is malformed".

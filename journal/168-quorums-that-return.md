@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the limits that the documents admitted.
+
 ## How it shows
 
 Three cases remain in which nodes serve keys that the operator has left behind:

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 `edkv import --delete` emptied edkv, and exited with 0, in two ways. A Redis Cluster announced an address that led to an unrelated Redis. Or the source was made a

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 A writer changed keys that the last pass had compared, and Redis then saved. Or the node of `--from` had not heard of a new master, whose keys were never read.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the limits that the documents admitted.
+
 ## The problem
 
 Whoever holds a member's peer key can pose as a leader, overwrite any replica, and gossip a placement of their own. This page says why that stays. It is an argument,

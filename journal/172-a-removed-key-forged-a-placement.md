@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A removed node's key answered at its old address, which the cluster file still listed, with a forged placement of a high version. A member that got an empty disk took

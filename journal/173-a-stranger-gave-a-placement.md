@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 An attacker crowded the peer addresses of two nodes with idle connections, and dialled the third with a certificate for an id that was never added. The third took the

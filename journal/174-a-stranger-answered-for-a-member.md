@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 While a member was down, a certificate for an id that was never added listened at its address, and made another node ask for placements by dialling it. That node took the

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A node that could open 1,024 files, and had 500 clients, ran out of files under a flood of connections that never authenticated. Its log could not open a segment, and it stopped.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With the first of two name servers down, every lookup takes 5 s. A restarted node then never rejoined.

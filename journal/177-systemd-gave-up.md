@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, by reading.
+
 ## How it showed
 
 By reading. A node exits with 1 if it cannot bind its address, and the unit restarts it after 200 ms.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 Every node could send 5 MB a second, in bursts of up to 1 MiB, and one client put values of 256 KiB as fast as they were taken. Nothing failed, yet leaders resigned and lost acknowledged puts.

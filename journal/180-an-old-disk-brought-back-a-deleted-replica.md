@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator.
+
 ## How it showed
 
 The simulator's new `rewind` target lost a synced key in 2 seeds of 2,000, with the first roll call in place.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the limits that the documents admitted.
+
 ## How it showed
 
 By reading, and then in a script. Two machines of three are replaced in turn, and a put is synced on the two new ones. Both old machines return with their freshness markers.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 With five replicas whose flushes all took 250 ms, `edkv home` left a shard without a put for all of the 25 s that it was watched, through 69 epochs.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 While its home node was down, a shard renewed the expiry of a 4 MiB string 31,000 times. When the node returned, no put was durable for 8 s.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 On nearly full nodes under overwrites, one follower's flushes took 1 s, and small puts waited for 13 s. In another run a full follower's disk hung,

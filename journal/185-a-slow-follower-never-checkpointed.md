@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Under overwrites of 8 MiB of keys, a follower whose flushes took 100 ms used 503 MiB after a minute, and was still growing. A node that was drained

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 In a test, after four million changes of leader, a snapshot's last chunk passed the 32 MiB limit of a frame. No replica of such a shard could be rebuilt or moved.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator.
+
 ## How it showed
 
 The `cluster` simulation broke the rule `Superseded` in a cluster with one replica. `a0` had been the only node, and its shards had since moved to `a1`. Then `a0` got a disk

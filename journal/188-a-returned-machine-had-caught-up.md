@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator.
+
 ## How it showed
 
 `raft` 5015662 broke `progress` at `ea30a2d5`. A replaced machine returned and caught up. Before its new admission had committed, two other disks of the five were damaged,

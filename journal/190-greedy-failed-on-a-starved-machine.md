@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by torture.
+
 ## How it showed
 
 At `0be2839f`, the short torture scenarios ran side by side on 16 cores, at a load average of about 95. `greedy` with three replicas failed, and the other 76 passed.

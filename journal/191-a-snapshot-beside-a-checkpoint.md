@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by an end-to-end test, on a busy machine.
+
 ## How it showed
 
 At `f3d4f656`, on a busy machine, `full_memory::a_snapshot_of_the_largest_values` failed: a follower that was catching up held 280 MiB, of 256 allowed.

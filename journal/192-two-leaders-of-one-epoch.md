@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator.
+
 ## How it showed
 
 An early form of the simulator's `relapse` target ended with one node naming the wrong leader for a minute after the last fault. Two recoveries had not known of each other,

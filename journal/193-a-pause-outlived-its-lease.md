@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator.
+
 ## How it showed
 
 In seed 739 of the simulator's `long-faults` target, a move stayed at four voters for 85 s with no fault left. The leader was the voter that had to go.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator.
+
 ## How it showed
 
 Seed 1202000098 of the simulator's `relapse` target had two placements with one version. The meta group was recovered on a0 and b1. Then b1 was cut off, a0 lost its disk, and a second

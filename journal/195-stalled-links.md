@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Behind a TCP proxy whose connections had stalled, a shard stayed down, though a new connection would have worked at once. If only the idle link between two

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With one zone of 240 nodes down, `CLUSTER INFO` called serving shards failed. Among nine nodes, pausing two made a third seem silent, so repair waited, or could

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Each node's keys took two thirds of their share. After `edkv node drain a0`, a1 was full, and most shards answered `OOM` to a put of one byte.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With 5 MB queued on links of 1 MB a second, `edkv home` timed out, and said that no majority answers, though every node was up.

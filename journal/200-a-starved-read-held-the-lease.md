@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 A leader shared one core with twelve busy loops, and a client repeated `HGETALL` of 100,000 fields. That takes 25 ms on a free core. The shard held elections and lost acknowledged puts, although nothing had failed.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by reading. By whom was not recorded.
+
 ## How it showed
 
 By reading. The guide gives a scope's sync one `timeout`, but it could take three, and a `reply_timeout` beyond each.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by reading. By whom was not recorded.
+
 ## How it showed
 
 By reading, as a sibling of [176](176-slow-names-were-never-dialled.md), and then in the tests below. With the first of two name servers down, a lookup takes 5 s. The Rust and asyncio clients then never reached

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 A hash had 224 fields, and its node was full. An `HSET` of one field, with a value as long as the old one, got `OOM`.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Among 200,000 drivers, a search along a road across the city got `ERR too much work`, though it would have found 1,000. So did a search for the nearest ten in a U-shaped area.

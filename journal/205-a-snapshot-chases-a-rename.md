@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the issues that were already known.
+
 ## How it showed
 
 By reading, and then through a proxy that renames one key between any two of the reader's requests. The snapshot goes on for as long as the renames do. It gives no wrong copy.

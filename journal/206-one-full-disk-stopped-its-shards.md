@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the limits that the documents admitted.
+
 ## How it showed
 
 With one of three disks full, every put got `DISKFULL`. Killing that node brought the puts back. And a follower that caught up on a small disk took every entry that its leaders had kept,

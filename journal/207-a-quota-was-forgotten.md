@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 With a quota of 100 MiB on a large file system, most overwrites of 10 MiB of keys got `DISKFULL`.

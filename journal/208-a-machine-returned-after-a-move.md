@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by writing out the argument for the roll call. By whom was not recorded.
+
 ## How it showed
 
 By writing out the argument for [the roll call](../docs/internals/protocol.md#the-roll-call), and then in a test. In a shard on a, b and c, the machine of b is replaced. The shard leaves c while c is cut off,

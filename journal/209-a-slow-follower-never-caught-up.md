@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Who found it was not recorded.
+
 ## How it showed
 
 After [slow followers were left behind](184-a-slow-follower-stopped-writers.md), one whose flushes took 300 ms never caught up while its leader's node was over budget.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, which reproduced a known issue.
+
 ## How it showed
 
 Values were put and at once deleted, with the feed on. Puts got `OOM` or `DISKFULL` for good, though no key was left. A wiped follower was never rebuilt.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 Pipelines of `COPY`, sent to three leaders at once, made more keys than the limit on the whole process. So did 3,500 TLS clients that read nothing, and

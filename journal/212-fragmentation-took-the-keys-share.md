@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`.
+
 ## How it showed
 
 After seven of every eight small keys were deleted, larger puts got `OOM` with most of the share unused. And with a `max_memory` of 64 MiB, puts and deletes of 1 and 4 MB

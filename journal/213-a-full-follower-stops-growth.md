@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the author of [the list of promises](../testing/promises/PROMISES.md), among the limits that the documents admitted.
+
 ## How it shows
 
 If one replica's node has used up the keys' share, its shards answer `OOM` to writes that add data. If that node were dead, they would not.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the audit of `89a44e3`, among the issues that were already known.
+
 ## How it showed
 
 With [a thousand nodes on 32 cores](051-a-thousand-nodes-on-one-machine.md#through-the-relay-it-failed), it was ready once in many runs.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by the simulator.
+
 ## How it showed
 
 In `rewind` seed 1205000270 of `b5a60185`, a shard had left a1 and c5. Each had an old replica: c5 had been down, and a1 had an old disk. Then every node that held the shard lost its disk.

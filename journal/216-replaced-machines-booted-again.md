@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by reading. By whom was not recorded.
+
 ## How it showed
 
 By reading, and then in a script. It is [the return of two replaced machines](181-replaced-machines-returned.md), but with a reboot, which is how a dead machine usually comes back.

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by reading. By whom was not recorded.
+
 ## How it showed
 
 By reading, and then in a test. A recovery began a history on one node, which was then cut off. The other two cancelled it, and took synced puts. One of them was then rebooted on a copy of its disk

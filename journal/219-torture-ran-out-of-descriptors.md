@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Found by torture.
+
 ## How it showed
 
 On a busy machine of 32 cores, 62 of the 77 short scenarios failed with "Too many open files".
