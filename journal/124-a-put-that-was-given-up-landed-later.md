@@ -54,3 +54,28 @@ The tests are `departed::a_dropped_durable_put_does_not_land_after_a_later_plain
 
 A held write delays the shard's later calls of its kind, until the dropped write is answered or times out. So a durable call that is awaited between dropped writes of both kinds, on their slot, costs them a round trip.
 An ordinary put pays one more reference count, and waits in a tree in place of a ring.
+
+## A packet that the network had held
+
+2027-01-06
+
+This page said that no client can call back such a packet. It need not: the node can refuse it. Found by reading, and shown on real processes with a relay that holds one packet.
+
+There are two ways for the old write to land late.
+
+- **The later write goes to the same node.** Each connection now asks for `ED.TICKET` in its greeting, which is answered before any write is sent. A client that closes a connection with a write
+  unanswered keeps the ticket. Until the node has confirmed it, `ED.REVOKE` goes ahead of whatever the client sends to that node, on new connections and on those that were open already.
+  The node closes the old connection, and looks for that under the shard's lock, so a write that is running on another thread comes first or not at all.
+- **The later write goes to another leader, and the lead comes back.** The client may never reach the first node again. But the old write can then land only in a term that began after it was sent.
+  So the node refuses a ticketed connection's first write in each term that began after the greeting. A client that is still there sends the write again. The Rust client's other writes in the
+  packet wait for an `ED.RESUME` that never comes, and Python has one write on a connection at a time.
+
+The node keeps nothing once a connection has closed, and no clock is involved. We weighed a client id with a generation: it would also have failed the client's healthy connections.
+
+The tests are in `departed`: `a_put_that_the_network_has_delayed_does_not_land_after_a_later_one`, `a_delayed_put_of_the_python_clients_does_not_land_after_a_later_one`,
+`a_delayed_put_does_not_land_after_one_that_another_leader_took_meanwhile` and `only_its_own_ticket_closes_a_connection`. The first used to wait for a second write on the held connection, to know that
+the packet had arrived. Any fix refuses that write too. It now waits until the node has closed that connection, which a node does only after it has run the packet, or will never run it.
+
+The cost: two commands, and one more request in each greeting, which takes each shard's lock once. Each put of our clients pays a lookup in a small map. After a change of leader, each connection
+that was open pays one round trip for its first write to that shard, and the client's pause before a retry: up to 1 ms in Rust, 5 ms in Python. None of this was measured. Stock Redis libraries
+ask for no ticket, and a node that is too old to give one is used as before.

@@ -23,6 +23,20 @@ pub struct Connection {
     inbox: Vec<u8>,
 }
 
+/// A node's name for a connection. Once the ticket has been revoked, the node runs none of that connection's writes.
+pub(crate) struct Ticket {
+    /// The node that gave the ticket, which need not be the one that was dialled.
+    pub(crate) issuer: String,
+    pub(crate) name: String,
+}
+
+impl Ticket {
+    fn parse(reply: &Reply) -> Option<Self> {
+        let [issuer, name] = reply.as_array()? else { return None };
+        Some(Self { issuer: issuer.as_str()?.to_owned(), name: name.as_str()?.to_owned() })
+    }
+}
+
 impl Connection {
     /// Dials `address`, a `host:port`, and authenticates.
     pub async fn open(address: &str, credentials: &Credentials) -> io::Result<Self> {
@@ -86,14 +100,18 @@ impl Connection {
     }
 
     /// Tells the node to refuse commands instead of blocking them, so that one stalled shard never stalls the
-    /// connection. Returns the id of the node's cluster, unless the node is too old to give it.
-    pub(crate) async fn greet(&mut self) -> io::Result<Option<u64>> {
+    /// connection. Returns the id of the node's cluster and the connection's ticket, unless the node is too old to give
+    /// them.
+    pub(crate) async fn greet(&mut self) -> io::Result<(Option<u64>, Option<Ticket>)> {
         let mut requests = Vec::new();
         encode_request(&mut requests, &["ED.HOLD", "0"]);
         encode_request(&mut requests, &["ED.ID"]);
-        match &self.pipeline(&requests, 2).await?[..] {
-            [Reply::Error(error), _] => Err(io::Error::other(format!("ED.HOLD was answered with \"{error}\""))),
-            replies => Ok(replies[1].as_str().and_then(|id| u64::from_str_radix(id, 16).ok())),
+        encode_request(&mut requests, &["ED.TICKET"]);
+        match &self.pipeline(&requests, 3).await?[..] {
+            [Reply::Error(error), ..] => Err(io::Error::other(format!("ED.HOLD was answered with \"{error}\""))),
+            replies => {
+                Ok((replies[1].as_str().and_then(|id| u64::from_str_radix(id, 16).ok()), Ticket::parse(&replies[2])))
+            }
         }
     }
 

@@ -83,8 +83,8 @@ async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
     connection.stream.socket().set_zero_linger()?;
     // No call is sent before this reply arrives, so a paused node, whose kernel still accepts connections, receives no
     // write.
-    let cluster = within(dial.time_limit, connection.greet()).await?;
-    router.lock().identify(dial.link, cluster).map_err(io::Error::other)?;
+    let (cluster, ticket) = within(dial.time_limit, connection.greet()).await?;
+    router.lock().identify(dial.link, cluster, ticket).map_err(io::Error::other)?;
     router.lock().greeted(dial.link, Instant::now());
 
     let (mut reader, mut writer) = tokio::io::split(connection.stream);

@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 import redis
 
@@ -19,8 +19,16 @@ from ._served import Served
 
 MAX_IDLE_PER_NODE = 128
 
-Dialled = tuple[Connection, int | None]
-"""A connection, and the id of its node's cluster."""
+
+class Dialled(NamedTuple):
+    """A connection, and what its node said when it was opened. An older node says less."""
+
+    connection: Connection
+    cluster: int | None
+    issuer: bytes | None
+    """The node that gave the ticket, which need not be the one that was dialled."""
+    ticket: bytes | None
+
 
 GiveUp = Callable[[float], Awaitable[bool]]
 """Called periodically while a node is silent, with the length of the silence. Ends the wait by returning True."""
@@ -49,6 +57,10 @@ class Pool:
         self._lock = threading.Lock()
         self._idle: dict[str, list[Dialled]] = {}
         self._names: dict[str, Name] = {}
+        self._to_revoke: dict[bytes | None, set[bytes]] = {}
+        """By issuer, the tickets of the connections that were closed with a write unanswered. The network may still
+        deliver that write, so every call to the node revokes them first, until the node has confirmed that.
+        """
 
     async def call(
         self,
@@ -58,6 +70,7 @@ class Pool:
         blocks_for: float = 0.0,
         may_send: Callable[[], bool] = lambda: True,
         until: float = math.inf,
+        writes: bool = False,
     ) -> list[Any]:
         """Sends the requests once, in one pipeline, and returns a reply for each. `may_send` is asked last of all.
 
@@ -65,16 +78,20 @@ class Pool:
         `blocks_for`. No wait goes on past the time `until`.
         """
         try:
-            connection, cluster = await self._reuse(address) or await self._dial(address, give_up, until)
+            dialled = await self._reuse(address) or await self._dial(address, give_up, until)
         except redis.RedisError as error:
             return [NotApplied(f"{address}: {error}")] * len(requests)
+        connection, cluster, issuer, ticket = dialled
         replies: list[Any] = []
         try:
             if may_send():
-                await self._exchange(connection, requests, replies, give_up, until, blocks_for)
+                await self._revoke_and_exchange(dialled, requests, replies, give_up, until, blocks_for)
             else:
                 replies = [NotApplied("an earlier write to the key was cancelled, and may still land")] * len(requests)
         except BaseException as error:
+            if writes and ticket:
+                with self._lock:
+                    self._to_revoke.setdefault(issuer, set()).add(ticket)
             # The node may only be paused. It must answer a new dial before it gets a write that could overtake these.
             await self.close(address)
             if not isinstance(error, redis.RedisError):
@@ -89,7 +106,7 @@ class Pool:
         with self._lock:
             idle = self._idle.setdefault(address, [])
             if len(idle) < MAX_IDLE_PER_NODE:
-                idle.append((connection, cluster))
+                idle.append(dialled)
                 return replies
         await connection.close()
         return replies
@@ -99,8 +116,8 @@ class Pool:
         with self._lock:
             idle = [self._idle.pop(known) for known in list(self._idle) if address in (None, known)]
         for connections in idle:
-            for connection, _ in connections:
-                await connection.close()
+            for dialled in connections:
+                await dialled.connection.close()
 
     async def _reuse(self, address: str) -> Dialled | None:
         """Returns an idle connection that is still open. A write sent on a closed connection would fail as
@@ -110,12 +127,12 @@ class Pool:
             with self._lock:
                 if not self._idle.get(address):
                     return None
-                connection, cluster = self._idle[address].pop()
+                dialled = self._idle[address].pop()
             with suppress(redis.RedisError):
-                self._served.check_cluster(cluster)
-                if await connection.is_reusable():
-                    return connection, cluster
-            await connection.close()
+                self._served.check_cluster(dialled.cluster)
+                if await dialled.connection.is_reusable():
+                    return dialled
+            await dialled.connection.close()
 
     async def _dial(self, address: str, give_up: GiveUp, until: float) -> Dialled:
         host, _, port = address.rpartition(":")
@@ -149,8 +166,10 @@ class Pool:
         # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,
         # receives no write.
         replies: list[Any] = []
-        await self._exchange(connection, [*login, ("ED.HOLD", 0), ("ED.ID",)], replies, give_up, until)
-        cluster = None
+        await self._exchange(connection, [*login, ("ED.HOLD", 0), ("ED.ID",), ("ED.TICKET",)], replies, give_up, until)
+        cluster = issuer = ticket = None
+        if isinstance(pair := replies.pop(), list) and len(pair) == 2:
+            issuer, ticket = pair
         with suppress(TypeError, ValueError):
             cluster = int(replies.pop(), 16)
         try:
@@ -161,7 +180,28 @@ class Pool:
         except redis.RedisError:
             await connection.close()
             raise
-        return connection, cluster
+        return Dialled(connection, cluster, issuer, ticket)
+
+    async def _revoke_and_exchange(
+        self,
+        dialled: Dialled,
+        requests: Sequence[Args],
+        replies: list[Any],
+        give_up: GiveUp,
+        until: float,
+        blocks_for: float,
+    ) -> None:
+        with self._lock:
+            tickets = list(self._to_revoke.get(dialled.issuer, ()))
+        revocations: list[Args] = [("ED.REVOKE", ticket) for ticket in tickets]
+        try:
+            await self._exchange(dialled.connection, [*revocations, *requests], replies, give_up, until, blocks_for)
+        finally:
+            for ticket, reply in zip(tickets, replies, strict=False):
+                if reply == b"OK":
+                    with self._lock:
+                        self._to_revoke[dialled.issuer].discard(ticket)
+            del replies[: len(tickets)]
 
     async def _exchange(
         self,

@@ -185,7 +185,8 @@ class Router:
 
         requests = [request for call in calls for request in call.requests]
         address = self._dial(leader)
-        replies = await self._pool.call(address, requests, is_deposed, calls[0].blocks_for, may_send, attempt.until)
+        blocks_for, writes = calls[0].blocks_for, calls[0].writes
+        replies = await self._pool.call(address, requests, is_deposed, blocks_for, may_send, attempt.until, writes)
         if is_late:
             # The dial has used up the time. The node is not to blame, so the calls keep their outcomes.
             return

@@ -18,8 +18,10 @@ use tokio::sync::Notify;
 
 use super::map::NodeId;
 use super::queue::QueueId;
+use super::revocations::Revocations;
 use crate::Options;
 use crate::call::{Call, CallKind, Shape};
+use crate::connection::Ticket;
 
 /// A client's most waiting links to one node. If more of the node's shards wait at once, the shards share links.
 pub(crate) const MAX_WAITING_LINKS: usize = 64;
@@ -56,6 +58,8 @@ pub(super) enum Awaited {
     Call(Call),
     /// `ED.RESUME`. An older node does not know the command, so any reply is accepted.
     Resumption,
+    /// `ED.REVOKE`, with its number in [`Revocations`].
+    Revocation(u64),
     Nodes,
     /// `ED.SHARDS` for these shards, or for every shard if the list is empty.
     Shards(Vec<u32>),
@@ -72,6 +76,9 @@ pub(super) struct Link {
     pub(super) greeted: bool,
     /// The id of the node's cluster.
     pub(super) cluster: Option<u64>,
+    pub(super) ticket: Option<Ticket>,
+    /// The number of the last revocation that the link has sent.
+    last_revocation: u64,
     /// Whether the link has sent an `ED.RESUME`. The first one tells the node to refuse every write that follows a
     /// refused write.
     has_resumed: bool,
@@ -141,6 +148,17 @@ impl Link {
     fn is_refreshing(&self) -> bool {
         let awaited = self.awaited.iter().map(|(awaited, _)| awaited);
         self.questions.iter().chain(awaited).any(|awaited| matches!(awaited, Awaited::Shards(_)))
+    }
+
+    /// Revokes the tickets of the node's abandoned links, unless this link has done so already.
+    pub(super) fn send_revocations(&mut self, revocations: &Revocations, outbox: &mut Vec<u8>, now: Instant) {
+        while let Some((number, name)) =
+            self.ticket.as_ref().and_then(|own| revocations.next(&own.issuer, self.last_revocation))
+        {
+            encode_request(outbox, &["ED.REVOKE", name]);
+            self.last_revocation = number;
+            self.await_reply(Awaited::Revocation(number), now);
+        }
     }
 
     pub(super) fn send_questions(&mut self, outbox: &mut Vec<u8>, now: Instant) {
@@ -279,6 +297,8 @@ impl Links {
                 kind,
                 greeted: false,
                 cluster: None,
+                ticket: None,
+                last_revocation: 0,
                 has_resumed: false,
                 batching: false,
                 min_round_trip: Duration::MAX,

@@ -10,6 +10,7 @@ mod dropped;
 mod link;
 mod map;
 mod queue;
+mod revocations;
 mod served;
 mod watch;
 
@@ -27,9 +28,10 @@ pub(crate) use self::link::{Dial, MAX_WAITING_LINKS};
 pub(crate) use self::map::Map;
 use self::map::NodeId;
 use self::queue::{QueueId, ShardQueue};
+use self::revocations::Revocations;
 pub(crate) use self::watch::{RETRY, TICK};
 use crate::call::{Call, CallKind, Decoded};
-use crate::connection::rows;
+use crate::connection::{Ticket, rows};
 use crate::{Cause, Error, Options, Response};
 
 /// A link takes no more calls once it has this many bytes to write.
@@ -41,6 +43,7 @@ pub(crate) struct Router {
     queues: Vec<ShardQueue>,
     calls_numbered: u64,
     links: Links,
+    revocations: Revocations,
     /// Wakes the driver.
     wakeup: Arc<Notify>,
     /// Whether the driver must tick. Set by every call, and cleared by a tick that finds no calls.
@@ -74,6 +77,7 @@ impl Router {
             queues: QueueId::all(map.shard_count()).map(|_| ShardQueue::new()).collect(),
             refresh_backoffs: vec![Backoff::default(); map.shard_count()],
             links: Links::new(options.clone(), max_waiting_links, wakeup.clone()),
+            revocations: Revocations::default(),
             calls_numbered: 0,
             options,
             map,
@@ -175,9 +179,11 @@ impl Router {
         QueueId::all(self.map.shard_count()).for_each(|id| self.dispatch(id, now));
     }
 
-    /// Notes the id of the cluster that a link has reached. Fails if the link must not be used.
-    pub(crate) fn identify(&mut self, id: LinkId, cluster: Option<u64>) -> Result<(), String> {
-        self.links.get_mut(id).into_iter().for_each(|link| link.cluster = cluster);
+    /// Notes the id of the cluster that a link has reached, and the link's ticket. Fails if the link must not be used.
+    pub(crate) fn identify(&mut self, id: LinkId, cluster: Option<u64>, ticket: Option<Ticket>) -> Result<(), String> {
+        if let Some(link) = self.links.get_mut(id) {
+            (link.cluster, link.ticket) = (cluster, ticket);
+        }
         self.map.served.check_cluster(cluster).inspect_err(|why| {
             let has_no_other =
                 |queue: &QueueId| self.map.trusted_leader(queue.shard()).is_none_or(|leader| leader == id.node);
@@ -201,6 +207,7 @@ impl Router {
     pub(crate) fn take_requests(&mut self, id: LinkId, outbox: Option<&mut Vec<u8>>, now: Instant) -> bool {
         let Some(link) = self.links.get_mut(id) else { return false };
         let Some(outbox) = outbox.filter(|_| !link.should_batch(now)) else { return true };
+        link.send_revocations(&self.revocations, outbox, now);
         link.send_questions(outbox, now);
         while outbox.len() < BATCH_BYTES
             && let Some(due) = link.due.pop_front()
@@ -272,7 +279,10 @@ impl Router {
             (Awaited::Shards(_), Ok(it)) => {
                 self.learn_shards(rows(&it.reply, ShardInfo::parse).unwrap_or_default(), Some(id.node), now)
             }
-            (Awaited::Nodes | Awaited::Shards(_), Err(_)) | (Awaited::Resumption, _) => {}
+            (Awaited::Revocation(number), Ok(_)) => {
+                link.ticket.iter().for_each(|own| self.revocations.confirm(&own.issuer, number))
+            }
+            (Awaited::Nodes | Awaited::Shards(_) | Awaited::Revocation(_), Err(_)) | (Awaited::Resumption, _) => {}
         }
         Ok(())
     }
@@ -332,6 +342,10 @@ impl Router {
         // A link that once worked is redialled by the next call. After a failed dial, only refreshes dial the node.
         if !link.greeted {
             self.map.note_failed_dial(id.node, cause);
+        }
+        let has_writes = link.awaited.iter().any(|(it, _)| matches!(it, Awaited::Call(call) if call.writes()));
+        if let Some(ticket) = link.ticket.filter(|_| has_writes) {
+            self.revocations.add(ticket);
         }
         for due in link.due {
             let queue = &mut self.queues[due];

@@ -26,6 +26,7 @@ mod server;
 mod session;
 mod slowlog;
 mod table;
+mod tickets;
 mod transaction;
 mod waits;
 mod wakeups;

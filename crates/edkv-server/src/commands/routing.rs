@@ -80,6 +80,10 @@ impl Session {
         let began = self.batch.began.unwrap_or(now.time);
         let is_among_foreigners = || self.cluster.foreign_callers.hold_most_of(&self.cluster.placement(), number);
         let outcome = self.replicas.with_shard(number, |shard| {
+            let leads = self.known_leads.as_mut().filter(|_| writes);
+            if leads.is_some_and(|leads| leads.may_be_given_up(&self.client, number, shard)) {
+                return Err(Refusal::Settling);
+            }
             let visit = |shard: &mut Shard| visit(shard, now, self.replies.tail());
             let admitted = if writes { shard.admit(now, &mut self.write_rate, visit) } else { Ok(visit(shard)) };
             let (refusal, awaited, until) = match admitted {

@@ -27,6 +27,7 @@ use super::keyspace::KeysProgress;
 use super::replies::Replies;
 use super::routing::Batch;
 use super::table::{self, Command, Handler};
+use super::tickets::KnownLeads;
 use super::transaction::Transaction;
 use super::wakeups::Wakeups;
 use super::{Args, Context, Stop, bad_input};
@@ -61,6 +62,8 @@ pub(crate) struct Session {
     /// Read after the running requests arrived, as the lease check requires.
     pub(super) now: Now,
     pub(super) batch: Batch,
+    /// `Some` once the client has sent `ED.TICKET`.
+    pub(super) known_leads: Option<KnownLeads>,
     pub(super) block_limit: Duration,
     pub(super) write_rate: WriteRate,
     /// Whether a write has come since [`Self::take_has_written`].
@@ -106,6 +109,7 @@ impl Session {
             wakeups: Wakeups::new(),
             now,
             batch: Batch::default(),
+            known_leads: None,
             block_limit: DEFAULT_BLOCK_LIMIT,
             write_rate: WriteRate::default(),
             has_written: false,
@@ -273,10 +277,11 @@ impl Session {
 
     /// The heap memory that the session holds.
     pub(crate) fn memory(&self) -> usize {
-        let Self { parser, replies, transaction, keys_progress, name, .. } = self;
+        let Self { parser, replies, transaction, keys_progress, name, known_leads, .. } = self;
         let in_progress =
             parser.as_ref().map_or(0, RequestParser::memory) + keys_progress.as_ref().map_or(0, |it| it.memory());
-        replies.memory() + transaction.memory() + name.capacity() + in_progress
+        let leads = known_leads.as_ref().map_or(0, KnownLeads::memory);
+        replies.memory() + transaction.memory() + name.capacity() + in_progress + leads
     }
 
     /// Whether any command is waiting for durability.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 
 use ed_raft::Time;
@@ -31,6 +31,8 @@ pub(crate) struct Client {
     pub(crate) connected_at: Time,
     pub(crate) activity: Mutex<Activity>,
     pub(crate) labels: Mutex<Labels>,
+    /// Set by `ED.TICKET`. Whoever knows it may close the connection.
+    pub(crate) secret: OnceLock<u64>,
     is_killed: AtomicBool,
     task: Mutex<Waker>,
 }
@@ -69,6 +71,7 @@ impl Clients {
             connected_at: now,
             activity: Mutex::new(Activity { at: now, command: "NULL", is_blocked: false, is_in_multi: false }),
             labels: Mutex::default(),
+            secret: OnceLock::new(),
             is_killed: AtomicBool::new(false),
             task: Mutex::new(Waker::noop().clone()),
         });
@@ -78,6 +81,10 @@ impl Clients {
 
     pub(crate) fn remove(&self, client: &Client) {
         self.open.lock().remove(&client.id);
+    }
+
+    pub(crate) fn get(&self, id: u64) -> Option<Arc<Client>> {
+        self.open.lock().get(&id).cloned()
     }
 
     pub(crate) fn count(&self) -> usize {

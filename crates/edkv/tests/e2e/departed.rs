@@ -1,7 +1,9 @@
 //! A write that its client has given up must not land after that client's next one.
 
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, thread};
@@ -9,10 +11,11 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use edkv_client::{Client, Error, Options, Put};
 use edkv_cluster::Window;
-use edkv_lab::{Flushes, PATIENCE};
+use edkv_lab::{Cluster, Flushes, PATIENCE};
 use edkv_wire::resp::Reply;
 
-use crate::support::{address, bulk, single, start, wait_until};
+use crate::python::python;
+use crate::support::{Router, address, bulk, led_by_a0, ok, single, start, wait_until};
 
 /// The kernel lets a node read what came before a reset. The pause stands for any wait, such as that for a permit.
 #[test]
@@ -92,23 +95,93 @@ fn delaying(node: String, word: &'static [u8]) -> Result<(String, mpsc::Receiver
     Ok((address, held))
 }
 
+/// Lets the packet go on to `a0`, and returns the trip once the node has done with the packet's connection.
+fn trip_after(cluster: &Cluster, (packet, mut connection): Held) -> Result<Reply> {
+    let mut reader = cluster.node("a0").connect()?;
+    // These fail if the node has closed the connection. Otherwise it runs the packet, and then closes it.
+    let listed = format!(" addr={} ", connection.local_addr()?);
+    drop(connection.write_all(&packet));
+    drop(connection.shutdown(Shutdown::Write));
+    wait_until("the node to close the connection", || {
+        Ok(reader.call(&["CLIENT", "LIST"])?.as_str().is_some_and(|list| !list.contains(&listed)))
+    })?;
+    Router::new(cluster).call(&["GET", "trip"])
+}
+
 #[test]
-#[should_panic(expected = "known issue: the delayed put overwrites the later one")]
-fn a_put_that_the_network_has_delayed_does_not_land_after_a_later_one() {
-    let last_value = || -> Result<Reply> {
+fn a_put_that_the_network_has_delayed_does_not_land_after_a_later_one() -> Result<()> {
+    // Durable puts have a connection of their own, which may be older than the one that is given up.
+    for is_open_already in [false, true] {
         let cluster = start(single())?;
         let (way, held) = delaying(address(&cluster, "a0"), b"booked")?;
         let options = Options { timeout: PATIENCE, dial: Arc::new(move |_: &str| way.clone()), ..Options::default() };
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let client = Client::connect_with([address(&cluster, "a0")], options).await?;
+            if is_open_already {
+                client.put_with("trip", "new", Put { ttl: None, durable: true }).await?;
+            }
             ensure!(matches!(client.put("trip", "booked").await, Err(Error::Unknown { .. })));
             client.put_with("trip", "paid", Put { ttl: None, durable: true }).await?;
             Ok(())
         })?;
-        let ((packet, mut connection), mut reader) = (held.recv()?, cluster.node("a0").connect()?);
-        connection.write_all(&[&packet[..], b"SET arrived 1\r\n"].concat())?;
-        wait_until("the packet to arrive", || Ok(reader.call(&["EXISTS", "arrived"])? == Reply::Int(1)))?;
-        reader.call(&["GET", "trip"])
+        assert_eq!(trip_after(&cluster, held.recv()?)?, bulk("paid"));
+    }
+    Ok(())
+}
+
+/// The client never reaches `a0` again, so it cannot revoke its ticket.
+#[test]
+fn a_delayed_put_does_not_land_after_one_that_another_leader_took_meanwhile() -> Result<()> {
+    let cluster = start(edkv_lab::Options { shards: 1, ..led_by_a0() })?;
+    let (a0, is_cut_off) = (address(&cluster, "a0"), Arc::new(AtomicBool::new(false)));
+    let ((way, held), is_closed) = (delaying(a0.clone(), b"booked")?, is_cut_off.clone());
+    let dial = move |node: &str| match (node == a0, is_closed.load(Relaxed)) {
+        (false, _) => node.to_owned(),
+        (true, false) => way.clone(),
+        (true, true) => "127.0.0.1:1".to_owned(),
     };
-    assert_eq!(last_value().unwrap(), bulk("paid"), "known issue: the delayed put overwrites the later one");
+    let options = Options { timeout: PATIENCE, dial: Arc::new(dial), ..Options::default() };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let client = Client::connect_with([address(&cluster, "b0")], options).await?;
+        ensure!(matches!(client.put("trip", "booked").await, Err(Error::Unknown { .. })));
+        is_cut_off.store(true, Relaxed);
+        cluster.change_network(|network| network.isolate(&["a0"]));
+        // On a busy machine, the new leader's answer can be too late.
+        while let Err(error) = client.put_with("trip", "paid", Put { ttl: None, durable: true }).await {
+            ensure!(matches!(error, Error::Unknown { .. }), error);
+        }
+        Ok(())
+    })?;
+    cluster.heal();
+    wait_until("a0 to lead again", || Ok(!cluster.node("a0").serving()?.is_empty()))?;
+    assert_eq!(trip_after(&cluster, held.recv()?)?, bulk("paid"));
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_delayed_put_of_the_python_clients_does_not_land_after_a_later_one() -> Result<()> {
+    for client in ["blocking", "asyncio"] {
+        let cluster = start(single())?;
+        let (way, held) = delaying(address(&cluster, "a0"), b"booked")?;
+        let output = python(&["tests/delayed_put.py", client, &way]).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        assert_eq!(trip_after(&cluster, held.recv()?)?, bulk("paid"));
+    }
+    Ok(())
+}
+
+#[test]
+fn only_its_own_ticket_closes_a_connection() -> Result<()> {
+    let cluster = start(single())?;
+    let (mut holder, mut other) = (cluster.node("a0").connect()?, cluster.node("a0").connect()?);
+    let reply = holder.call(&["ED.TICKET"])?;
+    let ticket = reply.as_array().and_then(|pair| pair.get(1)?.as_str()).context("it is a pair")?;
+    let (id, _) = ticket.split_once('-').context("it begins with the connection's id")?;
+    assert_eq!(other.call(&["ED.REVOKE", &format!("{id}-0")])?, ok());
+    assert_eq!(holder.call(&["SET", "trip", "booked"])?, ok());
+    assert_eq!(other.call(&["ED.REVOKE", ticket])?, ok());
+    drop(holder.call(&["SET", "trip", "late"]));
+    assert_eq!(other.call(&["GET", "trip"])?, bulk("booked"));
+    Ok(())
 }

@@ -9,7 +9,7 @@ use edkv_lab::{Authority, Cluster, Options};
 use crate::client_feed::with_feed;
 use crate::support::{Process, ROOT, address, losing, ready_to_lose, small, start};
 
-fn python(args: &[&str]) -> Command {
+pub(crate) fn python(args: &[&str]) -> Command {
     let mut command = Command::new("python3");
     command.current_dir(format!("{ROOT}/clients/python")).args(args);
     command
