@@ -47,3 +47,13 @@ Now, in the last 4 MiB of a stuck disk, a write must delete keys or free 1,024 t
 Tests: `flushall_frees_a_disk_after_copies_have_been_trimmed_field_by_field` and `a_stuck_disk_keeps_its_last_room_for_writes_that_free_far_more_than_they_log`.
 
 The cost: in that state nearly every `HDEL` and `ZREM` gets `DISKFULL`. Delete whole keys there.
+
+## Gigabytes of fields
+
+2027-01-06
+
+Found by reading. Any fixed price is paid by enough data: 4 GiB of fields at 1,024 times use up 4 MiB. Now the last 1 MiB of a stuck disk takes only deletes of keys.
+
+The test is `fields_that_are_deleted_one_by_one_never_use_up_a_stuck_disk`. It gives a replica 200 bytes of room, in place of giving it gigabytes of fields.
+
+The cost: in that last 1 MiB every `HDEL` and `ZREM` gets `DISKFULL`, unless it deletes its key. Deletes of keys [can still use the room up](230-deletes-used-up-a-stuck-disk.md).

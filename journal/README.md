@@ -288,6 +288,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 165 [A clock that stops with its machine](165-a-clock-that-stops.md)
 - 168 [Machines that return as a quorum of their own](168-quorums-that-return.md)
 - 181 [Two replaced machines returned, and elected a lagging replica](181-replaced-machines-returned.md)
+- 230 [Deletes of keys used up a stuck disk](230-deletes-used-up-a-stuck-disk.md)
 
 ### The tests and checks themselves
 

@@ -26,6 +26,8 @@ const LEASES_TO_AWAIT_A_HANDOVER: u32 = 15;
 /// A stuck disk keeps this last room for deletes of keys, and for writes that free (below) so many times what they log.
 const LAST_BYTES: u64 = 4 << 20;
 const LAST_BYTES_REPAID_TIMES: u32 = 1 << 10;
+/// Enough of those writes would use up any room, so this much of it is only for deletes of keys.
+const VERY_LAST_BYTES: u64 = 1 << 20;
 /// Upper bounds on a checkpoint's size: for its headers and membership, and (below) for each epoch.
 const CHECKPOINT_OVERHEAD_BYTES: u64 = 512;
 const EPOCH_BYTES: u64 = 32;
@@ -44,7 +46,11 @@ pub struct DiskRoom {
 impl DiskRoom {
     /// On a stuck disk, how many bytes a write must free for each byte that it logs.
     fn price(self) -> Option<u32> {
-        self.is_stuck.then_some(if self.left_bytes < LAST_BYTES { LAST_BYTES_REPAID_TIMES } else { 1 })
+        self.is_stuck.then_some(match self.left_bytes {
+            ..VERY_LAST_BYTES => u32::MAX,
+            VERY_LAST_BYTES..LAST_BYTES => LAST_BYTES_REPAID_TIMES,
+            LAST_BYTES.. => 1,
+        })
     }
 
     /// New data are stored in the log and in a checkpoint, and need room for the checkpoint after that.

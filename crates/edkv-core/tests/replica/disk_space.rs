@@ -175,6 +175,33 @@ fn a_stuck_disk_keeps_its_last_room_for_writes_that_free_far_more_than_they_log(
     }
 }
 
+/// Each `HDEL` frees over 20,000 times what it logs, and yet all of them would not fit.
+#[test]
+fn fields_that_are_deleted_one_by_one_never_use_up_a_stuck_disk() {
+    let (mut group, fields) = (Group::new(), Vec::from_iter((0..8).map(|field| [field; 32])));
+    for field in &fields {
+        assert!(!is_refused(&mut group, &[b"hset", b"hash", field, &[0; MIB as usize]]));
+        group.wait();
+    }
+    set_disk(&mut group, 1, with_room(MIB));
+    set_disk(&mut group, 2, Some(DiskRoom { is_stuck: true, passing_bytes: 0, left_bytes: 200 }));
+    let taken = fields.iter().filter(|field| !is_refused(&mut group, &[b"hdel", b"hash", *field])).count();
+    assert!(taken * 32 < 200, "{taken} fields have left no room to delete the key");
+    assert!(!is_refused(&mut group, &[b"del", b"hash"]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: deletes of keys use up the last room")]
+fn keys_that_are_deleted_one_by_one_leave_a_stuck_disk_room_for_flushall() {
+    let (mut group, keys) = (Group::new(), Vec::from_iter((0..8).map(|key| [key; 32])));
+    keys.iter().for_each(|key| group.set(0, key, b"").unwrap());
+    group.fill(2);
+    set_disk(&mut group, 1, with_room(MIB));
+    set_disk(&mut group, 2, Some(DiskRoom { is_stuck: true, passing_bytes: 0, left_bytes: 200 }));
+    let taken = keys.iter().filter(|key| !is_refused(&mut group, &[b"del", *key])).count();
+    assert!(taken * 32 < 200, "known issue: deletes of keys use up the last room");
+}
+
 #[test]
 fn a_replica_that_was_left_behind_can_be_moved() {
     let mut group = Group::new();
