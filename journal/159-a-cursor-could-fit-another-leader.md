@@ -30,3 +30,31 @@ it would from a scan that began after the move, so no reply is right for both an
 - A node could refuse the first scan of each connection that is older than its last handover. That fails good scans after every restart, and misses any library that dials late.
 
 `a_scan_of_the_masters_finds_every_key_or_fails` shows it, and is expected to fail. `ED.SCAN` has no such gap.
+
+## An attempt at the scan over all nodes
+
+2027-01-06
+
+We built the second way. A node noted when it had last led each shard, and refused a connection's next `SCAN` if it had lost a shard since that connection's last one. The test above then passed.
+Four scans of 500 keys, after one of two shards had gone home, show that the bug had stayed:
+
+| The list of masters | The connections | The result |
+|---|---|---|
+| Lacks the new leader | Older than the handover | An error |
+| The same, tried again as the error asks | The same | 250 keys, and no error |
+| Lacks the new leader | Newer | 250 keys, and no error |
+| Right | Older | An error, though the scan was sound |
+
+The rule does catch a move in the middle of a scan, if the connections were open before it. But it fails sound scans, once for each pooled connection, however long after a handover. So it was taken out.
+
+The third row is why no rule of a node can work. The node sees a new connection and `SCAN 0`, in the same state, whether or not the client will ask the new leader too. If the client will, the node must answer
+without the shard, or no scan ever succeeds, or the shard's keys are listed twice. If the client will not, that same answer is short. Only every node listing every shard is complete, and the nodes
+are promised to list each key once. So the test can be passed without a fix: a change that passes it must pass these four scans too.
+
+## A cursor that is kept through a recovery
+
+A new history has a random id, so one in 2^20 gives its first leader the name that a kept cursor holds. `a_scan_misses_no_key_in_a_history_whose_id_ends_in_the_same_bits` picks such ids, finds 746 of 1,000 keys, and is
+expected to fail. `a_scan_begins_again_in_a_new_history` shows the usual case.
+
+No choice of name ends this. A restored cluster knows nothing of the epochs that came after its backup, and a recovered shard nothing of those on its lost replicas, so neither can avoid their names except by
+chance. `SCAN`'s cursor has no bit to spare. What would end it is one order for all replicas, kept in snapshots and backups. That changes three formats, and a seed that got out could never be replaced. It was not built.

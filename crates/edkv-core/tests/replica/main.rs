@@ -4,6 +4,7 @@ mod applying;
 mod budget;
 mod checkpoints;
 mod clocks;
+mod cursors;
 mod disk_space;
 mod flow;
 mod group;
