@@ -202,6 +202,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 215 [Removed members took a shard over when all its present disks were lost](215-a-roll-call-of-empty-disks.md)
 - 216 [Two replaced machines booted again, and passed for a power cut](216-replaced-machines-booted-again.md)
 - 218 [A fence on an old disk brought back a cancelled recovery](218-an-old-fence-brought-back-a-cancelled-recovery.md)
+- 243 [A fence on an old, empty disk brought back a replaced recovery](243-an-empty-disk-brought-back-a-replaced-recovery.md)
 
 ### Hangs, and shards that stopped
 

@@ -155,8 +155,8 @@ impl Shard {
         match self.awaited_history() {
             None => !is_under_replicated || sender.history == ours,
             Some(awaited) if sender.history != Some(awaited) => false,
-            Some(_) if ours.is_none() => true,
             Some(_) if is_under_replicated && self.may_be_cancelled() => false,
+            Some(_) if ours.is_none() => true,
             Some(_) => {
                 self.supersede(now);
                 false

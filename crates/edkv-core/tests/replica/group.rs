@@ -203,14 +203,14 @@ pub(crate) fn first_log(history: HistoryId, voters: &[u32]) -> Recovered {
     log_with(history, voters, &Batch::new())
 }
 
-/// The same, followed by `later`.
+/// The same, followed by `later`. With no voters, `later` follows an empty disk.
 pub(crate) fn log_with(history: HistoryId, voters: &[u32], later: &Batch) -> Recovered {
     let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "test".into(), node: 0 });
     let open =
         || edkv_log::open(disk.clone(), FreshnessMarker::on(&MemDisk::new()), &owner, Options::default(), 1).unwrap();
     let replica = FirstReplica { shard: 0, voters: ids(voters), chunks: Vec::new() };
     let mut log = open().0;
-    create_replicas(&mut log, history, [replica]).unwrap();
+    create_replicas(&mut log, history, (!voters.is_empty()).then_some(replica)).unwrap();
     log.write([later]).unwrap();
     drop(log);
     open().1

@@ -147,6 +147,31 @@ fn a_replica_that_reboots_behind_its_fence_joins_once_every_node_has_answered() 
     assert_eq!(group.served_history(), Some(100));
 }
 
+/// An empty replica has no keys to give up, but it still makes a majority with the node that began the history.
+#[test]
+fn a_fence_on_an_old_empty_disk_does_not_bring_back_a_recovery_that_a_later_one_replaced() {
+    let mut group = Group::leaderless(&[0, 1, 2], &[]);
+    group.start(0, None);
+    group.stored = Some(Batch::new());
+    group.wait();
+    group.fence(&[0, 1], 100);
+    group.shards[1].force_new_history(group.now, Term(100)).unwrap();
+    group.wait();
+    let copy = log_with(HistoryId(0), &[], &group.stored.take().unwrap());
+
+    group.fence(&[0, 2], 200);
+    group.shards[2].force_new_history(group.now, Term(200)).unwrap();
+    group.reconnect(&[0, 2]);
+    group.set(group.serving()[0], b"trip", b"paid").unwrap();
+    group.wait();
+
+    group.start(0, Some(&copy));
+    assert!(group.shards[0].is_fenced() && group.shards[0].replica().committed_meta().history().is_none());
+    (0..3).for_each(|_| _ = group.reconnect(&[1]));
+    assert_ne!(group.served_history(), Some(100));
+    assert_eq!(group.shards[2].store().len(), 2, "the synced put was set aside");
+}
+
 /// Nodes that lose their disks forget their fences, so the abandoned recovery may well have the later generation.
 #[test]
 fn an_abandoned_recovery_does_not_supersede_the_next_whatever_its_generation() {
