@@ -203,6 +203,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 216 [Two replaced machines booted again, and passed for a power cut](216-replaced-machines-booted-again.md)
 - 218 [A fence on an old disk brought back a cancelled recovery](218-an-old-fence-brought-back-a-cancelled-recovery.md)
 - 243 [A fence on an old, empty disk brought back a replaced recovery](243-an-empty-disk-brought-back-a-replaced-recovery.md)
+- 244 [Two clocks that were wrong in turn passed for a majority](244-two-clocks-that-were-wrong-in-turn.md)
 
 ### Hangs, and shards that stopped
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ed_raft::{NodeId, Term, Time};
 use serde::{Deserialize, Serialize};
 
-use super::wall_clock::{ClockBounds, MajorityClock};
+use super::wall_clock::{ClockBounds, MajorityClock, has_stepped};
 use super::{DiskLimits, DiskRoom, Now, Shard};
 use crate::flow::Load;
 
@@ -57,6 +57,8 @@ pub(super) struct HeardClock {
     pub(super) at: Time,
     /// The clock was read after this time, which is long before `at` if the report has waited.
     pub(super) since: Time,
+    /// When a report last showed that the clock had been set.
+    pub(super) stepped_at: Option<Time>,
     /// See [`Report::doubt_ms`].
     pub(super) doubt_ms: Option<u64>,
 }
@@ -77,6 +79,8 @@ pub(super) struct Reports {
     data_bytes: u64,
     /// The latest clock reading passed to the replica. Readings may arrive out of order.
     pub(super) latest: Now,
+    /// When a reading last showed that this node's wall clock had been set.
+    stepped_at: Option<Time>,
     /// The longest lease that this replica may be serving under. A lease outlasts a change to a shorter setting.
     pub(super) longest_lease: Duration,
     /// At most one for each member.
@@ -91,6 +95,7 @@ impl Reports {
             load: Load::default(),
             data_bytes: 0,
             latest: now,
+            stepped_at: None,
             longest_lease: Duration::ZERO,
             heard: Vec::new(),
             majority_clock: MajorityClock::OWN,
@@ -99,8 +104,14 @@ impl Reports {
 
     pub(super) fn note_time(&mut self, now: Now) {
         if now.time >= self.latest.time {
-            self.latest = now;
+            (self.stepped_at, self.latest) = (self.stepped_at(now), now);
         }
+    }
+
+    /// When this node's wall clock was last seen to be set, counting the reading `now`.
+    pub(super) fn stepped_at(&self, now: Now) -> Option<Time> {
+        let has_stepped = has_stepped(self.latest, now, self.longest_lease);
+        has_stepped.then_some(now.time.max(self.latest.time)).or(self.stepped_at)
     }
 
     pub(super) fn note_lease(&mut self, lease: Duration, is_leading: bool) {
@@ -173,7 +184,11 @@ impl Shard {
         let measured = report.echo_ms.and_then(|echo_ms| {
             let bounds = ClockBounds::measure(report.unix_ms, echo_ms, now, lease)?;
             let since = Time::ZERO + Duration::from_millis(echo_ms);
-            Some(HeardClock { bounds, at: now.time, since, doubt_ms: report.doubt_ms })
+            let stepped_at = earlier.and_then(|it| {
+                let is_steady = it.bounds.lasting(now.time - it.at, lease).overlaps(bounds);
+                if is_steady { it.stepped_at } else { Some(now.time) }
+            });
+            Some(HeardClock { bounds, at: now.time, since, stepped_at, doubt_ms: report.doubt_ms })
         });
         // A thread that has waited for the lock may bring older bounds, which would drift before the lease ends.
         let clock = earlier.into_iter().chain(measured).max_by_key(|clock| clock.at);

@@ -8,6 +8,10 @@
 //! new deadlines count from the later end, and keys expire by the earlier end.
 //!
 //! A silent voter's clock may have been set since its last report, so it outvotes nobody.
+//!
+//! Any other voter's clock may have been set since its last report too. So a clock that has just been set has no vote
+//! until the others have reported again: it and another could have been wrong at different times, and look like a
+//! majority. Meanwhile the leader keeps to the time on which a majority last agreed.
 
 use std::time::Duration;
 
@@ -52,11 +56,19 @@ pub(super) struct MajorityClock {
     good_until: Time,
     /// This node's clocks when it last heard a majority.
     own_when_heard: Option<Now>,
+    /// Whether this came from [`Self::held`].
+    is_held: bool,
 }
 
 /// A lease assumes that clock rates differ by under a tenth, so each clock is within a sixteenth of the true rate.
 fn drift_in(ms: u64) -> u64 {
     ms / 16
+}
+
+/// Whether a node's wall clock was set between two readings, by more than the slack that all bounds have.
+pub(super) fn has_stepped(then: Now, now: Now, lease: Duration) -> bool {
+    let age = (now.time - then.time).max(then.time - now.time);
+    !ClockBounds::of_own(then).lasting(age, lease).overlaps(ClockBounds::of_own(now))
 }
 
 impl ClockBounds {
@@ -70,6 +82,16 @@ impl ClockBounds {
         let span = now.monotonic_ms().checked_sub(since_ms).filter(|&span| span <= lease.as_millis() as u64)?;
         let offset = i64::try_from(unix_ms).ok()? - now.monotonic_ms() as i64;
         Some(Self { low: offset, high: offset.saturating_add(span as i64) })
+    }
+
+    /// This node's own clock, as it stood at `then`.
+    fn of_own(then: Now) -> Self {
+        let offset = then.unix_ms.wrapping_sub(then.monotonic_ms()) as i64;
+        Self { low: offset, high: offset }
+    }
+
+    pub(super) fn overlaps(self, other: Self) -> bool {
+        self.low <= other.high && other.low <= self.high
     }
 
     /// Adds slack for rounding, and for the largest allowed drift: in the bounds' `age`, in the lease that measuring
@@ -104,6 +126,7 @@ impl MajorityClock {
         at_ms: 0,
         good_until: Time::NEVER,
         own_when_heard: None,
+        is_held: false,
     };
 
     /// Combines voters' clocks, of which `votes` must agree on each end of the range. `own` says whether this
@@ -134,6 +157,15 @@ impl MajorityClock {
             earliest_ms: if earliest < own { earliest.saturating_sub(margin) } else { earliest },
             latest_ms: if latest > own { latest.saturating_add(margin) } else { latest },
         }
+    }
+
+    /// The range that this gave at `then`, carried forward by the monotonic clock alone, for up to a lease.
+    fn held(self, then: Now, lease: Duration) -> Self {
+        let WallTime { earliest_ms, latest_ms } = self.read(then);
+        let around = |unix_ms| ClockBounds::of_own(Now { unix_ms, ..then }).lasting(Duration::ZERO, lease);
+        let (low, high) = (around(earliest_ms).low, around(latest_ms).high);
+        let (earliest, latest) = (ClockBounds { low, high: low }, ClockBounds { low: high, high });
+        Self { earliest, latest, widest_ms: 0, is_held: true, ..self }
     }
 
     /// The time from which new deadlines count, if this is a leader that knows a majority's clocks.
@@ -175,22 +207,25 @@ impl Shard {
         Some(now.unix_ms.wrapping_sub(time) as i64)
     }
 
-    /// A command may be the first thing to run after a pause, in which clocks have lost their votes.
+    /// A command may be the first thing to run after a pause, in which clocks have lost their votes, or after this
+    /// node's clock was set.
     fn majority_clock(&self, now: Now) -> MajorityClock {
         let clock = self.reports.majority_clock;
-        if now.time <= clock.good_until { clock } else { self.combine_clocks(now.time) }
+        let has_stepped = clock.own_when_heard.is_some_and(|then| has_stepped(then, now, self.reports.longest_lease));
+        if now.time <= clock.good_until && !has_stepped { clock } else { self.combine_clocks(now) }
     }
 
     /// Recomputes the majority clock. Call this after every change of role, membership or reports.
     pub(super) fn review_clocks(&mut self) {
         self.reports.note_lease(self.replica.config().lease, self.replica.leading().is_some());
-        self.reports.majority_clock = self.combine_clocks(self.reports.latest.time);
+        self.reports.majority_clock = self.combine_clocks(self.reports.latest);
     }
 
-    fn combine_clocks(&self, now: Time) -> MajorityClock {
+    fn combine_clocks(&self, now: Now) -> MajorityClock {
         if self.replica.leading().is_none() {
             return MajorityClock::OWN;
         }
+        let (own_stepped_at, now) = (self.reports.stepped_at(now), now.time);
         let (membership, me) = (self.replica.membership(), self.replica.id());
         let (own, majority) = (membership.is_voter(me), membership.voters().count() / 2 + 1);
         let known = membership.voters().filter(|it| it.id != me).filter_map(|it| self.reports.clock_of(it.id));
@@ -198,7 +233,21 @@ impl Shard {
         let votes_until = |clock: &HeardClock| (clock.at + lease).min(clock.since + silence);
         let heard = known.clone().filter(|clock| now <= votes_until(clock));
         let good_until = heard.clone().map(|clock| votes_until(&clock)).min().unwrap_or(Time::NEVER);
-        let mut clock = MajorityClock::of(own, heard.map(|it| it.bounds), majority);
+
+        // The report that showed a step is itself from before `stepped_at`.
+        let reports_before = |time: Option<Time>| heard.clone().filter(move |it| Some(it.since) <= time).count();
+        let is_settled = |it: &HeardClock| {
+            it.stepped_at.is_none() || reports_before(it.stepped_at) == usize::from(Some(it.since) <= it.stepped_at)
+        };
+        let own_is_settled = own_stepped_at.is_none() || reports_before(own_stepped_at) == 0;
+        let last = self.reports.majority_clock;
+        if !(own_is_settled && heard.clone().all(|it| is_settled(&it)))
+            && let Some(then) = last.own_when_heard.filter(|_| last.has_majority && now <= last.good_until)
+        {
+            return if own_is_settled || last.is_held { last } else { last.held(then, lease) };
+        }
+        let settled = heard.clone().filter(is_settled).map(|it| it.bounds);
+        let mut clock = MajorityClock::of(own && own_is_settled, settled, majority);
         // A long lease outlasts the reports that came with it. Every clock must then agree, so each can only add life.
         let mut own_when_heard = Some(self.reports.latest);
         if !clock.has_majority {

@@ -101,6 +101,29 @@ fn a_wrong_clock_and_a_dead_leader_expire_nothing_early_and_nothing_late_once_th
     }
 }
 
+/// The last report of the first clock is still wrong, and still has its vote.
+#[test]
+fn a_clock_that_goes_wrong_just_as_another_is_corrected_moves_no_deadline() {
+    for (first, second) in [(1, 0), (2, 0), (1, 2), (2, 1), (0, 1)] {
+        for (skew, is_cut_off) in [(TWO_HOURS, false), (-TWO_HOURS, false), (TWO_HOURS, true), (-TWO_HOURS, true)] {
+            let mut group = Group::new();
+            group.call(0, "SET before 1 EX 3600");
+            group.skews.insert(first, skew);
+            group.pass(Duration::from_millis(300));
+            group.cut_off.extend(Some(first).filter(|&node| is_cut_off && node != 0));
+            group.skews = [(second, skew)].into();
+            for ms in 0..300 {
+                let time = group.shards[0].wall_time(group.clocks_of(0));
+                let case = format!("node {first}, then {second}, skew {skew}, cut off: {is_cut_off}, after {ms} ms");
+                assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms), "{case}");
+                assert!(is_cut_off || time.latest_ms - time.earliest_ms <= SLACK_MS, "{case}");
+                group.tick();
+            }
+            assert_eq!(group.call(0, "EXISTS before"), "1");
+        }
+    }
+}
+
 /// Only one clock is wrong at a time: that of node 2 is corrected while the node is away.
 #[test]
 fn a_clock_that_is_no_longer_heard_shortens_no_life() {
