@@ -165,6 +165,11 @@ A release build ran the 30 first scenarios, the 9 later ones and two of the limi
 
 That came with [the fix for full feeds](210-feeds-filled-an-empty-node.md), and is mended. Both scenarios then kept F2 with this seed. The other 39 were not run again. `long-lease-3` again took 18 s to heal.
 
+## `fd651d4a`, with seed 263970386
+
+A release build ran all 39 scenarios, once each. **38 kept every rule. `crowd-3` was judged to break five,** which was [a fault of the judge](245-the-judge-mistook-a-slow-nil.md). `long-lease-3` took 19 s to heal.
+A tester's run of `mix-full-3`, with seed 60602, broke D8: [two clocks were wrong in turn](244-two-clocks-that-were-wrong-in-turn.md).
+
 ## In CI
 
 CI runs four scenarios with seed 61583, which take 80 s. None of them forbids the loss of unsynced puts, so a stall that causes an election fails nothing. Partitions are left out, since repeated ones

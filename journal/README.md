@@ -303,3 +303,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 190 [`greedy` failed again on a starved machine](190-greedy-failed-on-a-starved-machine.md)
 - 217 [Making the simulator see the bugs that it had passed](217-the-simulator-and-the-old-memberships.md)
 - 219 [The torture scenarios ran out of descriptors](219-torture-ran-out-of-descriptors.md)
+- 245 [The judge took a slow read's nil for a delete](245-the-judge-mistook-a-slow-nil.md)

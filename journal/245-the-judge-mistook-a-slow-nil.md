@@ -1,0 +1,22 @@
+# The judge took a slow read's nil for a delete
+
+2027-01-06
+
+Found by the independent check of the promises, in `crowd-3` with seed 263970386.
+
+## How it showed
+
+The judge reported five broken promises, all about one key. A read took 1.2 s, and found no key. Meanwhile the key was put, read and deleted.
+
+## The cause
+
+The judge was wrong. The receipts put the five calls in one order that fits their times, with the slow read first, and nothing was lost. But the judge took every nil for a sight of the delete, if the delete was sent before the reply came.
+So the delete seemed to be known before the other read, which then seemed to miss it.
+
+## The fix
+
+A nil shows the delete only if a put was known before the read was sent. The checker wrote that change, and a developer read it and added the tests. The saved record now breaks no promise. The scenario was not run again.
+
+## The test
+
+In `test_judge.py`, "a slow read from before the put" fails without the fix. Two new bad histories show that the judge still catches a synced delete that is undone, whether it was acknowledged or only read.
