@@ -46,3 +46,7 @@ The test is `a_shard_whose_roll_call_meets_an_abandoned_recovery_can_be_recovere
 
 One more byte in a roll call's answer. After a recovery of the meta group, a shard that has moved unnoticed and whose replicas have all rebooted may need `edkv recover`, because its listed nodes are empty.
 Nothing was measured.
+
+## Later
+
+[225](225-a-move-back-to-old-replicas.md) closes most of the first gap.

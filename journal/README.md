@@ -204,6 +204,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 218 [A fence on an old disk brought back a cancelled recovery](218-an-old-fence-brought-back-a-cancelled-recovery.md)
 - 243 [A fence on an old, empty disk brought back a replaced recovery](243-an-empty-disk-brought-back-a-replaced-recovery.md)
 - 244 [Two clocks that were wrong in turn passed for a majority](244-two-clocks-that-were-wrong-in-turn.md)
+- 225 [A shard that was moving back to old replicas served their state](225-a-move-back-to-old-replicas.md)
 
 ### Hangs, and shards that stopped
 

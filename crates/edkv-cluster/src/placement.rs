@@ -118,7 +118,8 @@ pub struct ShardPlacement {
     pub home_zone: String,
     /// The numbers of the nodes that should hold the group, each in a different zone.
     pub replicas: Vec<u32>,
-    /// During a move, the `replicas` that may not be voters yet.
+    /// During a move, the holders that the group has begun to move to. They may never have been voters, even those that
+    /// it is leaving again. Every other holder was a voter when the move began.
     pub joining: Vec<u32>,
     /// During a move, the nodes outside `replicas` that may still be members.
     pub leaving: Vec<u32>,
@@ -163,10 +164,15 @@ impl ShardPlacement {
         self.holders().any(|holder| holder == node)
     }
 
+    /// The `replicas` that may not be voters yet.
+    pub fn arriving(&self) -> impl Iterator<Item = u32> {
+        self.joining.iter().copied().filter(|node| self.replicas.contains(node))
+    }
+
     /// Begins to move the replica on `from` to `to`. This may reverse or redirect a move in progress.
     pub(crate) fn begin_move(&mut self, from: u32, to: u32) {
         self.replicas.iter_mut().filter(|replica| **replica == from).for_each(|replica| *replica = to);
-        self.joining.retain(|&node| node != from);
+        self.joining.retain(|&node| node != to);
         self.joining.push(to);
         self.leaving.retain(|&node| node != to);
         self.leaving.push(from);

@@ -93,7 +93,7 @@ impl<'a> Planner<'a> {
                 shares.entry((node.number, Role::of(placed, &node.zone))).or_default().insert(shard);
             }
         }
-        for &node in draft.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving)) {
+        for node in draft.groups().flat_map(|(_, placed)| placed.arriving().chain(placed.leaving.iter().copied())) {
             *moves.entry(node).or_default() += 1;
         }
         Self { draft, repairs, shares, moves }

@@ -275,3 +275,16 @@ fn a_recovered_meta_group_never_goes_on_from_the_placement_of_a_recovery_that_it
         assert_eq!(next.reclaimed(Some(&next), 4, 7), None);
     }
 }
+
+/// A roll call relies on the nodes that are not joining to have had the data.
+#[test]
+fn a_node_that_a_move_was_turned_away_from_stays_joining_until_the_move_ends() {
+    let initial = Placement::initial(&cluster(2, 3, &[2, 1, 1], &[]));
+    let draining = initial.apply(&AdminOp::Drain("a0".to_owned())).unwrap().unwrap();
+    let moving = draining.advance(|_, _| false).unwrap();
+    let (group, _) = moving.groups().find(|(_, placed)| placed.is_moving()).unwrap();
+    let reversed = moving.apply(&AdminOp::Undrain("a0".to_owned())).unwrap().unwrap();
+    let placed = reversed.group(group);
+    assert_eq!((&placed.joining[..], &placed.leaving[..]), (&[1, 0][..], &[1][..]));
+    assert!(reversed.outcome().group(group).joining.is_empty());
+}

@@ -136,7 +136,7 @@ pub(super) fn agree<'a>(
 pub(super) fn find_group_without_quorum(placement: &Placement, me: &str, answers: &[Answer]) -> Option<Shortfall> {
     let (number, heard) = (placement.node_named(me)?.number, other_members(placement, me, answers));
     let mut held =
-        placement.groups().filter(|(_, placed)| placed.is_held_by(number) && !placed.joining.contains(&number));
+        placement.groups().filter(|(_, placed)| placed.is_held_by(number) && placed.arriving().all(|it| it != number));
     held.find_map(|(group, placed)| {
         let (heard, needed) = (placed.holders().filter(|it| heard.contains(it)).count(), placed.replicas.len() / 2 + 1);
         (heard < needed).then_some(Shortfall { id: placement.cluster_id, heard, needed, group: Some(group) })

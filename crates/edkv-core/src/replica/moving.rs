@@ -26,7 +26,7 @@ use super::{Now, PeerMessage, Shard, Urgency};
 pub struct Target {
     /// The desired voters.
     pub members: Vec<NodeId>,
-    /// The `members` that the shard is moving to.
+    /// The nodes that the shard has begun to move to, even those that it is leaving again.
     pub joining: Vec<NodeId>,
     /// The nodes that the shard is moving from. They keep their replicas until the move ends, in case the move is
     /// reversed.
@@ -122,6 +122,11 @@ impl Shard {
     pub(super) fn is_coming_or_going(&self) -> bool {
         let id = self.replica.id();
         self.moving.target.as_ref().is_some_and(|target| target.joining.contains(&id) || !target.members.contains(&id))
+    }
+
+    /// Whether the shard has begun to move to `id`, which may therefore never have had its data.
+    pub(super) fn is_joining(&self, id: NodeId) -> bool {
+        self.moving.target.as_ref().is_some_and(|target| target.joining.contains(&id))
     }
 
     pub(super) fn target_revision(&self) -> u64 {

@@ -104,8 +104,16 @@ impl Shard {
     fn have_too_many_lost_data(&self) -> bool {
         let lost = self.latest_answers().filter(|it| it.has_lost_data).count();
         lost > 0
-            && 2 * (self.holders().count() - lost) <= self.members_wanted()
+            && (2 * (self.holders().count() - lost) <= self.members_wanted() || self.may_predate_its_removal())
             && !self.lacks_zones(self.replica.membership())
+    }
+
+    /// Whether this replica passes for sound, and a majority of the voters from before the move have lost data. A joining
+    /// node cannot stand in for them, since its data too may be from before it was removed.
+    fn may_predate_its_removal(&self) -> bool {
+        let has_lost_data = |id| self.roll_call.answers.get(&id).is_some_and(|it| it.has_lost_data);
+        let lost = self.other_holders().filter(|&id| has_lost_data(id) && !self.is_joining(id)).count();
+        !self.replica.disk_state().status.has_lost_data() && 2 * lost > self.members_wanted()
     }
 
     /// The answers, even those under an earlier target. Recovering the meta group changes every target's revision, and

@@ -200,21 +200,83 @@ fn removed_members_elect_nobody_when_all_the_present_ones_have_lost_their_disks(
     assert_eq!(QuorumStatus::of(&Vec::from_iter(names.into_iter().zip(&statuses))), QuorumStatus::DisksLost);
 }
 
-/// The same, while the shard is moving back to both removed members. The nodes are in just the state that they would be
-/// in if moves to nodes 3 and 4 had been reversed before their first message, and node 0 had lost its disk.
+impl Group {
+    /// The shard gets `target`, the `old` nodes get their first disks, and the `lost` ones lose theirs.
+    fn lose_disks_under(&mut self, target: Target, old: &[u32], lost: &[u32]) {
+        self.cut_off.extend(0..5);
+        self.announce(Target { revision: 3, ..target });
+        old.iter().for_each(|&node| self.start(node, Some(&first_log(HistoryId(0), &[0, 1, 2]))));
+        lost.iter().for_each(|&node| self.start(node, None));
+        self.cut_off.clear();
+        (0..5).for_each(|_| self.wait());
+    }
+}
+
+/// The same, while the shard is moving back to both removed members.
 #[test]
-#[should_panic(expected = "known issue: removed members serve an old state")]
 fn removed_members_that_a_shard_is_moving_back_to_elect_nobody_when_all_the_present_ones_have_lost_their_disks() {
     let mut group = Group::new();
     group.move_away_from_two_nodes();
-    group.cut_off.extend(0..5);
-    group.announce(Target { revision: 3, ..moving(&[0, 1, 2], &[1, 2], &[3, 4]) });
-    for node in [1, 2] {
-        group.start(node, Some(&first_log(HistoryId(0), &[0, 1, 2])));
-    }
-    [0, 3, 4].into_iter().for_each(|node| group.start(node, None));
-    group.cut_off.clear();
-    (0..5).for_each(|_| group.wait());
+    group.lose_disks_under(moving(&[0, 1, 2], &[1, 2], &[3, 4]), &[1, 2], &[0, 3, 4]);
+    assert!(group.serving().is_empty(), "removed members serve an old state");
+
+    let names = ["0", "1", "2", "3", "4"];
+    let statuses = Vec::from_iter(group.shards.iter().map(|it| it.status(group.now, |id| Some(id.0.to_string()))));
+    assert_eq!(QuorumStatus::of(&Vec::from_iter(names.into_iter().zip(&statuses))), QuorumStatus::DisksLost);
+}
+
+/// Node 2 is a member throughout, but has heard nothing since before the first move.
+#[test]
+fn a_removed_member_that_a_shard_is_moving_back_to_elects_nobody_when_most_present_ones_have_lost_their_disks() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.set_target(&[0, 3, 2], &[1]);
+    group.set_target(&[0, 3, 2], &[]);
+    group.set(0, b"trip", b"paid").unwrap();
+    group.wait();
+    assert!(group.voters() == [0, 2, 3] && group.shards[0].replica().is_all_committed());
+    group.lose_disks_under(moving(&[0, 1, 2], &[1], &[3]), &[1], &[0, 3]);
+    assert!(group.serving().is_empty(), "a removed member serves an old state");
+}
+
+/// Moves to nodes 3 and 4 are reversed before their first message. Those nodes are empty, but have lost nothing.
+#[test]
+fn a_shard_whose_moves_were_reversed_serves_after_a_power_cut_and_one_lost_disk() {
+    let mut group = Group::new();
+    group.start(4, None);
+    group.lose_disks_under(moving(&[0, 1, 2], &[1, 2, 3, 4], &[3, 4]), &[1, 2], &[0]);
+    assert_eq!(group.serving().len(), 1);
+}
+
+/// The placement has not ended the moves. Both removed members lose their disks, and so does one voter. Another reboots.
+#[test]
+fn an_empty_new_voter_still_votes_when_the_members_that_were_removed_have_lost_their_disks() {
+    let mut group = Group { stored: Some(Batch::new()), ..Group::before_the_first_tick(0) };
+    group.wait();
+    group.start(4, None);
+    group.announce(moving(&[0, 3, 4], &[3, 4], &[1, 2]));
+    (0..2).for_each(|_| group.wait());
+    assert_eq!(group.voters(), [0, 3, 4]);
+    let disk = log_with(HistoryId(0), &[0, 1, 2], &group.stored.take().unwrap());
+    group.start(0, Some(&disk));
+    group.lose_disks_under(group.target.clone(), &[], &[1, 2, 3]);
+    assert_eq!(group.serving().len(), 1);
+}
+
+/// The moves are reversed after the shard has made them, but before the placement says so. Every node is then in just the
+/// state that it has in the test above.
+#[test]
+#[should_panic(expected = "known issue: removed members serve an old state")]
+fn removed_members_elect_nobody_when_their_moves_are_reversed_late_and_all_the_present_ones_lose_their_disks() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.start(4, None);
+    group.announce(moving(&[0, 3, 4], &[3, 4], &[1, 2]));
+    group.wait();
+    group.set(0, b"trip", b"paid").unwrap();
+    group.wait();
+    assert!(group.voters() == [0, 3, 4] && group.shards[0].replica().is_all_committed());
+    group.lose_disks_under(moving(&[0, 1, 2], &[1, 2, 3, 4], &[3, 4]), &[1, 2], &[0, 3, 4]);
     assert!(group.serving().is_empty(), "known issue: removed members serve an old state");
 }
 

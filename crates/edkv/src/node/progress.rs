@@ -100,7 +100,7 @@ impl Progress {
     fn of(placement: &Placement, outcome: &Placement, shards: &[ShardInfo], op: Option<&AdminOp>) -> Self {
         let moves_of = |(group, placed): (u32, &ShardPlacement)| {
             let to_come = outcome.group(group).replicas.iter().filter(|node| !placed.replicas.contains(node));
-            placed.joining.len() + to_come.count()
+            placed.arriving().count() + to_come.count()
         };
         let mut homes = placement.homes();
         let must_hand_over = |shard: &&ShardInfo| {
@@ -145,7 +145,8 @@ fn describe_move(placement: &Placement, group: u32) -> String {
     };
     let what =
         if group == placement.meta_group_number() { "the meta group".to_owned() } else { format!("shard {group}") };
-    format!("{what} from {} to {}", ids(&placement.group(group).leaving), ids(&placement.group(group).joining))
+    let placed = placement.group(group);
+    format!("{what} from {} to {}", ids(&placed.leaving), ids(&Vec::from_iter(placed.arriving())))
 }
 
 fn describe_stranded(outcome: &Placement, Node { number, id, zone, state, .. }: &Node) -> Option<String> {

@@ -101,8 +101,8 @@ impl Cluster {
     fn pick_victim(&mut self) -> MachineId {
         let mut targets = vec![self.any_machine(), self.any_machine()];
         if let Some(latest) = self.placement() {
-            let ends = latest.groups().flat_map(|(_, placed)| placed.joining.iter().chain(&placed.leaving));
-            let nodes = ends.chain(&latest.meta_group.replicas).filter_map(|&number| latest.node(number));
+            let ends = latest.groups().flat_map(|(_, placed)| placed.arriving().chain(placed.leaving.iter().copied()));
+            let nodes = ends.chain(latest.meta_group.replicas.iter().copied()).filter_map(|number| latest.node(number));
             targets.extend(nodes.filter_map(|node| self.machine_named(&node.id)));
         }
         self.rng.pick(&targets)

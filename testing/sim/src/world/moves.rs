@@ -34,9 +34,9 @@ impl Placements {
 
     fn publish(&mut self, members: Vec<NodeId>, leaving: Vec<NodeId>) {
         let before = self.latest();
-        let is_joining =
-            |id: &NodeId| !leaving.is_empty() && (before.joining.contains(id) || !before.members.contains(id));
-        let joining = members.iter().copied().filter(is_joining).collect();
+        let is_new = |id: &NodeId| members.contains(id) && !before.members.contains(id);
+        let is_joining = |id: &NodeId| !leaving.is_empty() && (before.joining.contains(id) || is_new(id));
+        let joining = members.iter().chain(&leaving).copied().filter(is_joining).collect();
         self.targets.push(Target { members, joining, leaving, revision: self.targets.len() as u64, rate: None });
     }
 }
