@@ -40,3 +40,7 @@ that question when it is asked.
 
 A shard with replicas of two recovered histories may need a decision, even where the higher generation would have been right. So does a recovery that was interrupted twice. No
 format changed, and nothing was measured.
+
+## Later
+
+[226](226-an-old-disk-hid-a-cancellation.md) fixes the case that this page left open.

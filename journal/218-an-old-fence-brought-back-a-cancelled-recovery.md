@@ -36,3 +36,7 @@ If a fenced node restarts unverified before it has joined, and the recovery need
 ## What is left
 
 The answers show only a commit. If the old history has had no leader since the cancellation, such a disk can still bring the recovery back. The old history's keys are then set aside.
+
+## Later
+
+[226](226-an-old-disk-hid-a-cancellation.md) fixes the case that this page left open.

@@ -250,11 +250,10 @@ fn may_have_cancelled(other: &ReplicaStatus, new: &ReplicaStatus) -> bool {
         || (!other.fenced && other.fence_generation == generation)
 }
 
-/// Whether the nodes that are silent, or have lost all trace of the recovery, are enough to have cancelled the history of
-/// `new`.
+/// Whether the nodes that are silent, or may have forgotten, are enough to have cancelled the history of `new`. A replica
+/// that is not verified may have a copy of its disk from before the cancellation, whatever fence it shows.
 fn may_be_cancelled_unseen(view: &View, group: u32, new: &ReplicaStatus) -> bool {
-    let Some(generation) = new.recovery_generation.filter(|_| new.recovering) else { return false };
-    let cannot_tell =
-        |&node: &u32| view.replica(group, node).is_none_or(|it| it.has_lost_data && it.fence_generation < generation);
-    view.placement.group(group).holders().filter(cannot_tell).count() >= view.needed(group)
+    let may_have_forgotten = |it: &ReplicaStatus| !it.verified && it.history != new.history;
+    let cannot_tell = |&node: &u32| view.replica(group, node).is_none_or(may_have_forgotten);
+    new.recovering && view.placement.group(group).holders().filter(cannot_tell).count() >= view.needed(group)
 }

@@ -178,11 +178,12 @@ fn a_recovery_goes_on_from_the_history_that_replaced_the_first_whatever_their_te
     assert_eq!(nodes.source(Options::default()), Ok("c0".into()));
 }
 
+/// a0's disk is current, and b0 alone cannot have cancelled the recovery.
 #[test]
 fn an_interrupted_recovery_is_finished_from_the_history_that_it_began() {
     let begun = ReplicaStatus { recovering: true, ..replica(Some(7), 7) };
     for old in [replica(None, 6), fenced(replica(Some(3), 6), 7)] {
-        let mut nodes = Nodes::new(&[], [("a0", old), ("c0", begun.clone())]);
+        let mut nodes = Nodes::new(&[], [("a0", verified(old)), ("c0", begun.clone())]);
         assert_eq!(nodes.source(Options::default()), Ok("c0".into()));
     }
 }
@@ -321,11 +322,15 @@ fn a_cancelled_history_is_not_taken_for_the_latest_when_a_replica_missed_the_can
 }
 
 /// b0 began a history from nothing, and a0 and c0 cancelled it. Now c0 is down, and a0 has a copy of its disk from before
-/// the cancellation. That looks like any interrupted recovery.
+/// the cancellation, or from before the recovery. That looks like an interrupted recovery and a reboot.
 #[test]
-#[should_panic(expected = "known issue: the cancelled history is chosen")]
 fn a_cancelled_history_is_not_taken_for_the_latest_when_an_old_disk_hides_the_cancellation() {
     let cancelled = ReplicaStatus { recovering: true, ..replica(Some(7), 7) };
-    let mut nodes = Nodes::new(&[], [("a0", fenced(replica(None, 6), 7)), ("b0", cancelled)]);
-    assert_ne!(nodes.source(Options::default()), Ok("b0".into()), "known issue: the cancelled history is chosen");
+    for old in [fenced(replica(None, 6), 7), replica(None, 6), fenced(replica(Some(3), 6), 7)] {
+        let mut nodes = Nodes::new(&[], [("a0", old), ("b0", cancelled.clone())]);
+        assert!(matches!(nodes.source(Options::default()), Err(Problem::RivalHistories(0, _))));
+        for node in ["a0", "b0"] {
+            assert_eq!(nodes.source(Options { prefer: vec![node.into()], ..Options::default() }), Ok(node.into()));
+        }
+    }
 }

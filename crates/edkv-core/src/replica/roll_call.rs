@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ed_raft::{HistoryId, NodeId, Position, Status, Time};
 use serde::{Deserialize, Serialize};
 
+use super::fence::Fence;
 use super::{Now, PeerMessage, Shard};
 
 /// Asks how far the receiver has committed.
@@ -46,6 +47,7 @@ pub struct CommitInfo {
     has_lost_data: bool,
     /// See [`Shard::is_recovering`].
     is_recovering: bool,
+    fence: Fence,
 }
 
 #[derive(Default)]
@@ -134,14 +136,17 @@ impl Shard {
 
     /// Whether the recovery that this replica is fenced for may have been cancelled or replaced. That is so until every other
     /// node has answered, and if any other history has committed since the fence. A history that is itself still
-    /// recovering has no put to lose.
+    /// recovering has no put to lose. It is also so if a node of this replica's history has lifted or replaced the fence,
+    /// unless that node has lost data, which drops a fence too.
     pub(super) fn may_be_cancelled(&self) -> bool {
         let own = self.replica.committed_meta().history();
         let is_rival = |it: &CommitInfo| it.history == own || (it.history != self.fence.history && !it.is_recovering);
         let has_gone_on = |it: &CommitInfo| is_rival(it) && it.committed.term > self.fence.generation;
+        let is_past_fence = |it: &CommitInfo| it.fence.generation >= self.fence.generation && it.fence != self.fence;
+        let has_cancelled = |it: &CommitInfo| it.history == own && !it.has_lost_data && is_past_fence(it);
         self.is_fence_doubted
             && !self.is_recovering()
-            && self.other_holders().any(|id| self.answer_of(id).is_none_or(has_gone_on))
+            && self.other_holders().any(|id| self.answer_of(id).is_none_or(|it| has_gone_on(it) || has_cancelled(it)))
     }
 
     /// Asks once a lease, even after an answer: a node may since have given up a superseded history. Returns the next
@@ -167,7 +172,8 @@ impl Shard {
             let committed_meta = self.replica.committed_meta();
             let (history, committed) = (committed_meta.history(), committed_meta.last());
             let has_lost_data = self.replica.disk_state().status.has_lost_data();
-            let info = CommitInfo { query, history, committed, has_lost_data, is_recovering: self.is_recovering() };
+            let (is_recovering, fence) = (self.is_recovering(), self.fence);
+            let info = CommitInfo { query, history, committed, has_lost_data, is_recovering, fence };
             self.output.peer_messages.push((from, PeerMessage::CommitInfo(info)));
         }
     }

@@ -120,6 +120,22 @@ fn a_fence_on_an_old_disk_does_not_bring_back_a_cancelled_recovery() {
     assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
 }
 
+/// The old history has had no leader since, so only node 2's fence shows the cancellation. A later fence may replace it.
+#[test]
+fn a_fence_on_an_old_disk_does_not_bring_back_a_cancelled_recovery_before_the_next_election() {
+    for is_fenced_again in [false, true] {
+        let (mut group, copy) = Group::begin_a_history_and_copy();
+        group.lift(&[0, 2], 100);
+        group.wait();
+        if is_fenced_again {
+            group.fence(&[2], 200);
+        }
+        group.start(0, Some(&copy));
+        (0..3).for_each(|_| _ = group.reconnect(&[0, 1, 2]));
+        assert_ne!(group.served_history(), Some(100), "the cancelled history serves");
+    }
+}
+
 /// Only node 2 can say that the shard went on, and it says so from a third history.
 #[test]
 fn a_fence_on_an_old_disk_does_not_bring_back_a_recovery_that_a_later_one_replaced() {
