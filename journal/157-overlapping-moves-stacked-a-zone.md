@@ -40,3 +40,7 @@ The script `two_that_share_a_vote_are_one_loss` fails with the earlier count. `t
 ## The cost
 
 Overlapping moves take one more membership entry each, and perhaps one more handover. A member's `voter` flag has a third value, so an earlier build cannot read a log that holds a shared vote. Nothing was measured.
+
+## Later
+
+Since [227](227-a-shared-vote-counted-twice.md), a status says who shares a vote.

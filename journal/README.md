@@ -206,6 +206,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 244 [Two clocks that were wrong in turn passed for a majority](244-two-clocks-that-were-wrong-in-turn.md)
 - 225 [A shard that was moving back to old replicas served their state](225-a-move-back-to-old-replicas.md)
 - 226 [An old disk hid that a recovery was cancelled](226-an-old-disk-hid-a-cancellation.md)
+- 227 [`status` and `recover` counted a shared vote twice](227-a-shared-vote-counted-twice.md)
 
 ### Hangs, and shards that stopped
 

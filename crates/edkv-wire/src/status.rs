@@ -177,6 +177,9 @@ pub struct ReplicaStatus {
     /// The ids of the voters, in the replica's view of the membership. A node that the placement has never listed
     /// appears as `#` and its number.
     pub voters: Vec<String>,
+    /// The two `voters` that have one vote between them, during a move within a zone.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sharers: Vec<String>,
     /// The ids of the nodes that have not answered the replica's roll call. It counts in no quorum until they have.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub roll_call_awaits: Vec<String>,

@@ -60,10 +60,12 @@ impl QuorumStatus {
                 missing.push(id.clone());
             }
         }
-        let is_quorum = 2 * count(|it| it.verified) > best.voters.len() || missing.is_empty();
+        let status_of = |id: &str| voters.iter().find(|(voter, _)| *voter == id).map(|&(_, status)| status);
+        let is_quorum = is_majority(best, |id| status_of(id).is_some_and(|it| it.verified)) || missing.is_empty();
+        let has_lost_half = !is_majority(best, |id| status_of(id).is_none_or(|it| !it.has_lost_data));
         if count(|it| it.serving) > 0 {
             Self::Led
-        } else if 2 * count(|it| it.has_lost_data) >= best.voters.len() || count(|it| it.suspects_data_loss) > 0 {
+        } else if has_lost_half || count(|it| it.suspects_data_loss) > 0 {
             Self::DisksLost
         } else if count(|it| it.leader.is_some()) > 0 {
             if is_quorum { Self::Led } else { Self::LosingQuorum }
@@ -73,6 +75,13 @@ impl QuorumStatus {
             Self::Waiting(missing)
         }
     }
+}
+
+/// Whether the voters of `replica` that `agree` have a majority of the votes. A shared vote needs both its voters.
+fn is_majority(replica: &ReplicaStatus, agrees: impl Fn(&str) -> bool) -> bool {
+    let whole = replica.voters.iter().filter(|id| !replica.sharers.contains(id)).map(|id| agrees(id));
+    let votes = Vec::from_iter(whole.chain(replica.sharers.iter().map(|id| agrees(id)).min()));
+    2 * votes.iter().filter(|&&agrees| agrees).count() > votes.len()
 }
 
 /// Whether this replica is part of an unfinished recovery.

@@ -27,6 +27,7 @@ impl Shard {
             verified: replica.is_verified(),
             has_lost_data: replica.disk_state().status.has_lost_data(),
             voters: replica.membership().voters().map(name_or_number).collect(),
+            sharers: replica.membership().sharers().map(name_or_number).collect(),
             roll_call_awaits: self.silent_in_roll_call().filter_map(&name_of).collect(),
             history: committed_meta.history().map(|history| format!("{:016x}", history.0)),
             recovery_generation: committed_meta.recovery_generation().map(|term| term.0),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ed_raft::{NodeId, Term};
+use edkv_core::recovery::QuorumStatus;
 use edkv_core::replica::{Target, Zones};
 
 use crate::group::{Group, ids};
@@ -103,4 +104,31 @@ fn a_shard_serves_after_losing_a_zone_just_as_a_move_there_swaps_its_voters() {
     group.cut_off.extend([1, 4]);
     (0..5).for_each(|_| group.wait());
     assert!(!group.serving().is_empty(), "the shard waits for the lost zone");
+}
+
+/// `edkv recover` would overwrite a shard that it takes for stuck.
+#[test]
+fn two_voters_that_share_a_vote_count_as_one_in_the_status_of_a_shard_without_a_leader() {
+    let mut group = Group::new().in_three_zones();
+    group.begin_moves(&[0, 4, 2], &[1]);
+    while !group.shards[0].replica().membership().is_voter(NodeId(4)) {
+        assert!(group.now.time.0 < 20_000_000_000, "the new replica never votes");
+        group.tick();
+    }
+    group.cut_off.extend(0..9);
+    (0..2).for_each(|_| group.wait());
+    let status_of = |group: &Group, nodes: &[usize]| {
+        let names = Vec::from_iter(nodes.iter().map(usize::to_string));
+        let status = |&node: &usize| group.shards[node].status(group.now, |id| Some(id.0.to_string()));
+        let statuses = Vec::from_iter(nodes.iter().map(status));
+        QuorumStatus::of(&Vec::from_iter(names.iter().map(String::as_str).zip(&statuses)))
+    };
+    assert_eq!(status_of(&group, &[0, 2]), QuorumStatus::Electing);
+    assert_eq!(status_of(&group, &[0, 1, 4]), QuorumStatus::Electing);
+    assert!(status_of(&group, &[0, 1]).is_stuck() && status_of(&group, &[0, 4]).is_stuck());
+
+    [1, 4].into_iter().for_each(|node| group.start(node, None));
+    assert_eq!(status_of(&group, &[0, 1, 2, 4]), QuorumStatus::Electing);
+    group.start(2, None);
+    assert_eq!(status_of(&group, &[0, 1, 2]), QuorumStatus::DisksLost);
 }
