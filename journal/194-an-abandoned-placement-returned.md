@@ -33,3 +33,7 @@ hold the abandoned placement, and the meta group may need its vote to answer tha
 ## The cost
 
 One more version of the placement, sent in full. No format changed.
+
+## Later
+
+[228](228-which-recovery-was-abandoned.md) says why the exit stays.
