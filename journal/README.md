@@ -308,3 +308,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 217 [Making the simulator see the bugs that it had passed](217-the-simulator-and-the-old-memberships.md)
 - 219 [The torture scenarios ran out of descriptors](219-torture-ran-out-of-descriptors.md)
 - 245 [The judge took a slow read's nil for a delete](245-the-judge-mistook-a-slow-nil.md)
+- 229 [The check of deletions blamed a replica that was installing a snapshot](229-a-check-of-deletions-and-a-snapshot.md)
