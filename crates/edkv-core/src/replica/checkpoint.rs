@@ -13,15 +13,21 @@ use super::output::LogEntry;
 use super::records::Record;
 use super::{Fence, Shard, Urgency};
 
-/// The most leases for which a replica refuses snapshots, so that a checkpoint can begin.
+/// The most leases for which a replica refuses offers of snapshots, so that a checkpoint can begin.
 const LEASES_TO_AWAIT_A_CHECKPOINT: u32 = 10;
 
 impl Shard {
     /// Has the replica accept no further snapshot until a checkpoint has begun. A slow follower may need one snapshot
     /// after another, and its log would otherwise never be reclaimed.
     pub fn await_checkpoint(&mut self) {
-        self.awaits_checkpoint_until =
-            self.reports.latest.time + self.replica.config().lease * LEASES_TO_AWAIT_A_CHECKPOINT;
+        self.awaits_checkpoint_since = Some(self.reports.latest.time);
+    }
+
+    /// Whether a snapshot that was offered at `offered_at` must wait for a checkpoint. The end of the wait frees only later
+    /// offers, since the leader may be about to give up this one.
+    pub(super) fn awaits_checkpoint(&self, offered_at: Time) -> bool {
+        let longest = self.replica.config().lease * LEASES_TO_AWAIT_A_CHECKPOINT;
+        self.awaits_checkpoint_since.is_some_and(|since| offered_at - since < longest)
     }
 
     /// Logs the start of a checkpoint, and takes a cheap snapshot of the shard. Returns `None` while committed entries
@@ -31,7 +37,7 @@ impl Shard {
         if self.incoming.is_some() || self.is_halted() || !self.is_store_current() {
             return None;
         }
-        (self.awaits_checkpoint_until, self.checkpoint_bytes) = (Time::ZERO, self.store.memory() as u64);
+        (self.awaits_checkpoint_since, self.checkpoint_bytes) = (None, self.store.memory() as u64);
         self.gather_writes();
         let id = self.rng.u64(..);
         self.output.log.push(LogEntry::BeginCheckpoint { id });

@@ -224,7 +224,7 @@ pub struct Shard {
     incoming: Option<Incoming>,
     postponed: Option<Postponed>,
     /// See [`Shard::await_checkpoint`].
-    awaits_checkpoint_until: Time,
+    awaits_checkpoint_since: Option<Time>,
     /// The size of the keys that a checkpoint keeps alive while it is written, whatever becomes of the store.
     checkpoint_bytes: u64,
     chunk_counts: ChunkCounts,

@@ -267,7 +267,7 @@ impl Shard {
             outgoing: Vec::new(),
             incoming: None,
             postponed: None,
-            awaits_checkpoint_until: Default::default(),
+            awaits_checkpoint_since: None,
             checkpoint_bytes: 0,
             chunk_counts: Default::default(),
             waiters: Vec::new(),

@@ -109,10 +109,11 @@ pub(super) struct Incoming {
 
 /// A transfer whose first chunk the follower has not answered, because there is no memory or disk for the rest, or
 /// because a checkpoint must begin first.
+#[derive(Clone, Copy)]
 pub(super) struct Postponed {
     from: NodeId,
     transfer: TransferId,
-    offered_at: Time,
+    pub(super) offered_at: Time,
 }
 
 /// Counts the chunks of all the snapshots that a replica has received.
@@ -225,9 +226,11 @@ impl Shard {
         if let Some(stalled) = self.incoming.take_if(is_stalled) {
             self.output.garbage.push(Box::new(stalled));
         }
-        if let Some(Postponed { from, transfer, offered_at }) = self.postponed.take()
-            && now.time - offered_at < timeout
+        self.postponed.take_if(|it| now.time - it.offered_at >= timeout);
+        if let Some(Postponed { from, transfer, offered_at }) = self.postponed
+            && !self.awaits_checkpoint(offered_at)
         {
+            self.postponed = None;
             self.receive_chunk(now, from, transfer, 0, SnapshotChunk::Begin);
             self.postponed.iter_mut().for_each(|postponed| postponed.offered_at = offered_at);
         }
@@ -349,7 +352,7 @@ impl Shard {
         let has_flushed = self.chunk_counts.logged - self.chunk_counts.flushed < CHUNKS_IN_FLIGHT;
         if number == 0 && !is_known && has_flushed && self.replica.leader() == Some(from) {
             let bytes = self.reports.data_bytes_of(from).unwrap_or(0);
-            let awaits_checkpoint = now.time < self.awaits_checkpoint_until;
+            let awaits_checkpoint = self.awaits_checkpoint(now.time);
             if awaits_checkpoint {
                 // The leader has given up any earlier transfer, which would keep the checkpoint from beginning.
                 self.abandon_incoming_snapshot();

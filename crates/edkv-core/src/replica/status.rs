@@ -71,7 +71,7 @@ impl Shard {
                 "a leader's log contradicts what this replica has committed, so it refuses that leader: old disks have \
                  come back, and synced data may be only here; copy this node's data directory before wiping it"
             }
-            _ if self.postponed.is_some() && now.time >= self.awaits_checkpoint_until => {
+            _ if self.postponed.is_some_and(|it| !self.awaits_checkpoint(it.offered_at)) => {
                 "this replica needs a snapshot, and waits for the memory to hold it; if this lasts, raise max_memory, \
                  delete keys, or move shards off the node"
             }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ed_raft::Config;
 use edkv_core::replica::Budget;
 use edkv_log::{Batch, Disk, FreshnessMarker, Log, MemDisk, Options, Owner};
 
@@ -84,4 +85,46 @@ fn a_follower_that_is_short_of_memory_takes_no_snapshot_during_a_checkpoint() {
     assert!(!receives(&mut group));
     group.shards[2].finish_checkpoint(&checkpoint);
     assert!(receives(&mut group));
+}
+
+impl Group {
+    /// Node 2 is told to await a checkpoint in the middle of a snapshot, which then stalls.
+    fn stall_a_snapshot_while_a_checkpoint_is_due(lease: Duration) -> Self {
+        let mut group = Self::new();
+        group.leave_behind(2, Duration::from_millis(100));
+        while !group.shards[2].state_size().is_receiving {
+            group.tick();
+        }
+        group.shards[2].configure(Config { lease, ..Config::default() });
+        group.shards[2].await_checkpoint();
+        group.shards[2].configure(Config::default());
+        group.cut_off.insert(2);
+        (0..500).for_each(|_| group.tick());
+        group.cut_off.clear();
+        group
+    }
+
+    fn has_caught_up(&self, node: usize) -> bool {
+        self.shards[node].store().len() == self.shards[0].store().len()
+    }
+}
+
+/// As when the checkpoint does not fit, or waits for other shards'. The leader gives up each offer after ten leases too.
+#[test]
+fn a_follower_whose_checkpoint_never_begins_still_gets_its_snapshot() {
+    let mut group = Group::stall_a_snapshot_while_a_checkpoint_is_due(Config::default().lease);
+    for _ in 0..20_000 {
+        group.tick();
+        if group.shards[2].state_size().is_receiving {
+            group.shards[2].await_checkpoint();
+        }
+    }
+    assert!(group.has_caught_up(2));
+}
+
+#[test]
+fn the_wait_for_a_checkpoint_does_not_outlast_a_lease_that_has_been_shortened() {
+    let mut group = Group::stall_a_snapshot_while_a_checkpoint_is_due(Duration::from_secs(5));
+    (0..10).for_each(|_| group.wait());
+    assert!(group.has_caught_up(2));
 }
