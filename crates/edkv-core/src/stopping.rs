@@ -15,6 +15,7 @@ const STALL_LIMIT_IN_LEASES: [u32; 2] = [10, 50];
 
 /// Decides when a node whose replicas are retiring may exit.
 pub struct Stopping {
+    /// The lease at the last call.
     lease: Duration,
     /// The sum of [`StopStatus::progress`] over the groups that still need the node, and when that last changed.
     progress: u64,
@@ -25,12 +26,22 @@ pub struct Stopping {
 
 impl Stopping {
     /// Begins a shutdown at `now`.
-    pub fn new(now: Time, lease: Duration) -> Self {
-        Self { lease, progress: 0, progressed_at: now, retired_at: None }
+    pub fn new(now: Time) -> Self {
+        Self { lease: Duration::ZERO, progress: 0, progressed_at: now, retired_at: None }
     }
 
     /// Whether to exit now. `log_backlog` is the age of the node's oldest unflushed write.
-    pub fn may_exit(&mut self, now: Time, groups: &[StopStatus], log_backlog: Option<Duration>) -> bool {
+    pub fn may_exit(
+        &mut self,
+        now: Time,
+        lease: Duration,
+        groups: &[StopStatus],
+        log_backlog: Option<Duration>,
+    ) -> bool {
+        // The limit is in leases, so the time that has passed under another lease says nothing.
+        if std::mem::replace(&mut self.lease, lease) != lease {
+            self.progressed_at = now;
+        }
         let mut waiting = groups.iter().filter(|group| !group.has_retired).peekable();
         self.retired_at = waiting.peek().is_none().then(|| self.retired_at.unwrap_or(now));
         let progress = waiting.fold(0, |sum: u64, group| sum.wrapping_add(group.progress));
@@ -52,12 +63,22 @@ mod tests {
     /// The second in which a node exits. `progress` gives its one group's progress in each second, or `None` once
     /// retired.
     fn exits_in(progress: impl Fn(u64) -> Option<u64>, log_backlog: impl Fn(u64) -> Option<u64>) -> Option<u64> {
-        let mut stopping = Stopping::new(Time::ZERO, Duration::from_millis(200));
+        exits_under(|_| 200, progress, log_backlog)
+    }
+
+    /// The same, with the lease in each second, in milliseconds.
+    fn exits_under(
+        lease: impl Fn(u64) -> u64,
+        progress: impl Fn(u64) -> Option<u64>,
+        log_backlog: impl Fn(u64) -> Option<u64>,
+    ) -> Option<u64> {
+        let mut stopping = Stopping::new(Time::ZERO);
         (0..1000).find(|&second| {
             let progress = progress(second);
             let group = StopStatus { has_retired: progress.is_none(), progress: progress.unwrap_or(0), unconfirmed: 0 };
             let now = Time::ZERO + Duration::from_secs(second);
-            stopping.may_exit(now, &[group], log_backlog(second).map(Duration::from_secs))
+            let lease = Duration::from_millis(lease(second));
+            stopping.may_exit(now, lease, &[group], log_backlog(second).map(Duration::from_secs))
         })
     }
 
@@ -65,6 +86,12 @@ mod tests {
     fn a_stop_waits_for_as_long_as_there_is_progress() {
         assert_eq!(exits_in(|second| (second < 500).then_some(second / 9), |_| None), Some(501));
         assert_eq!(exits_in(|second| Some(second.min(30)), |_| None), Some(40));
+    }
+
+    #[test]
+    fn a_stop_follows_a_change_of_the_lease() {
+        assert_eq!(exits_under(|second| if second < 30 { 9_600 } else { 200 }, |_| Some(0), |_| None), Some(40));
+        assert_eq!(exits_under(|second| if second < 5 { 200 } else { 9_600 }, |_| Some(0), |_| None), Some(101));
     }
 
     #[test]

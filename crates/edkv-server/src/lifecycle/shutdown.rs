@@ -21,7 +21,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) async fn stop(host: LocalHost, log: &LogQueue) -> Result<(), Error> {
     tracing::info!("stopping");
     host.replicas.is_stopping.store(true, Ordering::Relaxed);
-    let mut stopping = Stopping::new(clock::now().time, host.cluster.settings().timing.lease);
+    let mut stopping = Stopping::new(clock::now().time);
     loop {
         // Retire on every pass, because a move may add a replica during shutdown.
         let retire = |shard: &mut Shard| {
@@ -29,7 +29,7 @@ pub(crate) async fn stop(host: LocalHost, log: &LogQueue) -> Result<(), Error> {
             shard.stop_status()
         };
         let groups: Vec<StopStatus> = host.replicas.each_group(retire).collect();
-        if stopping.may_exit(clock::now().time, &groups, log.backlog()) {
+        if stopping.may_exit(clock::now().time, host.cluster.settings().timing.lease, &groups, log.backlog()) {
             break;
         }
         sleep(POLL_INTERVAL).await;

@@ -200,7 +200,7 @@ impl Host for Node {
     }
 
     fn terminate(&mut self, io: &mut Io<Packet>) {
-        self.stopping = Some(Stopping::new(io.now, self.replica(0).config().lease));
+        self.stopping = Some(Stopping::new(io.now));
         // A node begins to stop on its main thread, however far behind its other threads are.
         self.go_on_stopping(io.now);
     }
@@ -344,14 +344,15 @@ impl Node {
     }
 
     fn go_on_stopping(&mut self, now: Time) {
+        let lease = self.replica(0).config().lease;
         let Some(stopping) = &mut self.stopping else { return };
         self.shards.iter_mut().for_each(|(shard, _)| shard.retire());
         let groups: Vec<_> = self.shards.iter().map(|(shard, _)| shard.stop_status()).collect();
         let backlog = self.flushing_since.or(self.batch_since).map(|since| now - since);
         let is_clean = groups.iter().all(|group| group.unconfirmed == 0);
         let exit = if is_clean { Exit::Clean } else { Exit::MayHaveLost };
-        self.exit = stopping.may_exit(now, &groups, backlog).then_some(exit);
-        self.deadline = now + self.replica(0).config().lease / 16;
+        self.exit = stopping.may_exit(now, lease, &groups, backlog).then_some(exit);
+        self.deadline = now + lease / 16;
     }
 
     fn ask(&mut self, mut waiter: Waiter, io: &mut Io<Packet>) {
