@@ -508,6 +508,12 @@ impl Replica {
         self.core.disk.flushed()
     }
 
+    /// Whether a snapshot has replaced the log, and is not on disk yet. The disk then still holds the earlier log, which
+    /// may go further than [`last_flushed`](Self::last_flushed).
+    pub fn is_installing(&self) -> bool {
+        self.core.disk.flushed() < self.core.log.base().index
+    }
+
     /// Whether the whole log is known to be committed.
     pub fn is_all_committed(&self) -> bool {
         self.last() == self.committed_meta().last()

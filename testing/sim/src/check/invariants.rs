@@ -72,6 +72,12 @@ impl Invariants {
             && replica.last_flushed() <= *index
     }
 
+    /// Whether the log of `replica` goes past the last vote of `former`, and does not list it as a voter.
+    pub(crate) fn holds_removal(&self, replica: &Replica, former: NodeId) -> bool {
+        self.last_votes.get(&former).is_some_and(|(index, _)| replica.last().index > *index)
+            && !replica.membership().is_voter(former)
+    }
+
     /// Whether `epoch` is later than every epoch that has been able to serve.
     pub(crate) fn is_new(&self, epoch: Term) -> bool {
         epoch > self.latest_served

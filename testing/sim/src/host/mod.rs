@@ -168,6 +168,11 @@ pub(crate) struct Io<P> {
 }
 
 impl<P> Io<P> {
+    pub(crate) fn new(rng: Rng, machines: u32) -> Self {
+        let (packets, replies, received) = (Vec::new(), Vec::new(), vec![0; machines as usize]);
+        Self { now: Time::ZERO, now_ms: 0, received, rng, stats: Stats::default(), packets, replies }
+    }
+
     /// Both clocks, in the form that a node's shard takes.
     pub(crate) fn clocks(&self) -> Now {
         Now { time: self.now, unix_ms: self.now_ms }

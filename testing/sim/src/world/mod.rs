@@ -125,10 +125,9 @@ impl<H: Host> World<H> {
     pub(crate) fn new(seed: u64, is_traced: bool, adapt: impl FnOnce(Scenario) -> Scenario) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
         let scenario = adapt(Scenario::draw(&mut rng, H::MAX_SHARDS, H::IS_NODE));
-        let (packets, replies, received) = (Vec::new(), Vec::new(), vec![0; scenario.machines as usize]);
         Self {
             event_queue: EventQueue::new(),
-            io: Io { now: Time::ZERO, now_ms: 0, received, rng, stats: Stats::default(), packets, replies },
+            io: Io::new(rng, scenario.machines),
             machines: PerMachine::new(scenario.machines, Machine::new),
             links: vec![Link::default(); scenario.machines.pow(2) as usize],
             shards: (0..scenario.shards).map(|_| ShardRecord::default()).collect(),

@@ -5,13 +5,14 @@
 
 use ed_raft::{NodeId, Replica};
 use edkv_core::replica::Target;
+use fastrand::Rng;
 
 use super::inputs::Input;
 use super::per_machine::PerMachine;
 use super::{Event, World, trace};
 use crate::Count;
 use crate::check::Rule;
-use crate::host::Host;
+use crate::host::{Disk, Host, Io};
 use crate::rng::RngExt;
 
 /// The versions of one shard's placement.
@@ -118,11 +119,26 @@ impl<H: Host> World<H> {
             self.io.stats.count(Count::Deletions);
             let whole = self.scenario.machines().filter(|&other| self.machines[other].loss.is_none());
             let mut replicas = whole.filter_map(|other| self.replica(other, shard));
-            let behind = replicas.find(|it| self.shards[shard].invariants.has_missed_removal(it, id)).map(Replica::id);
+            let is_behind = |it: &&Replica| {
+                self.shards[shard].invariants.has_missed_removal(it, id)
+                    && !(it.is_installing() && self.is_removal_on_disk(it.id(), shard, id))
+            };
+            let behind = replicas.find(is_behind).map(Replica::id);
             self.violations.require(behind.is_none(), Rule::Deletion, || {
                 format!("n{id} deletes shard {shard}, and is a voter on the disk of n{}", behind.unwrap_or_default())
             });
         }
+    }
+
+    /// Whether `voter` would know of the removal of `former` after a power cut. This starts a process on a copy of the
+    /// disk, and leaves the run as it was.
+    fn is_removal_on_disk(&self, voter: NodeId, shard: usize, former: NodeId) -> bool {
+        let mut io =
+            Io { now: self.io.now, now_ms: self.io.now_ms, ..Io::new(Rng::with_seed(0), self.scenario.machines) };
+        let mut disk = self.machines[voter].disk.copy();
+        disk.lose_power(&mut io.rng);
+        let host = H::start(voter, &self.scenario, false, &mut disk, &mut io);
+        self.shards[shard].invariants.holds_removal(host.replica(shard), former)
     }
 
     /// Whether the shard's last move is finished, and the membership matches the placement exactly.
