@@ -106,9 +106,19 @@ impl Member {
 
     /// Whether `disk_state` is of a disk that was replaced, and has returned, unaware of that.
     pub(crate) fn is_replaced_disk(&self, disk_state: DiskState) -> bool {
+        matches!(disk_state.status, Status::Unverified | Status::Verified(_)) && self.has_other_lineage(disk_state)
+    }
+
+    /// Whether an abstention may hide such a disk. One that has `flushed` the other disk's admission has recorded its loss.
+    pub(crate) fn may_be_replaced_disk(&self, disk_state: DiskState, flushed: Index) -> bool {
+        disk_state.status == Status::Abstaining
+            && self.has_other_lineage(disk_state)
+            && self.admission.is_some_and(|latest| flushed < latest.index)
+    }
+
+    fn has_other_lineage(&self, disk_state: DiskState) -> bool {
         let admitted = self.admission.and_then(|latest| latest.incarnation.lineage());
-        matches!(disk_state.status, Status::Unverified | Status::Verified(_))
-            && admitted.zip(disk_state.incarnation.lineage()).is_some_and(|(admitted, own)| admitted != own)
+        admitted.zip(disk_state.incarnation.lineage()).is_some_and(|(admitted, own)| admitted != own)
     }
 
     /// The index of the admission of `incarnation`, if that is this member's latest admission.
