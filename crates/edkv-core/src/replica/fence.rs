@@ -5,7 +5,7 @@
 //! **generation**: a term later than any that the replica has seen. A later generation replaces an earlier one, like a
 //! ballot in Paxos.
 
-use ed_raft::{HistoryId, Status, Term};
+use ed_raft::{HistoryId, Term};
 use edkv_store::Work;
 use serde::{Deserialize, Serialize};
 
@@ -66,15 +66,16 @@ impl Shard {
         self.fence_flushed()
     }
 
-    /// Call at a start. An old copy of a disk may restore a fence that was lifted long ago.
+    /// Call at a start. An old copy of a disk may restore a fence that was lifted long ago. So may a replaced machine that
+    /// returns, and takes itself for verified.
     ///
-    /// If the disk is known to have lost data, dropping the fence is as safe as a wiped disk. Otherwise an unverified
-    /// replica holds a [roll call](super::roll_call) before its fence admits the new history.
+    /// If the disk is known to have lost data, dropping the fence is as safe as a wiped disk. Otherwise the replica holds a
+    /// [roll call](super::roll_call) before its fence admits the new history.
     pub(super) fn doubt_fence(&mut self, has_lost_data: bool) {
         if has_lost_data && self.is_fenced() {
             self.store_fence(Fence { history: None, ..self.fence });
         }
-        self.is_fence_doubted = self.is_fenced() && !matches!(self.replica.disk_state().status, Status::Verified(_));
+        self.is_fence_doubted = self.is_fenced();
     }
 
     /// Cancels every recovery up to `generation`, even one whose request is still in flight. Returns

@@ -11,7 +11,7 @@
 //! nobody to refuse it, or only a voter that missed the rest. So an unverified replica with such a membership is in the
 //! same position, unless its own process began the history.
 //!
-//! A replica that starts unverified behind a [fence](super::fence) asks too, before it gives up its keys for a history
+//! A replica that starts behind a [fence](super::fence) asks too, before it gives up its keys for a history
 //! that can still be cancelled.
 //!
 //! Such a replica asks every other node in its target how far that node has committed. Until all have answered, the

@@ -96,7 +96,15 @@ impl Group {
     /// Starts `node` as after a reboot, on `log` or else empty. The node may be one more than there are.
     pub(crate) fn start(&mut self, node: u32, log: Option<&Recovered>) {
         let fresh = self.now.time.0 + u64::from(node);
-        let boot = Boot { disk_incarnation: fresh, loss: None, seed: fresh };
+        self.start_with(node, log, Boot { disk_incarnation: fresh, loss: None, seed: fresh });
+    }
+
+    /// Starts a first machine of `node` on `log`, with the freshness marker that it has had since the group began.
+    pub(crate) fn start_without_a_reboot(&mut self, node: u32, log: &Recovered) {
+        self.start_with(node, Some(log), Boot { disk_incarnation: 1, loss: None, seed: self.now.time.0 });
+    }
+
+    fn start_with(&mut self, node: u32, log: Option<&Recovered>, boot: Boot) {
         let start = Start { shard: 0, node: NodeId(node), config: Config::default(), boot };
         let mut shard = Shard::recover(start, log, || self.now).unwrap();
         shard.set_home(NodeId(0));

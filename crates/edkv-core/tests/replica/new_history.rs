@@ -153,6 +153,50 @@ fn a_fence_on_an_old_disk_does_not_bring_back_a_recovery_that_a_later_one_replac
     assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
 }
 
+/// Node 0's machine was replaced while it was fenced. It comes back with its freshness marker, and so is verified.
+#[test]
+fn a_fence_on_a_machine_that_returns_without_a_reboot_does_not_bring_back_its_recovery() {
+    for is_cancelled in [false, true] {
+        let (mut group, disk) = Group::begin_a_history_and_copy();
+        if is_cancelled {
+            group.lift(&[0, 2], 100);
+        } else {
+            group.start(0, None);
+            group.wait();
+            group.fence(&[0, 2], 200);
+            group.shards[2].force_new_history(group.now, Term(200)).unwrap();
+        }
+        group.reconnect(&[0, 2]);
+        group.set(group.serving()[0], b"trip", b"paid").unwrap();
+        group.wait();
+
+        group.start_without_a_reboot(0, &disk);
+        assert!(group.shards[0].replica().is_verified());
+        (0..3).for_each(|_| _ = group.reconnect(&[1]));
+        assert_ne!(group.served_history(), Some(100));
+        assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+    }
+}
+
+/// Node 0's first machine was only cut off, so its process never starts again. To it, the recovery is still pending.
+#[test]
+#[should_panic(expected = "known issue: the abandoned recovery serves")]
+fn a_fence_on_a_replaced_machine_that_never_stopped_does_not_bring_back_its_recovery() {
+    let ((mut group, _), mut aside) = (Group::begin_a_history_and_copy(), Group::new());
+    std::mem::swap(&mut group.shards[0], &mut aside.shards[0]);
+    group.start(0, None);
+    group.wait();
+    group.fence(&[0, 2], 200);
+    group.shards[2].force_new_history(group.now, Term(200)).unwrap();
+    group.reconnect(&[0, 2]);
+    group.set(group.serving()[0], b"trip", b"paid").unwrap();
+    group.wait();
+
+    std::mem::swap(&mut group.shards[0], &mut aside.shards[0]);
+    (0..3).for_each(|_| _ = group.reconnect(&[1]));
+    assert_ne!(group.served_history(), Some(100), "known issue: the abandoned recovery serves");
+}
+
 #[test]
 fn a_replica_that_reboots_behind_its_fence_joins_once_every_node_has_answered() {
     let (mut group, disk) = Group::begin_a_history_and_copy();
