@@ -62,6 +62,9 @@ and about 9,700 each of `cluster`, `rewind`, `relapse` and `held-locks`. None lo
 | `long-faults` 1700001059 | `progress` | A learner on a replaced machine that had returned never caught up. The voters served. Not traced. |
 | `long-faults` 1700004003 | `progress` | A node did not stop in time. Not traced. |
 
+On 2027-01-06 all four were traced. [The check](222-a-check-asked-the-replica-about-its-disk.md) is replaced, and the others are fixed: in two [a snapshot waited for a checkpoint](220-a-snapshot-waited-for-a-checkpoint.md),
+and in the last [a stop kept an old lease](221-a-stop-kept-an-old-lease.md).
+
 ## Seeds that had not been explained
 
 - **`raft` 5549 and 6298** break `outage` at `c762139c`: a leader on a crawling link keeps the lead for 9 s, because one follower needs a snapshot. Both pass with only `47e91ca7` applied, which fixed that.

@@ -46,7 +46,7 @@ The answers show only a commit. If the old history has had no leader since the c
 2027-01-06. Found by reading, and then shown in a test. A fenced machine was replaced, and the recovery was cancelled or replaced by another. The machine then came back with its freshness marker. It took itself for verified,
 and so held no roll call, and joined the abandoned history. The third replica set its synced puts aside.
 
-Now every replica with keys that starts behind a fence holds the roll call, verified or not. `a_fence_on_a_machine_that_returns_without_a_reboot_does_not_bring_back_its_recovery` fails without that.
+Now every replica that starts behind a fence holds the roll call, verified or not. `a_fence_on_a_machine_that_returns_without_a_reboot_does_not_bring_back_its_recovery` fails without that.
 
 The cost above now follows any restart of a fenced node that has not joined, and not only a reboot. No format changed.
 

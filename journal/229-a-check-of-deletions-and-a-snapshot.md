@@ -10,3 +10,5 @@ The trace shows otherwise. The removal is entry 48, and n3 reported 49 as flushe
 `last_flushed` falls back to the old commit index, 47, though the disk keeps its entries until the snapshot replaces them. `has_missed_removal` takes that index for the end of the disk's log.
 
 So the check is wrong here, and not the system. It has not been changed, and the seed still fails. A check as strict would have to remember what each incarnation had flushed before a snapshot.
+
+The check has since been [replaced](222-a-check-asked-the-replica-about-its-disk.md), and the seed is in `seeds_that_once_failed_pass`.

@@ -207,6 +207,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 225 [A shard that was moving back to old replicas served their state](225-a-move-back-to-old-replicas.md)
 - 226 [An old disk hid that a recovery was cancelled](226-an-old-disk-hid-a-cancellation.md)
 - 227 [`status` and `recover` counted a shared vote twice](227-a-shared-vote-counted-twice.md)
+- 223 [An abstention hid two returned machines from a deposed leader](223-an-abstention-hid-a-returned-machine.md)
 
 ### Hangs, and shards that stopped
 
@@ -231,6 +232,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 196 [Gossip was slow or mute without a zone](196-gossip-without-a-zone.md)
 - 206 [One full disk stopped every shard on its node](206-one-full-disk-stopped-its-shards.md)
 - 209 [A slow follower never finished its snapshot](209-a-slow-follower-never-caught-up.md)
+- 220 [A snapshot waited for a checkpoint that never began](220-a-snapshot-waited-for-a-checkpoint.md)
+- 221 [A stop kept the lease under which it began](221-a-stop-kept-an-old-lease.md)
 - 213 [One follower's full memory stops a shard's growth](213-a-full-follower-stops-growth.md)
 
 ### The clients and the import
@@ -309,3 +312,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 219 [The torture scenarios ran out of descriptors](219-torture-ran-out-of-descriptors.md)
 - 245 [The judge took a slow read's nil for a delete](245-the-judge-mistook-a-slow-nil.md)
 - 229 [The check of deletions blamed a replica that was installing a snapshot](229-a-check-of-deletions-and-a-snapshot.md)
+- 222 [The check of deletions asked a replica what was on its disk](222-a-check-asked-the-replica-about-its-disk.md)

@@ -83,9 +83,10 @@ fn leaders_whose_locks_are_held_keep_every_rule() {
     assert!(Count::ALL.iter().all(|&(count, _)| stats.get(count) > 0 || !must_reach(Target::HeldLocks, count)));
 }
 
-/// The failures of a sweep at `6c43f4c1`. A change to the code may shift what a seed does, so each bug has a script too.
+/// The failures of sweeps at `6c43f4c1` and soon after. A change to the code may shift what a seed does, so each bug has a script too.
 #[test]
 fn seeds_that_once_failed_pass() {
+    pass(Target::Node, 5_582, 1);
     pass(Target::Feed, 1_700_000_397, 1);
     for seed in [1_500_018_259, 1_700_001_059, 1_700_004_003] {
         pass(Target::LongFaults, seed, 1);
