@@ -20,6 +20,18 @@ async function count(key) {
   return (await redis.multi().hIncrBy(key, "n", 1).expire(key, 600).exec())[0];
 }
 
+// node-redis offers `WATCH` only on the client of one node.
+let watcher;
+
+async function watch(key) {
+  watcher = library === "ioredis" ? redis : await redis.getNodeClientForKey(key);
+  return watcher.watch(key);
+}
+
+async function swap(key, value) {
+  return (await watcher.multi().set(key, value).exec()) ? "won" : "aborted";
+}
+
 async function find(pattern) {
   const masters = library === "ioredis" ? redis.nodes("master") : redis.masters.map((it) => redis.nodeClient(it));
   const found = await Promise.all(masters.map(async (master) => (await master).keys(pattern)));
@@ -30,6 +42,8 @@ async function obey(order, key, ...rest) {
   if (order === "set") return redis.set(key, ...rest);
   if (order === "GET") return redis.get(key);
   if (order === "count") return count(key);
+  if (order === "watch") return watch(key);
+  if (order === "swap") return swap(key, ...rest);
   if (order === "find") return find(key);
   if (order === "bill") return `charged ${await durably(redis, key, () => readAloud(key))}`;
   return call(redis, order, key, ...rest);

@@ -6,6 +6,7 @@ from recipes.redis_py import connect, durably
 
 host, port, *secrets = sys.argv[1:]
 redis = connect(host, int(port), *secrets)
+watcher = redis.pipeline(transaction=True)
 
 
 def read_aloud(key, *others):
@@ -28,6 +29,12 @@ def obey(order, key, *rest):
             return redis.set(key, *rest) and "OK"
         case "count":
             return redis.pipeline(transaction=True).hincrby(key, "n", 1).expire(key, 600).execute()[0]
+        case "watch":
+            watcher.watch(key)
+            return "OK"
+        case "swap":
+            watcher.multi()
+            return watcher.set(key, *rest).execute() and "won"
         case "bill":
             return "charged " + durably(redis, key, lambda: read_aloud(key, *rest))
         case "find":

@@ -2,7 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Cluster, ReplyError } from "ioredis";
+import { Cluster, Command, ReplyError } from "ioredis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
 
@@ -11,7 +11,46 @@ export async function connect(host, port, { password, caFile, keyPrefix } = {}) 
   const redisOptions = { password, tls, commandTimeout: 3000 };
   // A timeout does not make ioredis look for another leader, so it must refresh its slot map regularly.
   const redis = new Cluster([{ host, port }], { redisOptions, keyPrefix, slotsRefreshInterval: 2000 });
+  guardWatches(redis);
   return redis.on("error", console.error);
+}
+
+// A watch lives in one connection. After a change of leader ioredis sends the transaction on another, where it would
+// commit unchecked. So such an `EXEC` becomes a `DISCARD`.
+function guardWatches(redis) {
+  const watches = new Map(); // The connection on which each `WATCH` was last sent.
+  const outcomes = new WeakMap(); // What to say if ioredis sends a watched `EXEC` again.
+  const aborted = (exec) => exec.resolve(null);
+  const unknown = (exec) => exec.reject(new Error("The watched transaction got no reply, and may have been applied."));
+
+  // Returns whether any watch was on another connection than `node`.
+  function endWatches(node) {
+    const others = new Set([...watches.values()].filter((other) => other !== node));
+    watches.clear();
+    others.forEach((other) => other.unwatch().catch(() => {}));
+    return others.size > 0;
+  }
+
+  redis.on("+node", (node) => {
+    const send = node.sendCommand.bind(node);
+    node.sendCommand = (command, stream) => {
+      const name = command.name.toLowerCase();
+      if (name === "watch") watches.set(command, node);
+      // A connection that is not ready puts the command in a queue, from which it comes here again.
+      if (node.status !== "ready") return send(command, stream);
+      if (name === "discard" || (name === "unwatch" && !command.inTransaction)) endWatches(node);
+      if (name !== "exec") return send(command, stream);
+
+      let conclude = outcomes.get(command);
+      if (!conclude && watches.size > 0) {
+        if (endWatches(node)) conclude = aborted;
+        outcomes.set(command, conclude ?? unknown);
+      }
+      if (!conclude) return send(command, stream);
+      send(new Command("discard"), stream).then(() => conclude(command), (error) => command.reject(error));
+      return command.promise;
+    };
+  });
 }
 
 // Sends an `ED.` command. ioredis cannot tell where the key is in one, so it would add no prefix and pick a node at

@@ -1,21 +1,40 @@
 //! A durable read (read, sync, then act) with redis-rs (features `cluster-async` and `tokio-rustls-comp`).
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use redis::aio::ConnectionLike;
+use redis::aio::{ConnectionLike, MultiplexedConnection};
 use redis::cluster::ClusterClient;
 use redis::cluster_async::ClusterConnection;
 use redis::cluster_routing::{RoutingInfo, SingleNodeRoutingInfo};
-use redis::{Cmd, ErrorKind, Pipeline, RedisError, RedisFuture, RedisResult, TlsCertificates, TlsMode, Value, cmd};
+use redis::{Arg, AsyncConnectionConfig, Client, Cmd, ErrorKind, IntoConnectionInfo, Pipeline, RedisConnectionInfo};
+use redis::{RedisError, RedisFuture, RedisResult, TlsCertificates, TlsMode, Value, cmd};
+use tokio::sync::Mutex;
+
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A connection that sends every pipeline as a transaction. A change of leader can fall in the middle of a plain
 /// pipeline, and redis-rs then sends all of it again, with the writes that were applied.
+///
+/// As with Redis, clones share their watches, so a task that uses `WATCH` must `connect` for itself.
 #[derive(Clone)]
-pub(crate) struct Connection(ClusterConnection);
+pub(crate) struct Connection(ClusterConnection, Arc<Mutex<Watcher>>);
 
 impl ConnectionLike for Connection {
     fn req_packed_command<'a>(&'a mut self, command: &'a Cmd) -> RedisFuture<'a, Value> {
-        self.0.req_packed_command(command)
+        let mut words = command.args_iter().map(|arg| if let Arg::Simple(word) = arg { word } else { b"" });
+        match (words.next(), words.next()) {
+            (Some(name), Some(key)) if name.eq_ignore_ascii_case(b"WATCH") => {
+                Box::pin(async move { self.1.lock().await.watch(&mut self.0, key, command).await })
+            }
+            (Some(name), None) if name.eq_ignore_ascii_case(b"UNWATCH") => Box::pin(async move {
+                let node = self.1.lock().await.watching.take();
+                let Some(mut node) = node else { return Ok(Value::Okay) };
+                node.req_packed_command(command).await
+            }),
+            _ => self.0.req_packed_command(command),
+        }
     }
 
     fn req_packed_commands<'a>(
@@ -25,7 +44,13 @@ impl ConnectionLike for Connection {
         count: usize,
     ) -> RedisFuture<'a, Vec<Value>> {
         if pipeline.is_transaction() {
-            return self.0.req_packed_commands(pipeline, offset, count);
+            return Box::pin(async move {
+                let node = self.1.lock().await.watching.take();
+                match node {
+                    Some(mut node) => node.req_packed_commands(pipeline, offset, count).await,
+                    None => self.0.req_packed_commands(pipeline, offset, count).await,
+                }
+            });
         }
         Box::pin(async move {
             // Skip the replies to `MULTI` and to each queued command.
@@ -43,8 +68,68 @@ impl ConnectionLike for Connection {
     }
 }
 
+/// A watch lives in one connection. After a change of leader redis-rs would send the transaction on another, where it
+/// would commit unchecked. So both go on a plain connection, which follows no redirection and never dials again.
+struct Watcher {
+    password: Option<String>,
+    ca: Option<Vec<u8>>,
+    /// At most one connection for each node, by address.
+    nodes: HashMap<String, MultiplexedConnection>,
+    /// The one of them that has a watch.
+    watching: Option<MultiplexedConnection>,
+}
+
+impl Watcher {
+    /// An error ends the earlier watches too.
+    async fn watch(&mut self, redis: &mut ClusterConnection, key: &[u8], command: &Cmd) -> RedisResult<Value> {
+        // A first watch may meet a connection that has closed, and then a leader that has just changed.
+        let mut retries = if self.watching.is_some() { 0 } else { 2 };
+        loop {
+            let mut node = match self.watching.take() {
+                Some(node) => node,
+                None => self.leader_of(redis, key).await?,
+            };
+            match command.exec_async(&mut node).await {
+                Ok(()) => {
+                    self.watching = Some(node);
+                    return Ok(Value::Okay);
+                }
+                Err(error) => {
+                    self.nodes.clear();
+                    if retries == 0 || !may_pass(&error) {
+                        return Err(error);
+                    }
+                    retries -= 1;
+                }
+            }
+        }
+    }
+
+    async fn leader_of(&mut self, redis: &mut ClusterConnection, key: &[u8]) -> RedisResult<MultiplexedConnection> {
+        let (nodes,): (String,) =
+            redis::pipe().atomic().exists(key).ignore().cmd("CLUSTER").arg("NODES").query_async(redis).await?;
+        let own_line = nodes.lines().find(|line| line.contains(" myself,"));
+        let address = own_line.and_then(|line| line.split([' ', '@']).nth(1));
+        let address = address.ok_or((ErrorKind::UnexpectedReturnType, "the node does not list itself"))?;
+        if !self.nodes.contains_key(address) {
+            let login = self.password.iter().fold(RedisConnectionInfo::default(), |it, word| it.set_password(word));
+            let scheme = if self.ca.is_some() { "rediss" } else { "redis" };
+            let info = format!("{scheme}://{address}").into_connection_info()?.set_redis_settings(login);
+            let client = match self.ca.clone() {
+                None => Client::open(info)?,
+                root_cert => Client::build_with_tls(info, TlsCertificates { client_tls: None, root_cert })?,
+            };
+            let config =
+                AsyncConnectionConfig::new().set_connection_timeout(Some(TIMEOUT)).set_response_timeout(Some(TIMEOUT));
+            self.nodes.insert(address.to_owned(), client.get_multiplexed_async_connection_with_config(&config).await?);
+        }
+        Ok(self.nodes[address].clone())
+    }
+}
+
 pub(crate) async fn connect(address: &str, password: Option<String>, ca: Option<Vec<u8>>) -> RedisResult<Connection> {
-    let mut client = ClusterClient::builder([format!("redis://{address}")]).response_timeout(Duration::from_secs(3));
+    let watcher = Watcher { password: password.clone(), ca: ca.clone(), nodes: HashMap::new(), watching: None };
+    let mut client = ClusterClient::builder([format!("redis://{address}")]).response_timeout(TIMEOUT);
     if let Some(password) = password {
         client = client.password(password);
     }
@@ -53,7 +138,7 @@ pub(crate) async fn connect(address: &str, password: Option<String>, ca: Option<
     }
     let redis = client.build()?.get_async_connection().await?;
     tokio::spawn(keep_looking_for_leaders(redis.clone()));
-    Ok(Connection(redis))
+    Ok(Connection(redis, Arc::new(Mutex::new(watcher))))
 }
 
 /// A timeout does not make redis-rs look for another leader, but a `MOVED` does. Asking random nodes provokes a `MOVED`.

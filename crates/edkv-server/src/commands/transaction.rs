@@ -158,8 +158,9 @@ impl Session {
                 return Err(bad_input(format!("a transaction may hold {MAX_KEYLESS} commands without a key at most")));
             }
         };
-        // As in Redis, `MOVED` is sent while queueing. Other refusals may have ended by `EXEC`.
-        if let Some(slot) = slot {
+        // As in Redis, `MOVED` is sent while queueing. Other refusals may have ended by `EXEC`. A watched
+        // transaction is left for `EXEC` to abort.
+        if let Some(slot) = slot.filter(|_| self.transaction.watches.is_empty()) {
             self.last_shard = self.shard_of(slot);
             let serving = self.replicas.with_shard(self.last_shard, |shard| shard.serving(self.now));
             match serving {
@@ -212,6 +213,11 @@ impl Session {
             Ok(Some((receipt, shard.mark(now)?)))
         });
         self.transaction.watches = watches;
+        // A library sends a refused transaction again, but not its `WATCH`, and it would then commit unchecked.
+        if matches!(receipts, Err(Stop::Error(_))) && !self.transaction.watches.is_empty() {
+            self.out().nil_array();
+            return Ok(());
+        }
         // A transaction can fail as a whole because of what it found, such as a key's size. Its mark is then still due.
         if let Ok(Some((_, mark))) = receipts
             && is_error(self.out(), start)

@@ -6,6 +6,9 @@
 //! |---|---|
 //! | `set key value` | the library's own `set` |
 //! | `count key` | adds 1 to a hash's field, in a `MULTI` |
+//! | `watch key` | the library's own `WATCH` |
+//! | `swap key value` | sets the key in the watch's `MULTI`, and says `won` if that commits |
+//! | `peek key` | redis-rs only: gets the key in a plain pipeline |
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
 //! | `bill key other` | redis-py only: the same, with an `MGET` of both keys |
 //! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
@@ -20,7 +23,8 @@ use std::process::Command;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use edkv_lab::{Authority, Cluster, Options, wait_for};
+use edkv_cluster::AdminOp;
+use edkv_lab::{Authority, Cluster, Options, wait_for, wait_until};
 use edkv_wire::{Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
 
@@ -85,6 +89,53 @@ fn redis_rs_applies_a_pipeline_once_through_handovers() -> Result<()> {
         }
         handovers.join().expect("it returns its errors")
     })
+}
+
+/// A watch lives in the old leader's connection, so its transaction must not commit on another.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn no_library_commits_a_watched_transaction_under_the_next_leader() -> Result<()> {
+    let cluster = start(Options { shards: 1, secure: true, ..losing() })?;
+    let mut zones = ["b", "c", "a"].into_iter().cycle();
+    let mut wrong = Vec::new();
+    for (name, connect) in LIBRARIES {
+        let mut puppet = connect(&cluster)?;
+        // A command in between tells the library of the new leader, which then gets the transaction at once.
+        for knows_leader in [false, true] {
+            wait_for(&format!("{name} to win an unopposed swap"), || {
+                puppet.expect("set seat free", "OK")?;
+                puppet.expect("watch seat", "OK")?;
+                puppet.expect("swap seat held", "won")
+            })?;
+            puppet.expect("watch seat", "OK").context(name)?;
+            let zone = zones.next().expect("it is a cycle");
+            cluster.admin(&AdminOp::Home { shards: vec![0], zone: zone.to_owned() })?;
+            wait_until("the handover", || Ok(cluster.wait_for_leader(0)?.id().starts_with(zone)))?;
+            Router::new(&cluster).call(&["SET", "seat", "rival"])?;
+            if knows_leader {
+                puppet.expect("GET seat", "rival").context(name)?;
+            }
+            let said = puppet.ask("swap seat mine")?;
+            if said == "won" || puppet.ask("GET seat")? != "rival" {
+                wrong.push(format!("{name} said {said:?}, with knows_leader = {knows_leader}"));
+            }
+        }
+    }
+    ensure!(wrong.is_empty(), "{wrong:#?}");
+    Ok(())
+}
+
+/// The recipe sends a plain pipeline as a transaction, and an `EXEC` ends the watches of its connection.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_rs_pipeline_does_not_end_a_watch() -> Result<()> {
+    let cluster = start(losing())?;
+    let mut puppet = Puppet::redis_rs(&cluster)?;
+    puppet.expect("set seat free", "OK")?;
+    puppet.expect("watch seat", "OK")?;
+    puppet.expect("peek seat", "free")?;
+    Router::new(&cluster).call(&["SET", "seat", "rival"])?;
+    puppet.expect("swap seat mine", "aborted")
 }
 
 /// A frozen node closes no connection. node-redis is not tested, because it has no setting that makes it abandon such a
@@ -348,6 +399,11 @@ async fn obey(redis: &mut recipe::Connection, order: &str, answers: &mut PipeWri
                 redis::pipe().atomic().hincr(key, "n", 1).expire(key, 600).ignore().query_async(redis).await?;
             Ok(count)
         }
+        ["swap", key, value] => {
+            let replies: Option<(String,)> = redis::pipe().atomic().set(key, value).query_async(redis).await?;
+            Ok(replies.map_or("aborted", |_| "won").to_owned())
+        }
+        ["peek", key] => redis::pipe().get(key).query_async(redis).await.map(|(value,)| value),
         ["find", pattern] => redis.keys(pattern).await.map(|keys: Vec<String>| keys.len().to_string()),
         ["bill", key] => {
             let read_aloud = async |redis: &mut recipe::Connection| {

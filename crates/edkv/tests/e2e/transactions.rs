@@ -1,10 +1,11 @@
 //! `MULTI` and `WATCH`, in the cases that Redis's own tests do not cover.
 
 use anyhow::{Context, Result};
-use edkv_lab::{Connection, Options};
+use edkv_lab::{Connection, Options, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, shard_of, slot};
 
+use crate::init::edkv;
 use crate::support::{Router, bulk, is_lost, ok, ready_to_lose, receipt, single, start};
 
 /// Sends `MULTI`, `commands` and `EXEC` in one go, and returns the reply to `EXEC`.
@@ -31,7 +32,7 @@ fn a_watch_notices_a_write_under_another_leader_and_a_transaction_is_lost_whole(
     cluster.wait_ready()?;
     router.call(&["SET", "{trip}fare", "13"])?;
     a0.stop()?;
-    // The transaction is aborted if leadership has returned to this node, and is redirected otherwise.
+    // The transaction is aborted, whether or not leadership has returned to this node.
     cluster.wait_for_leader(shard)?;
     assert!(exec(&mut watcher, &["SET {trip}fare 14"])?.as_array().is_none());
     a0.start()?;
@@ -45,6 +46,35 @@ fn a_watch_notices_a_write_under_another_leader_and_a_transaction_is_lost_whole(
     a0.kill();
     assert!(is_lost(&router.call(&["ED.FATE", "{trip}", &receipt(mark)?])?));
     assert_eq!(router.call(&["MGET", "{trip}fare", "{trip}state"])?, Reply::Array(vec![bulk("13"), Reply::Nil]));
+    Ok(())
+}
+
+/// Libraries send a transaction again after `MOVED`, `TRYAGAIN` or `CLUSTERDOWN`, and leave out its `WATCH`.
+#[test]
+fn a_watched_transaction_that_the_shard_refuses_is_aborted() -> Result<()> {
+    let cluster = ready_to_lose()?;
+    let (a0, mut watchers) = (cluster.node("a0"), Vec::new());
+    for _ in 0..2 {
+        let mut watcher = a0.connect()?;
+        assert_eq!(watcher.call(&["WATCH", "seat"])?, ok());
+        watchers.push(watcher);
+    }
+    let mut refusal_is = |is_awaited: fn(&ErrorReply) -> bool| {
+        wait_for("a refusal", || match a0.connect()?.call(&["SET", "{seat}other", "1"])? {
+            Reply::Error(error) if is_awaited(&error) => Ok(()),
+            reply => anyhow::bail!("SET got {reply:?}"),
+        })?;
+        exec(&mut watchers.remove(0), &["SET seat mine"])
+    };
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    assert_eq!(refusal_is(ErrorReply::is_refusal)?, Reply::Nil);
+
+    let shard = shard_of(slot(b"seat"), cluster.file().shards).to_string();
+    cluster.heal();
+    cluster.wait_ready()?;
+    edkv(&cluster, &["home", "b", "--shards", &shard], 0)?;
+    assert_eq!(refusal_is(|error| matches!(error, ErrorReply::Moved { .. }))?, Reply::Nil);
+    assert_eq!(Router::new(&cluster).call(&["GET", "seat"])?, Reply::Nil);
     Ok(())
 }
 
