@@ -252,6 +252,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 202 [With a slow name server, the clients dialled no node](202-clients-and-slow-names.md)
 - 205 [A feed reader's snapshot chases a renamed key](205-a-snapshot-chases-a-rename.md)
 - 235 [A `WATCH` vanished, and updates were lost](235-a-watch-vanished.md)
+- 236 [A client followed a restore, and kept its old number of shards](236-a-client-kept-its-number-of-shards.md)
 
 ### Security
 

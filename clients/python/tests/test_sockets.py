@@ -26,6 +26,8 @@ class Cluster:
     def __init__(self, test):
         self.leader, self.epoch, self.silent = b"a", 1, set()
         self.id, self.history, self.connections = b"f", b"f", []
+        self.last_slot = 16383
+        """Where shard 0 ends. A lower slot means that there are more shards."""
         self.applied = []
         """The value of each put, in the order in which the puts were applied."""
         self.is_stalled, self.may_go_on, self.has_gone_on = threading.Event(), threading.Event(), threading.Event()
@@ -71,7 +73,7 @@ class Cluster:
             case b"ED.NODES", *_:
                 return [[node, node, address.encode()] for node, address in self.addresses.items()]
             case b"ED.SHARDS", *_:
-                return [[0, 0, 16383, self.epoch, self.leader, b"a", [b"a", b"b"]]]
+                return [[0, 0, self.last_slot, self.epoch, self.leader, b"a", [b"a", b"b"]]]
             case b"ED.SET", _, value, *_:
                 self.applied.append(value[:3])
                 return [b"OK", self.history + b"-0-1-1"]
@@ -121,6 +123,18 @@ class OldDisksThatReturn(unittest.TestCase):
             cluster.restart_as(cluster_id)
             self.assertRaises(edkv.Unavailable, client.put, "key", "new")
         self.assertEqual(cluster.applied, [])
+
+    def test_a_client_does_not_follow_to_a_cluster_with_another_number_of_shards(self):
+        for has_called in (False, True):
+            cluster = Cluster(self)
+            client = self.connect(cluster)
+            if has_called:
+                client.get("key")
+            cluster.last_slot = 8191
+            cluster.restart_as(b"01a0000000010000")
+            self.assertRaises(edkv.Unavailable, client.get, "key")
+            self.assertRaises(edkv.Unavailable, client.put, "key", "new")
+            self.assertEqual(cluster.applied, [])
 
     def test_a_client_does_not_go_back_to_the_history_from_before_a_recovery(self):
         cluster = Cluster(self)

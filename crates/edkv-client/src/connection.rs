@@ -5,7 +5,7 @@ use std::io;
 use edkv_secure::{Credentials, Stream, names};
 use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::status::NodeStatus;
-use edkv_wire::{NodeInfo, ShardInfo};
+use edkv_wire::{NodeInfo, SLOTS, ShardInfo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -113,6 +113,12 @@ impl Connection {
                 Ok((replies[1].as_str().and_then(|id| u64::from_str_radix(id, 16).ok()), Ticket::parse(&replies[2])))
             }
         }
+    }
+
+    /// Whether the node's cluster has exactly so many shards. Only then does the last of them end at the last slot.
+    pub(crate) async fn has_shards(&mut self, count: usize) -> io::Result<bool> {
+        let reply = self.call(&["ED.SHARDS", &(count - 1).to_string()]).await?;
+        Ok(rows(&reply, ShardInfo::parse).is_some_and(|rows| rows.iter().any(|row| *row.slots.end() == SLOTS - 1)))
     }
 
     async fn ask<T>(&mut self, args: &[&str], parse: impl FnOnce(&Reply) -> Option<T>) -> io::Result<T> {

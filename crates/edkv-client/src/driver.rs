@@ -84,7 +84,12 @@ async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
     // No call is sent before this reply arrives, so a paused node, whose kernel still accepts connections, receives no
     // write.
     let (cluster, ticket) = within(dial.time_limit, connection.greet()).await?;
-    router.lock().identify(dial.link, cluster, ticket).map_err(io::Error::other)?;
+    let shards = router.lock().shards_to_confirm(cluster);
+    let has_our_shards = match shards {
+        Some(count) => within(dial.time_limit, connection.has_shards(count)).await?,
+        None => true,
+    };
+    router.lock().identify(dial.link, cluster, ticket, has_our_shards).map_err(io::Error::other)?;
     router.lock().greeted(dial.link, Instant::now());
 
     let (mut reader, mut writer) = tokio::io::split(connection.stream);

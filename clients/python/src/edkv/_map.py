@@ -69,11 +69,16 @@ class Map:
             return bool(self.shards)
 
         async def ask(seed: str) -> None:
+            described = []
             try:
                 described = list((await self._describe(seed, None, is_loaded, math.inf)).values())
                 self.shards = self.shards or described
+                self._pool.shard_count = len(self.shards)
             except Unanswered as error:
                 failures.append(str(error))
+            if len(described) != len(self.shards):
+                # The pool dialled this seed before it knew the number of shards.
+                await self._pool.close(seed)
 
         await self._runtime.in_parallel(ask, self._seeds)
         if not self.shards:

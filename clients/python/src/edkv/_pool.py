@@ -12,6 +12,7 @@ from contextlib import suppress
 from typing import Any, NamedTuple
 
 import redis
+from redis.crc import REDIS_CLUSTER_HASH_SLOTS
 
 from ._names import Name
 from ._runtime import Args, Connection, Runtime
@@ -61,6 +62,8 @@ class Pool:
         """By issuer, the tickets of the connections that were closed with a write unanswered. The network may still
         deliver that write, so every call to the node revokes them first, until the node has confirmed that.
         """
+        self.shard_count = 0
+        """The number of shards in the client's map, once that is loaded."""
 
     async def call(
         self,
@@ -177,6 +180,8 @@ class Pool:
                 if isinstance(reply, redis.ResponseError):
                     raise reply
             self._served.check_cluster(cluster)
+            if self.shard_count and cluster is not None and not self._served.is_current(cluster):
+                await self._check_shard_count(connection, give_up, until)
         except redis.RedisError:
             await connection.close()
             raise
@@ -202,6 +207,15 @@ class Pool:
                     with self._lock:
                         self._to_revoke[dialled.issuer].discard(ticket)
             del replies[: len(tickets)]
+
+    async def _check_shard_count(self, connection: Connection, give_up: GiveUp, until: float) -> None:
+        """Scopes and feeds would leave out shards of a cluster that has another number. With the same number, and only
+        then, the map's last shard ends at the last slot.
+        """
+        replies: list[Any] = []
+        await self._exchange(connection, [("ED.SHARDS", self.shard_count - 1)], replies, give_up, until)
+        if not isinstance(replies[0], list) or replies[0][0][2] != REDIS_CLUSTER_HASH_SLOTS - 1:
+            raise redis.ConnectionError("the node's cluster has another number of shards; to use it, connect again")
 
     async def _exchange(
         self,

@@ -31,6 +31,9 @@ class Served:
         over.
         """
 
+    def is_current(self, cluster: int) -> bool:
+        return cluster == self._cluster
+
     def check_cluster(self, cluster: int | None, has_answered: bool = False) -> None:
         """Raises if a node of `cluster` may not answer. Only a later cluster, such as a restored one, replaces the one
         that has answered. A node that does not know `ED.ID` has given no id.

@@ -179,12 +179,28 @@ impl Router {
         QueueId::all(self.map.shard_count()).for_each(|id| self.dispatch(id, now));
     }
 
+    /// The number of shards that a node must show, unless its cluster is the one that has answered. Scopes and feeds
+    /// would leave out shards of a cluster that has another number.
+    pub(crate) fn shards_to_confirm(&self, cluster: Option<u64>) -> Option<usize> {
+        cluster.filter(|&cluster| !self.map.served.is_current(cluster)).map(|_| self.map.shard_count())
+    }
+
     /// Notes the id of the cluster that a link has reached, and the link's ticket. Fails if the link must not be used.
-    pub(crate) fn identify(&mut self, id: LinkId, cluster: Option<u64>, ticket: Option<Ticket>) -> Result<(), String> {
+    pub(crate) fn identify(
+        &mut self,
+        id: LinkId,
+        cluster: Option<u64>,
+        ticket: Option<Ticket>,
+        has_our_shards: bool,
+    ) -> Result<(), String> {
         if let Some(link) = self.links.get_mut(id) {
             (link.cluster, link.ticket) = (cluster, ticket);
         }
-        self.map.served.check_cluster(cluster).inspect_err(|why| {
+        let verdict = match has_our_shards {
+            true => self.map.served.check_cluster(cluster),
+            false => Err("the node's cluster has another number of shards; to use it, connect again".to_owned()),
+        };
+        verdict.inspect_err(|why| {
             let has_no_other =
                 |queue: &QueueId| self.map.trusted_leader(queue.shard()).is_none_or(|leader| leader == id.node);
             for queue in QueueId::all(self.map.shard_count()).filter(has_no_other) {

@@ -17,6 +17,10 @@ pub(super) struct Served {
 }
 
 impl Served {
+    pub(super) fn is_current(&self, cluster: u64) -> bool {
+        self.cluster == Some(cluster)
+    }
+
     /// Fails if a node of `cluster` may not answer. Only a later cluster, such as a restored one, replaces the one that has
     /// answered. A node that does not know `ED.ID` has given no id.
     pub(super) fn check_cluster(&self, cluster: Option<u64>) -> Result<(), String> {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use edkv_client::Client;
@@ -175,6 +177,31 @@ async fn a_backup_is_restored_into_a_new_cluster_each_time_and_of_any_shape() ->
             let keys: u64 = node.status()?.replicas.iter().map(|replica| replica.keys).sum();
             assert_eq!(keys as usize, large.numbers.len() + 2);
         }
+    }
+    Ok(())
+}
+
+/// The client's scopes and feeds would go on with the old number, and leave shards out.
+#[tokio::test]
+async fn a_client_does_not_follow_to_a_cluster_with_another_number_of_shards() -> Result<()> {
+    let mut cluster = start(Options { shards: 7, ..single() })?;
+    let route = Arc::new(Mutex::new(address(&cluster, "a0")));
+    let dialled = route.clone();
+    let dial = Arc::new(move |_: &str| dialled.lock().unwrap().clone());
+    let options = edkv_client::Options { dial, timeout: Duration::from_secs(3), ..Default::default() };
+    let client = Client::connect_with([address(&cluster, "a0")], options).await?;
+    for shards in [7, 8, 6, 7] {
+        cluster = start(Options { shards, ..single() })?;
+        *route.lock().unwrap() = address(&cluster, "a0");
+        let deadline = Instant::now() + PATIENCE;
+        let is_served = loop {
+            match client.get("trip").await {
+                Ok(_) => break true,
+                Err(error) if shards != 7 && error.to_string().contains("number of shards") => break false,
+                Err(error) => ensure!(Instant::now() < deadline, "with {shards} shards: {error}"),
+            }
+        };
+        assert_eq!(is_served, shards == 7, "with {shards} shards");
     }
     Ok(())
 }
