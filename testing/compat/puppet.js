@@ -20,6 +20,14 @@ async function count(key) {
   return (await redis.multi().hIncrBy(key, "n", 1).expire(key, 600).exec())[0];
 }
 
+async function burst(key, count) {
+  const pipeline = redis.pipeline();
+  for (let number = 1; number <= count; number++) pipeline.set(key, String(number).padEnd(1000));
+  const replies = await pipeline.get(key).exec();
+  for (const [error] of replies) if (error) throw error;
+  return `${Number(replies.at(-1)[1])} ${Number(await redis.get(key))}`;
+}
+
 // node-redis offers `WATCH` only on the client of one node.
 let watcher;
 
@@ -42,6 +50,7 @@ async function obey(order, key, ...rest) {
   if (order === "set") return redis.set(key, ...rest);
   if (order === "GET") return redis.get(key);
   if (order === "count") return count(key);
+  if (order === "burst") return burst(key, ...rest);
   if (order === "watch") return watch(key);
   if (order === "swap") return swap(key, ...rest);
   if (order === "find") return find(key);

@@ -29,6 +29,11 @@ def obey(order, key, *rest):
             return redis.set(key, *rest) and "OK"
         case "count":
             return redis.pipeline(transaction=True).hincrby(key, "n", 1).expire(key, 600).execute()[0]
+        case "burst":
+            pipeline = redis.pipeline()
+            for number in range(1, int(rest[0]) + 1):
+                pipeline.set(key, str(number).ljust(1000))
+            return f"{int(pipeline.get(key).execute()[-1])} {int(redis.get(key))}"
         case "watch":
             watcher.watch(key)
             return "OK"

@@ -12,6 +12,7 @@ export async function connect(host, port, { password, caFile, keyPrefix } = {}) 
   // A timeout does not make ioredis look for another leader, so it must refresh its slot map regularly.
   const redis = new Cluster([{ host, port }], { redisOptions, keyPrefix, slotsRefreshInterval: 2000 });
   guardWatches(redis);
+  keepPipelinesInOrder(redis);
   return redis.on("error", console.error);
 }
 
@@ -51,6 +52,43 @@ function guardWatches(redis) {
       return command.promise;
     };
   });
+}
+
+// ioredis sends each refused command of a pipeline again by itself, so they race. This sends them one after another.
+// A command that a later one on its slot has already overtaken is not sent again, and fails.
+function keepPipelinesInOrder(redis) {
+  const send = redis.sendCommand.bind(redis);
+  const sent = new WeakMap(); // Each pipelined command's batch, and its first reply.
+  const mayShareSlot = (a, b) => a.getSlot() == null || b.getSlot() == null || a.getSlot() === b.getSlot();
+
+  async function resend(command, { batch, position }) {
+    const succeeded = await (batch.succeeded ??= Promise.all(batch.commands.map((it) => sent.get(it).succeeds)));
+    const overtakes = (later, at) => at > position && succeeded[at] && !later.inTransaction && mayShareSlot(command, later);
+    if (command.isSettled) return; // It has timed out.
+    const { error } = command.redirection;
+    const isOvertaken = batch.commands.some(overtakes);
+    // ioredis would pause for each `TRYAGAIN`, and once is enough.
+    if (isOvertaken || (batch.hasResent && error.message.startsWith("TRYAGAIN"))) command.redirection = undefined;
+    if (isOvertaken) return command.reject(error);
+    batch.hasResent = true;
+    await send(command);
+  }
+
+  redis.sendCommand = (command, stream, batch) => {
+    if (batch && sent.get(command)?.batch !== batch) {
+      const entry = { batch, position: (batch.commands ??= []).push(command) - 1 };
+      entry.succeeds = new Promise((resolve) => {
+        entry.noteFailure = () => resolve(false);
+        command.promise.then(() => resolve(true), entry.noteFailure);
+      });
+      sent.set(command, entry);
+    }
+    const entry = command.redirection && sent.get(command);
+    if (!entry) return send(command, stream, batch);
+    entry.noteFailure();
+    entry.batch.resent = Promise.resolve(entry.batch.resent).then(() => resend(command, entry)).catch(() => {});
+    return command.promise;
+  };
 }
 
 // Sends an `ED.` command. ioredis cannot tell where the key is in one, so it would add no prefix and pick a node at

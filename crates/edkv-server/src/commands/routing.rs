@@ -9,7 +9,7 @@ use edkv_core::replica::{Awaited, Now, Shard, Throttled};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, shard_of};
 
-use super::{Args, Session, Stop, number};
+use super::{Args, Session, Stop, bad_input, number};
 
 /// A new batch starts at least this often, even if every read ends in the middle of a request.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
@@ -19,7 +19,7 @@ const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
 pub(super) struct Batch {
     pub(super) began: Option<Time>,
     /// The shards that have refused a request of this batch. The client will retry that request, so the batch's later
-    /// writes to the shard are refused too, to keep them in order.
+    /// commands on the shard are refused too, to keep them in order.
     refused: Vec<(u32, Refusal)>,
     // Off until the connection sends `ED.RESUME`. Keeps a pipelined write from overtaking a refused one: of eight runs
     // of torture's `greedy`, none then failed a call before its timeout, against three. No reason for the default is
@@ -29,6 +29,8 @@ pub(super) struct Batch {
     /// `Some` once the client has sent `ED.RESUME`. Refusals then outlast their batch, until the next `ED.RESUME` for
     /// the shard.
     unresumed: Option<Vec<(u32, Refusal)>>,
+    /// The client has sent `ED.RESUME` without a shard, so `unresumed` stands for reads and syncs too.
+    is_strict: bool,
 }
 
 impl Session {
@@ -45,11 +47,17 @@ impl Session {
         }
     }
 
-    /// `ED.RESUME shard`: the client has seen the shard's refusals so far, so its next writes are in order.
+    /// `ED.RESUME [shard]`: the client has seen the refusals so far, so its next commands are in order.
     pub(super) fn resume(&mut self, args: Args) -> Result<(), Stop> {
-        let (resumed, Batch { refused, unresumed, .. }) = (number(args[1])?, &mut self.batch);
+        let resumed = match args {
+            [_] => None,
+            [_, shard] => Some(number(shard)?),
+            _ => return Err(bad_input("syntax error: use ED.RESUME [shard]")),
+        };
+        let Batch { refused, unresumed, is_strict, .. } = &mut self.batch;
+        *is_strict |= resumed.is_none();
         for refusals in [refused, unresumed.get_or_insert_default()] {
-            refusals.retain(|&(shard, _)| u64::from(shard) != resumed);
+            refusals.retain(|&(shard, _)| resumed.is_some_and(|resumed| resumed != u64::from(shard)));
         }
         self.reply_ok(args)
     }
@@ -69,13 +77,7 @@ impl Session {
         let (number, now) = (self.shard_of(slot), self.now);
         self.last_shard = number;
         self.has_written |= writes;
-        let among = |refusals: &[(u32, Refusal)]| refusals.iter().find(|it| it.0 == number).map(|it| it.1);
-        let (in_batch, unresumed) = (among(&self.batch.refused), self.batch.unresumed.as_deref().and_then(among));
-        match (in_batch.or(unresumed).filter(|_| writes), in_batch) {
-            (Some(Refusal::NotLeader(_)), None) => return Err(self.reply_until_resumed(slot).into()),
-            (Some(refusal), _) => return Err(self.refusal_reply(slot, refusal).into()),
-            (None, _) => {}
-        }
+        self.check_order(slot, writes)?;
 
         let began = self.batch.began.unwrap_or(now.time);
         let is_among_foreigners = || self.cluster.foreign_callers.hold_most_of(&self.cluster.placement(), number);
@@ -113,6 +115,20 @@ impl Session {
         }
     }
 
+    /// Refuses a command that would overtake a refused one.
+    pub(super) fn check_order(&self, slot: u16, writes: bool) -> Result<(), Stop> {
+        let number = self.shard_of(slot);
+        let among = |refusals: &[(u32, Refusal)]| refusals.iter().find(|it| it.0 == number).map(|it| it.1);
+        let (in_batch, unresumed) = (among(&self.batch.refused), self.batch.unresumed.as_deref().and_then(among));
+        // A client that sent `ED.HOLD 0` puts its own reads and syncs in order. A Redis library does not.
+        let stands = writes || self.batch.is_strict || (in_batch.is_some() && !self.block_limit.is_zero());
+        match (in_batch.or(unresumed).filter(|_| stands), in_batch) {
+            (Some(Refusal::NotLeader(_)), None) => Err(self.reply_until_resumed(slot).into()),
+            (Some(refusal), _) => Err(self.refusal_reply(slot, refusal).into()),
+            (None, _) => Ok(()),
+        }
+    }
+
     /// Refuses a command, and with it the connection's later writes to the same shard.
     pub(super) fn refuse(&mut self, slot: u16, refusal: Refusal) -> Stop {
         let (number, Batch { refused, unresumed, .. }) = (self.shard_of(slot), &mut self.batch);
@@ -122,7 +138,7 @@ impl Session {
         self.refusal_reply(slot, refusal).into()
     }
 
-    /// The reply to a write that follows a redirection of an earlier batch. That redirection may have gone stale.
+    /// The reply to a command that follows a redirection of an earlier batch. That redirection may have gone stale.
     fn reply_until_resumed(&self, slot: u16) -> ErrorReply {
         let number = self.shard_of(slot);
         match self.replicas.with_shard(number, |shard| shard.serving(self.now)) {

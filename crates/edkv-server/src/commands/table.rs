@@ -77,7 +77,7 @@ static TABLE: LazyLock<Vec<Command>> = LazyLock::new(|| {
         #[cfg(not(previous_version))]
         row("xread", -4, DATA | NO_MULTI, STREAM_KEYS, Session::read_feed),
         row("ed.hold", 2, NONE, NO_KEYS, Session::set_block_limit),
-        row("ed.resume", 2, NONE, NO_KEYS, Session::resume),
+        row("ed.resume", -1, NONE, NO_KEYS, Session::resume),
         row("ed.ticket", 1, NO_MULTI, NO_KEYS, Session::issue_ticket),
         row("ed.revoke", 2, NO_MULTI, NO_KEYS, Session::revoke_ticket),
         row("ed.id", 1, NONE, NO_KEYS, Session::cluster_id),

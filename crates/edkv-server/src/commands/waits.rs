@@ -54,6 +54,7 @@ impl Session {
             [receipt] => Some(self.receipt_for(args[1], receipt)?),
             _ => return Err(bad_input("syntax error: use ED.SYNC key [receipt] [TIMEOUT ms]")),
         };
+        self.check_order(slot(args[1]), false)?;
         let reply_start = self.out().len();
         self.begin_wait(slot(args[1]), Kind::Sync, DurabilityQuery::Sync(from), timeout, reply_start);
         Ok(())
@@ -65,6 +66,7 @@ impl Session {
             return Err(bad_input("syntax error: use ED.FATE key receipt [TIMEOUT ms]"));
         };
         let (receipt, reply_start) = (self.receipt_for(args[1], receipt)?, self.out().len());
+        self.check_order(slot(args[1]), false)?;
         self.begin_wait(slot(args[1]), Kind::Fate, DurabilityQuery::Fate(receipt), timeout, reply_start);
         Ok(())
     }

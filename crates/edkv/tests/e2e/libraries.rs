@@ -9,6 +9,7 @@
 //! | `watch key` | the library's own `WATCH` |
 //! | `swap key value` | sets the key in the watch's `MULTI`, and says `won` if that commits |
 //! | `peek key` | redis-rs only: gets the key in a plain pipeline |
+//! | `burst key count` | redis-py and ioredis: sets the key to 1, 2, ... and gets it in one long pipeline, gets it again, and gives both values |
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
 //! | `bill key other` | redis-py only: the same, with an `MGET` of both keys |
 //! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
@@ -20,10 +21,11 @@ mod recipe;
 
 use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
 use std::process::Command;
+use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::AdminOp;
+use edkv_cluster::{AdminOp, Window};
 use edkv_lab::{Authority, Cluster, Options, wait_for, wait_until};
 use edkv_wire::{Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
@@ -89,6 +91,32 @@ fn redis_rs_applies_a_pipeline_once_through_handovers() -> Result<()> {
         }
         handovers.join().expect("it returns its errors")
     })
+}
+
+/// These libraries send only the refused commands again. If the window opens in the middle of a pipeline, the rest must
+/// not overtake them. On a busy machine the stalls may miss a bug, but cannot fail wrongly.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_pipeline_keeps_its_order_through_a_full_window() -> Result<()> {
+    let options = losing();
+    let cluster = start(Options { shards: 1, window: Window { entries: 20, ..options.window }, ..options })?;
+    let mut wrong = Vec::new();
+    for (name, connect) in &LIBRARIES[..2] {
+        let mut puppet = connect(&cluster)?;
+        for stall in [250, 300, 350, 450, 550, 650] {
+            wait_for("a pipeline to succeed", || puppet.expect("burst fare 3", "3 3"))?;
+            cluster.change_network(|network| network.isolate(&["a0"]));
+            writeln!(puppet.orders, "burst fare 200")?;
+            thread::sleep(Duration::from_millis(stall));
+            cluster.heal();
+            let said = puppet.hear()?;
+            if said != "200 200" && !said.starts_with("error") {
+                wrong.push(format!("{name} said {said:?} after {stall} ms"));
+            }
+        }
+    }
+    ensure!(wrong.is_empty(), "{wrong:#?}");
+    Ok(())
 }
 
 /// A watch lives in the old leader's connection, so its transaction must not commit on another.

@@ -107,6 +107,41 @@ fn a_refusal_stands_until_the_client_resumes_if_it_has_asked_for_that() -> Resul
     Ok(())
 }
 
+/// A library sends the refused write again, after whatever was answered.
+#[test]
+fn no_read_or_sync_overtakes_a_refused_write_of_its_pipeline() -> Result<()> {
+    let cluster = start(with_window(Window { entries: 100, ..WIDE }))?;
+    let key = key_for_shard(0, cluster.file().shards);
+    let (mut client, _) = fill_window(&cluster, "here")?;
+    client
+        .send_raw(format!("SET {key} paid\r\nGET {key}\r\nED.MARK {key}\r\nED.SYNC {key} TIMEOUT 1\r\n").as_bytes())?;
+    for command in ["SET", "GET", "ED.MARK", "ED.SYNC"] {
+        let reply = client.receive()?;
+        assert!(is_refusal(&reply), "{command} got {reply:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refusal_stands_for_reads_and_syncs_too_if_the_client_resumes_every_shard() -> Result<()> {
+    let cluster = start(with_window(Window { entries: 100, ..WIDE }))?;
+    let key = key_for_shard(0, cluster.file().shards);
+    let (mut plain, _) = fill_window(&cluster, "here")?;
+    let mut client = cluster.home_node(0).connect()?;
+    assert_eq!(client.call(&["ED.RESUME"])?, ok());
+    assert!(is_refusal(&client.call(&["SET", &key, "earlier"])?));
+
+    cluster.heal();
+    let mark = wait_for("the window to empty", || receipt(&plain.call(&["ED.SET", &key, "", "DURABLE"])?))?;
+    for command in [&["SET", &key, "later"][..], &["GET", &key], &["ED.SYNC", &key], &["ED.FATE", &key, &mark]] {
+        assert!(is_refusal(&client.call(command)?), "{command:?}");
+    }
+    wait_for("a sync after ED.RESUME", || {
+        assert_eq!(client.call(&["ED.RESUME"])?, ok());
+        receipt(&client.call(&["ED.SYNC", &key])?).map(drop)
+    })
+}
+
 #[test]
 fn a_backlog_that_outlasts_the_lease_costs_no_election() -> Result<()> {
     let cluster = start(with_window(WIDE))?;

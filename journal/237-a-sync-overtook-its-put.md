@@ -1,0 +1,34 @@
+# In a pipeline, a sync overtook its put, and an old put overtook a new one
+
+2027-01-06
+
+Found by a tester of the clients, on real processes.
+
+## How it showed
+
+The followers stalled for half a second. A redis-py pipeline of `SET`, `GET` and `ED.SYNC` succeeded, but the `GET` gave the old value, and a crash then lost the put.
+Pipelines of 200 `SET`s of one key all said OK, and 29 of them left an early value. ioredis did the same.
+
+## The cause
+
+The window was full, so the first commands got `TRYAGAIN`. These libraries send only the refused commands again, after the rest have run. The node refused a batch's later writes to keep the order, but it answered
+its reads and syncs. And a batch is only what arrives together, which with redis-py can be 6 kB.
+
+## The fix
+
+The node refuses a batch's later reads, marks, syncs and fates of the shard too. Our own clients, which send `ED.HOLD 0`, are as before.
+
+A pipeline has no end on the wire, so the rest is in the recipes. `ED.RESUME` without a shard makes a refusal stand for all of the shard's later commands. The redis-py recipe sends it on a new connection, and after it has
+read a refusal. The ioredis recipe sends the refused commands again one after another, and fails one that a later command on its slot has overtaken.
+
+The first version of that recipe let ioredis pause 100 ms before each resend. Long pipelines timed out, and their rest was sent afterwards, over newer values. The test caught it.
+The recipe now pauses once, and sends nothing that has timed out.
+
+## The tests
+
+`no_read_or_sync_overtakes_a_refused_write_of_its_pipeline`, `a_refusal_stands_for_reads_and_syncs_too_if_the_client_resumes_every_shard` and `a_pipeline_keeps_its_order_through_a_full_window`.
+
+## What it costs
+
+While a window is full, a read that shares a connection and a batch with a refused write is refused too. redis-py takes one more round trip for each new connection and each refusal, and its recipe needs nodes of this build.
+ioredis takes a round trip for each refused command, and may report `TRYAGAIN`. Without the recipes, a long pipeline can still be reordered. So can ioredis's calls that are neither awaited nor in a pipeline, as with Redis Cluster.
