@@ -215,8 +215,8 @@ impl ShardQueue {
         } else if call.writes() {
             let overtaken: Vec<_> = self.requeued.extract_if(.., |earlier| earlier.uses_key_of(&call)).collect();
             overtaken.into_iter().for_each(|earlier| self.fail(earlier, Cause::Overtaken));
-        } else if self.requeued.iter().any(|earlier| earlier.writes() && earlier.uses_key_of(&call)) {
-            // This read was made after a refused write to the same key, and must see that write. Resend both.
+        } else if self.requeued.iter().any(|earlier| earlier.uses_key_of(&call)) {
+            // This read was made after a refused call on the same key, and must take effect after it. Resend both.
             self.requeued.push(call);
             return self.after_reply();
         }

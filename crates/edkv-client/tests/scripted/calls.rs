@@ -81,6 +81,21 @@ async fn a_read_does_not_overtake_a_refused_write_to_its_key() {
 }
 
 #[tokio::test]
+async fn a_read_does_not_overtake_a_refused_read_of_its_key() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let (earlier, later) = (client.get(X), client.get(X));
+    fake.next().await.fail("TRYAGAIN no lease");
+    fake.next().await.succeed("0-1-1");
+
+    fake.expect("a", &["ED.GET"]).await.succeed("0-1-2");
+    assert_eq!(earlier.await.unwrap().receipt, receipt("0-1-2"));
+    tokio::select! {
+        answer = later => panic!("the later read saw an earlier state: {answer:?}"),
+        _ = fake.expect("a", &["ED.GET"]) => {}
+    }
+}
+
+#[tokio::test]
 async fn a_refused_read_never_sees_a_later_write_to_its_key() {
     let (mut fake, client) = Fake::with_client(patient()).await;
     let (before, _put, _other) = (client.get(X), client.put(X, "new"), client.get(Y));
