@@ -24,6 +24,12 @@ class Start:
     touched_at: int = 0
     marked: bool = False
     """The scope cannot see the work done on a marked shard, so every later sync includes that shard."""
+    adopted: tuple[Receipt, int] | None = None
+    """The highest adopted receipt, and when it came. No node sees it unless it is also `receipt`."""
+
+
+def _is_beyond(receipt: Receipt, other: Receipt) -> bool:
+    return (receipt.epoch, receipt.index) > (other.epoch, other.index)
 
 
 @dataclass(eq=False)
@@ -69,7 +75,9 @@ class ScopeState:
         self.in_flight.remove(operation)
 
     def note(self, key: bytes | None, receipt: Receipt) -> None:
-        self._lower_start(receipt)
+        start = self._lower_start(receipt)
+        if key is None and (start.adopted is None or _is_beyond(receipt, start.adopted[0])):
+            start.adopted = receipt, self.now
         if len(self._operations) == MAX_OPERATIONS:
             self._truncated_at, _ = self._operations.popleft()
         self._operations.append((self.now, Operation(key, receipt)))
@@ -104,8 +112,10 @@ class ScopeState:
 
     def synced(self, origin: Receipt, planned_at: int, following: Receipt) -> None:
         """Records that a sync from `origin` succeeded and returned `following`."""
-        self._judge(lambda moment, receipt: True if receipt.shard == origin.shard and moment <= planned_at else None)
         start = self.starts.get(origin.shard)
+        if start and start.adopted and start.adopted[1] <= planned_at and _is_beyond(start.adopted[0], following):
+            return self.poison(Rejected(f"the shard's history never issued the receipt {start.adopted[0]}"))
+        self._judge(lambda moment, receipt: True if receipt.shard == origin.shard and moment <= planned_at else None)
         if start is None:
             return
         if start.touched_at <= planned_at and not start.marked:

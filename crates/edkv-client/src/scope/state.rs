@@ -45,6 +45,8 @@ struct Start {
     touched_at: Moment,
     /// The scope cannot see the work done on a marked shard, so every later sync includes that shard.
     marked: bool,
+    /// The highest adopted receipt, and when it came. No node sees it unless it is also `receipt`.
+    adopted: Option<(Receipt, Moment)>,
 }
 
 /// The receipts that one sync of the scope starts from, one for each shard.
@@ -79,6 +81,11 @@ impl ScopeState {
 
     pub(super) fn note(&mut self, key: Option<Vec<u8>>, receipt: Receipt) {
         self.lower_start(receipt, false);
+        if let Some(start) = self.starts.get_mut(&receipt.shard).filter(|_| key.is_none())
+            && start.adopted.is_none_or(|(highest, _)| receipt > highest)
+        {
+            start.adopted = Some((receipt, self.now));
+        }
         if self.operations.len() == MAX_OPERATIONS {
             self.truncated_at = self.operations.pop_front().map(|(moment, _)| moment);
         }
@@ -91,7 +98,7 @@ impl ScopeState {
 
     fn lower_start(&mut self, receipt: Receipt, marked: bool) {
         self.now += 1;
-        let start = self.starts.entry(receipt.shard).or_insert(Start { receipt, touched_at: 0, marked });
+        let start = self.starts.entry(receipt.shard).or_insert(Start { receipt, touched_at: 0, marked, adopted: None });
         (start.touched_at, start.marked) = (self.now, start.marked || marked);
         if receipt.history != start.receipt.history {
             let words = format!("receipts {} and {receipt} cannot both be of this cluster", start.receipt);
@@ -145,6 +152,10 @@ impl ScopeState {
 
     /// Records that a sync, planned at `made_at` and started `from` a receipt, succeeded and returned `next`.
     pub(super) fn synced(&mut self, from: Receipt, made_at: Moment, next: Receipt) {
+        let adopted = self.starts.get(&from.shard).and_then(|start| start.adopted);
+        if let Some((receipt, _)) = adopted.filter(|&(receipt, moment)| moment <= made_at && receipt > next) {
+            return self.poison(Error::rejected(format!("the shard's history never issued the receipt {receipt}")));
+        }
         self.judge(|moment, receipt| (receipt.shard == from.shard && moment <= made_at).then_some(true));
         let Some(start) = self.starts.get_mut(&from.shard) else { return };
         if start.touched_at <= made_at && !start.marked {
