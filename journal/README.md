@@ -256,6 +256,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 237 [In a pipeline, a sync overtook its put, and an old put overtook a new one](237-a-sync-overtook-its-put.md)
 - 238 [The Rust client ran two reads of one key out of order](238-a-read-overtook-a-read.md)
 - 239 [A scope confirmed an adopted receipt that was never issued](239-a-scope-confirmed-a-receipt-from-the-future.md)
+- 240 [The asyncio client took a long reply for silence](240-a-long-reply-passed-for-silence.md)
 
 ### Security
 

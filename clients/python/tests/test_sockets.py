@@ -63,7 +63,11 @@ class Cluster:
                     words.append(stream.read(length))
                     if not stream.read(2):
                         raise ValueError("the request is cut short")
-                if node not in self.silent:
+                if words[:2] == [b"ED.GET", b"trickle"]:
+                    for byte in resp(self._answer(words)):
+                        connection.sendall(bytes([byte]))
+                        time.sleep(0.15)
+                elif node not in self.silent:
                     connection.sendall(resp(self._answer(words)))
         if has_stalled:
             self.has_gone_on.set()
@@ -265,6 +269,12 @@ class Deadlines(unittest.IsolatedAsyncioTestCase):
                 for outcome in await asyncio.gather(*calls, return_exceptions=True):
                     self.assertIsInstance(outcome, edkv.Unavailable)
                 self.assertLess(time.monotonic() - began, 8)
+
+    async def test_a_reply_that_is_still_arriving_is_not_silence(self):
+        """The reply takes 4 s."""
+        options = {"timeout": PATIENCE, "reply_timeout": 2, "suspect_after": PATIENCE}
+        async with edkv.AsyncClient(Cluster(self).seed, **options) as client:
+            self.assertEqual((await client.get("trickle")).value, b"value")
 
     async def test_calls_that_are_cancelled_early_still_find_the_next_leader(self):
         cluster = Cluster(self)

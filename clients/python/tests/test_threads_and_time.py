@@ -13,6 +13,7 @@ import redis
 
 import edkv
 from edkv._pool import NotApplied
+from edkv._snapshot import Attempt
 from edkv._threads import in_parallel
 
 
@@ -37,6 +38,19 @@ class OneShard:
 
 
 class Tests(unittest.TestCase):
+    def test_a_snapshot_goes_on_while_each_timeout_brings_some_answers(self):
+        def read_keys(answers_per_timeout):
+            async def run(calls):
+                for call in calls[:answers_per_timeout]:
+                    call.outcome = edkv.Answer(None, edkv.Receipt.parse("f-0-1-1"))
+
+            attempt = Attempt(mock.Mock(_router=mock.Mock(run=run)), None)
+            asyncio.run(attempt._read([b"a", b"b", b"c"]))
+            return {found.key for found in attempt._found}
+
+        self.assertEqual(read_keys(1), {b"a", b"b", b"c"})
+        self.assertRaises(edkv.Unavailable, read_keys, 0)
+
     def test_a_client_that_meets_no_trouble_still_hears_of_its_leaders_new_followers(self):
         pool = OneShard()
         with mock.patch("edkv._client.Pool", return_value=pool):

@@ -1,6 +1,7 @@
 """The runtime of `AsyncClient`."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator, Callable, Hashable, Mapping, Sequence
 from contextlib import asynccontextmanager
@@ -18,6 +19,7 @@ class BareConnection(redis.asyncio.Connection):
     def __init__(self, tls_ca: str | None, name: str, **options: Any) -> None:
         super().__init__(**options)
         self._tls_ca, self._name = tls_ca, name
+        self.heard_at = -math.inf
 
     def _connection_arguments(self) -> Mapping[str, Any]:
         tls = {"ssl": trusting_only(self._tls_ca), "server_hostname": self._name} if self._tls_ca else {}
@@ -27,6 +29,14 @@ class BareConnection(redis.asyncio.Connection):
         await super()._connect()  # type: ignore[no-untyped-call]
         if self._writer and (sock := self._writer.get_extra_info("socket")):
             discard_on_close(sock)
+        if self._reader:
+            feed_data = self._reader.feed_data
+
+            def hear(data: bytes) -> None:
+                self.heard_at = time.monotonic()
+                feed_data(data)
+
+            self._reader.feed_data = hear  # type: ignore[assignment,method-assign]
 
     async def disconnect(self, *args: Any, **keywords: Any) -> None:
         # A transport that is merely closed goes on sending what it has buffered.
@@ -36,7 +46,7 @@ class BareConnection(redis.asyncio.Connection):
 
 
 class Connection:
-    def __init__(self, connection: redis.asyncio.Connection) -> None:
+    def __init__(self, connection: BareConnection) -> None:
         self._connection = connection
         self._reading: asyncio.Task[Any] | None = None
         """The read of the next reply. It is a task, so that a wait can end without interrupting the parser."""
@@ -45,9 +55,13 @@ class Connection:
         await self._connection.send_packed_command(self._connection.pack_commands(requests))
 
     async def has_reply(self, timeout: float) -> bool:
-        self._reading = self._reading or asyncio.create_task(self._connection.read_response())
+        # redis-py's own timeout would be for the whole reply, however long that is.
+        self._reading = self._reading or asyncio.create_task(self._connection.read_response(timeout=math.inf))
         done, _ = await asyncio.wait([self._reading], timeout=timeout)
         return bool(done)
+
+    def heard_at(self) -> float:
+        return self._connection.heard_at
 
     async def read(self) -> Any:
         reading, self._reading = self._reading, None

@@ -238,7 +238,12 @@ class Pool:
             for _ in requests:
                 due_at = time.monotonic() + blocks_for
                 while not await connection.has_reply(next_wait(due_at)):
-                    silence = time.monotonic() - due_at
+                    if blocks_for:
+                        # A feed asks for every shard at once. Cutting those replies short would only fetch them again.
+                        until = max(until, connection.heard_at() + self._reply_timeout)
+                    if time.monotonic() < min(connection.heard_at() + patience, until):
+                        continue
+                    silence = time.monotonic() - max(due_at, connection.heard_at())
                     is_late = silence > self._reply_timeout or time.monotonic() >= until
                     if (is_late or await give_up(silence)) and not await connection.has_reply(0):
                         raise redis.TimeoutError("the node fell silent")

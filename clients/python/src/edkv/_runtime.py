@@ -25,6 +25,9 @@ class Connection(Protocol):
     async def has_reply(self, timeout: float) -> bool:
         """Waits up to `timeout` for a reply."""
 
+    def heard_at(self) -> float:
+        """When bytes last came. Only a connection whose `has_reply` waits for the whole reply needs to tell."""
+
     async def read(self) -> Any:
         """Returns the reply that `has_reply` has found, or raises it if it is an error."""
 

@@ -96,7 +96,9 @@ class Attempt:
         while reads:
             calls = {key: _call(key, *read) for key, read in reads.items()}
             await self._client._router.run(list(calls.values()))
-            for key, call in calls.items():
+            # Large values may not all come within one timeout. Ask again for the rest, as long as some have come.
+            answered = {key: call for key, call in calls.items() if not call.is_pending()}
+            for key, call in (answered or calls).items():
                 command, _ = read = reads.pop(key)
                 if isinstance(call.outcome, Rejected) and str(call.outcome).startswith("WRONGTYPE"):
                     reads[key] = AFTER_WRONG_TYPE[command]

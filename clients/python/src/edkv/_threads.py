@@ -1,5 +1,6 @@
 """The runtime of the blocking `Client`. Its coroutines block instead of suspending, so `run` needs no event loop."""
 
+import math
 import os
 import socket
 import threading
@@ -57,6 +58,9 @@ class Connection:
 
     async def has_reply(self, timeout: float) -> bool:
         return self._connection.can_read(timeout)
+
+    def heard_at(self) -> float:
+        return -math.inf
 
     async def read(self) -> Any:
         return self._connection.read_response()
