@@ -257,6 +257,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 238 [The Rust client ran two reads of one key out of order](238-a-read-overtook-a-read.md)
 - 239 [A scope confirmed an adopted receipt that was never issued](239-a-scope-confirmed-a-receipt-from-the-future.md)
 - 240 [The asyncio client took a long reply for silence](240-a-long-reply-passed-for-silence.md)
+- 241 [`--json` printed nothing for a bad argument](241-json-printed-nothing.md)
 
 ### Security
 

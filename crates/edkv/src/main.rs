@@ -115,7 +115,13 @@ fn run() -> anyhow::Result<ExitCode> {
     if let Err(error) = descriptors::make_room() {
         eprintln!("warning: cannot make room for many open files: {error}");
     }
-    match Cli::parse().command {
+    let cli = Cli::try_parse().unwrap_or_else(|error| {
+        if error.use_stderr() && std::env::args_os().take_while(|word| word != "--").any(|word| word == "--json") {
+            let _ = remote::conclude(Err(remote::Failure::bad_input(error.to_string().trim_end())), true);
+        }
+        error.exit()
+    });
+    match cli.command {
         Command::Serve(args) => serve::run(*args).map(|()| ExitCode::SUCCESS),
         Command::Init(args) => init::run(args),
         #[cfg(feature = "testing")]

@@ -78,7 +78,11 @@ pub(crate) struct Args {
 struct GaveUp(String);
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
+    let load = || anyhow::Ok((ClusterFile::load(&args.cluster)?, args.credentials.load()?));
+    let (file, credentials) = match load() {
+        Ok(loaded) => loaded,
+        Err(error) => return conclude(Err(error.into()), args.json),
+    };
     if !args.cancel {
         edkv_core::rebalance::check_size(&Placement::initial(&file))?;
     }

@@ -69,9 +69,12 @@ pub(crate) struct Report {
 impl Remote {
     /// Connects, runs `work`, and prints the report.
     pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {
-        let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result = runtime.block_on(async { work(Client::connect_with(&self.addr, options).await?).await });
+        let result = runtime.block_on(async {
+            let options =
+                Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
+            work(Client::connect_with(&self.addr, options).await?).await
+        });
         conclude(result, self.json)
     }
 }

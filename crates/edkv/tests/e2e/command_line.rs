@@ -45,6 +45,8 @@ fn a_key_is_put_synced_read_and_deleted() -> Result<()> {
 
     assert!(edkv(&cluster, "sync trip", 2)?.stderr.contains("malformed receipt"));
     assert_eq!(json(&cluster, "fate 1-0-1-1", 2)?["error"], "rejected");
+    assert_eq!(json(&cluster, "sync trip", 2)?["error"], "rejected");
+    assert_eq!(json(&cluster, "get trip --password-file /no/such/file", 1)?["error"], "failed");
     Ok(())
 }
 
