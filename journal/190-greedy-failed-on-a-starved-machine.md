@@ -52,3 +52,15 @@ On one core with ten busy loops, one shard's calls still timed out. A node reads
 A machine that is starved enough fails the scenario whatever the system does.
 
 It failed again at `6c43f4c1`, with five replicas, beside the other scenarios, a release build and other tests, at a load average of 100 to 140. Of 350,000 ordinary calls, 1,920 ran out of time with the window full. The five promises were kept.
+
+## One call at a time was too few
+
+2027-01-06
+
+CI found this. At `fd651d4a` it ran the scenarios on an otherwise idle machine of 32 cores, and `greedy` with five replicas failed: 77 of 204,216 calls ran out of time on the greedy client's shard.
+
+We traced that shard's writes on a starved node. Its window was open about half of the time, but seldom for two of the client's round trips running. After two refused rounds the Rust client sent one call, and by the
+time that it sent the rest, the window had closed again. The shard took 10 to 40 puts a second, of about 150.
+
+Such a round now has four calls for each that the application made during the last round, and at most 32 KiB. `small_puts_keep_up_with_a_window_that_is_never_open_twice_running` fails without that.
+The cost is more refused traffic to a shard that takes nothing: up to four times the application's own rate. `a_backlog_is_not_sent_again_and_again_to_a_window_that_stays_full` holds it to that.

@@ -21,8 +21,13 @@ use crate::{Cause, Error};
 
 /// The most calls that one queue has in flight.
 const MAX_IN_FLIGHT: usize = 4096;
-/// After repeated refusals, only one call is sent at a time. Each answer then raises the in-flight limit by as many
-/// calls as fill a batch, and at least by this much. A window may stay open for only two round trips at a time.
+/// After repeated refusals, a round has this many calls for each that joined the queue during the last round. A window
+/// may be open for only one round in a few, and that round must make up for the others.
+const PROBES_PER_NEW_CALL: usize = 4;
+/// Such a round has at least one call, and otherwise no more than fill this much. Refusing a call costs about as much as
+/// serving it.
+const PROBE_BYTES: usize = 32 << 10;
+/// Each answer then raises the in-flight limit by as many calls as fill a batch, and at least by this much.
 const RECOVERY_STEP: usize = 16;
 /// For this many rounds of refusals, the queue assumes a short leader transfer or election, and retries every
 /// [`RETRY`](super::RETRY).
@@ -87,6 +92,8 @@ pub(super) struct ShardQueue {
     /// How many calls await a reply. All of them were sent on `link`.
     in_flight: usize,
     max_in_flight: usize,
+    /// How many calls have joined since the last round ended.
+    joined: usize,
     link: Option<LinkId>,
     /// Whether this queue is on `link`'s list of queues with calls to send.
     pub(super) due: bool,
@@ -115,6 +122,7 @@ impl ShardQueue {
             must_resume: false,
             in_flight: 0,
             max_in_flight: MAX_IN_FLIGHT,
+            joined: 0,
             link: None,
             due: false,
             memory_bytes: 0,
@@ -178,6 +186,7 @@ impl ShardQueue {
         }
         self.last_deadline = self.last_deadline.max(Some(call.deadline));
         self.order.add(&call);
+        self.joined += 1;
         self.unsent.insert(call.number, call);
     }
 
@@ -209,8 +218,7 @@ impl ShardQueue {
     pub(super) fn answered(&mut self, call: Call, outcome: Outcome) {
         if self.requeued.is_empty() {
             (self.last_refusal, self.stuck_since, self.refused_rounds, self.backoff) = Default::default();
-            let calls = self.unsent.len() + self.in_flight;
-            let step = RECOVERY_STEP.max(BATCH_BYTES.saturating_mul(calls) / self.memory_bytes);
+            let step = RECOVERY_STEP.max(self.calls_that_fill(BATCH_BYTES));
             self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight + step);
         } else if call.writes() {
             let overtaken: Vec<_> = self.requeued.extract_if(.., |earlier| earlier.uses_key_of(&call)).collect();
@@ -275,15 +283,25 @@ impl ShardQueue {
 
     fn after_reply(&mut self) {
         self.in_flight -= 1;
-        if self.in_flight > 0 || self.requeued.is_empty() {
+        if self.in_flight > 0 {
+            return;
+        }
+        let joined = std::mem::take(&mut self.joined);
+        if self.requeued.is_empty() {
             return;
         }
         self.unsent.extend(self.requeued.drain(..).map(|call| (call.number, call)));
         self.refused_rounds = self.refused_rounds.saturating_add(1);
         // A single refusal is usually a redirect, so retry at once. Back off after repeated refusals.
         if self.refused_rounds > 1 {
-            (self.backing_off, self.max_in_flight) = (true, 1);
+            let probes = (PROBES_PER_NEW_CALL * joined).min(self.calls_that_fill(PROBE_BYTES));
+            (self.backing_off, self.max_in_flight) = (true, probes.max(1));
         }
+    }
+
+    /// How many calls of this queue's average size fill `bytes`. The queue must have a call.
+    fn calls_that_fill(&self, bytes: usize) -> usize {
+        bytes.saturating_mul(self.unsent.len() + self.in_flight) / self.memory_bytes
     }
 
     fn fail(&mut self, call: Call, cause: Cause) {
@@ -336,6 +354,42 @@ mod tests {
     #[test]
     fn small_puts_keep_up_with_a_window_that_is_open_half_of_the_time() {
         assert_eq!(puts_to_a_window_that_keeps_filling(250).1, 0);
+    }
+
+    /// Makes `puts` small puts in each round trip, to a window that is open in the round trips that `is_open` picks.
+    /// Returns how many were sent in each round trip, and the number left waiting.
+    fn rounds_of(puts: u64, is_open: impl Fn(u64) -> bool) -> (Vec<usize>, usize) {
+        let (mut queue, mut counts) = (ShardQueue::new(), Vec::new());
+        for round in 0..90 {
+            for number in puts * round..puts * (round + 1) {
+                let request = Request::new(&[b"SET", b"trip", b"12.50"], Shape::Any, Access::Write);
+                let call = Call::new(request, 0, Instant::now(), tokio::sync::oneshot::channel().0, None);
+                queue.join(Call { number, ..call }, usize::MAX);
+            }
+            queue.backing_off = false;
+            let sent: Vec<_> = std::iter::from_fn(|| queue.next_to_send()).collect();
+            counts.push(sent.len());
+            for call in sent {
+                if is_open(round) {
+                    queue.answered(call, Err(Error::rejected("any answer will do".to_owned())));
+                } else {
+                    queue.requeue(call, Cause::NoLeader);
+                }
+            }
+        }
+        (counts, queue.unsent.len())
+    }
+
+    /// With less CPU still, the window has closed again by the time that the client hears of a success.
+    #[test]
+    fn small_puts_keep_up_with_a_window_that_is_never_open_twice_running() {
+        assert_eq!(rounds_of(10, |round| round % 3 == 2).1, 0);
+    }
+
+    #[test]
+    fn a_backlog_is_not_sent_again_and_again_to_a_window_that_stays_full() {
+        assert!(rounds_of(1, |_| false).0[2..].iter().all(|&sent| sent <= 4));
+        assert!(rounds_of(1000, |_| false).0[2..].iter().all(|&sent| sent <= 200));
     }
 
     #[test]
