@@ -208,6 +208,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 226 [An old disk hid that a recovery was cancelled](226-an-old-disk-hid-a-cancellation.md)
 - 227 [`status` and `recover` counted a shared vote twice](227-a-shared-vote-counted-twice.md)
 - 223 [An abstention hid two returned machines from a deposed leader](223-an-abstention-hid-a-returned-machine.md)
+- 250 [A sync with no receipt succeeded after a restore](250-a-sync-succeeded-after-a-restore.md)
 
 ### Hangs, and shards that stopped
 

@@ -7,8 +7,8 @@ use crate::{Ending, Entry, HistoryId, Index, Membership, Payload, Position, Term
 /// When the table of epochs reaches this many rows, the older half is forgotten. The table must fit in one message and
 /// in one record.
 const MAX_EPOCHS: usize = 1 << 18;
-/// The first row, once an epoch that was cut has been forgotten. No receipt falls in it, but it fails a sync that covers
-/// the whole history.
+/// The first row, once an epoch that was cut has been forgotten, or if the group began from a backup. No receipt falls
+/// in it, but it fails a sync that covers the whole history.
 const FORGOTTEN_CUT: Epoch = Epoch { term: Term(0), first: Index(0), ending: Some(Ending::Cut) };
 
 /// The committed log's effect on the protocol: the history, the epochs and the membership. Every snapshot includes it.
@@ -92,6 +92,11 @@ impl CommittedMeta {
             membership,
             ..Self::default()
         }
+    }
+
+    /// Like [`Self::initial`], for a group whose data come from a backup, and so may lack acknowledged writes.
+    pub(crate) fn restored(history: HistoryId, membership: Membership) -> Self {
+        Self { epochs: vec![FORGOTTEN_CUT], ..Self::initial(history, membership) }
     }
 
     /// The state of a forced new history, whose first epoch starts at `first`.
@@ -186,7 +191,7 @@ impl CommittedMeta {
             Payload::Membership(membership) => self.membership.clone_from(membership),
             Payload::Settle { previous } => {
                 if let Some(ended) = self.epochs.last_mut() {
-                    ended.ending = Some(*previous);
+                    ended.ending.get_or_insert(*previous);
                 }
                 self.epochs.push(Epoch { term: entry.term, first: self.last.index, ending: None });
                 self.forget_old_epochs();

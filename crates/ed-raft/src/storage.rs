@@ -148,6 +148,13 @@ impl Stored {
         Self { commit: committed_meta.last().index, committed_meta, ..Self::default() }
     }
 
+    /// Like [`Self::initial`], if the host's data come from a backup. The history begins with a cut, because whatever
+    /// was acknowledged after the backup is gone.
+    pub fn restored(history: HistoryId, voters: impl IntoIterator<Item = NodeId>) -> Self {
+        let committed_meta = CommittedMeta::restored(history, Membership::of_voters(voters));
+        Self { commit: committed_meta.last().index, committed_meta, ..Self::default() }
+    }
+
     /// Applies the next write.
     pub fn apply(&mut self, write: Write) -> Result<(), Gap> {
         if let Some(committed_meta) = write.snapshot {

@@ -107,7 +107,7 @@ impl Machine {
         let options = Options { segment_bytes: 4096, ..Options::default() };
         let open = |seed| open(Arc::new(disk.clone()), FreshnessMarker::on(&tmpfs), &owner, options, seed).unwrap();
         if node.0 < NODES - 1 && edkv_log::is_blank(&disk).unwrap() {
-            let replica = FirstReplica { shard: 0, voters: (0..NODES - 1).map(NodeId).collect(), chunks: Vec::new() };
+            let replica = FirstReplica { shard: 0, voters: (0..NODES - 1).map(NodeId).collect(), chunks: Vec::new(), is_restored: false };
             create_replicas(&mut open(!seed).0, ed_raft::HistoryId(1), [replica]).unwrap();
         }
         let (log, recovered) = open(seed);

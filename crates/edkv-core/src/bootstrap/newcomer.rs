@@ -105,7 +105,7 @@ impl Newcomer {
                 if self.loaded_for(id).requests != keys {
                     return Ok(stage);
                 }
-                self.create(volume, &placement)?;
+                self.create(volume, &placement, claim.backup.is_some())?;
                 self.save(volume, Stage::Created(claim), placement)
             }
             (Request::Seal(id), Stage::Created(claim), Some(placement)) if id == claim.id => {
@@ -200,7 +200,7 @@ impl Newcomer {
 
     /// Writes the first replicas. Any existing log is from an interrupted creation and has never voted, so it is
     /// erased.
-    fn create(&mut self, volume: &impl Volume, placement: &Placement) -> Result<(), Error> {
+    fn create(&mut self, volume: &impl Volume, placement: &Placement, is_restore: bool) -> Result<(), Error> {
         let (number, mut stores) = (self.check(placement)?, std::mem::take(&mut self.loaded).stores);
         edkv_log::erase(&*volume.disk(false)?)?;
         let (mut log, _) = volume.open_log(&owner(placement, number))?;
@@ -209,7 +209,8 @@ impl Newcomer {
             // The feed of a shard without keys has all of the shard's changes, and can be read from `0-0`.
             let feed = (store.is_none() && feed.keep > 0).then(|| feed.first_chunk());
             let voters = placement.group(shard).replicas.iter().copied().map(NodeId).collect();
-            FirstReplica { shard, voters, chunks: feed.into_iter().chain(store.into_iter().flat_map(into_chunks)) }
+            let chunks = feed.into_iter().chain(store.into_iter().flat_map(into_chunks));
+            FirstReplica { shard, voters, chunks, is_restored: is_restore && shard != placement.meta_group_number() }
         });
         Ok(create_replicas(&mut log, HistoryId(placement.cluster_id.0), replicas)?)
     }

@@ -57,6 +57,8 @@ pub struct FirstReplica<Chunks = Vec<Vec<u8>>> {
     pub voters: Vec<NodeId>,
     /// The initial keys, as snapshot chunks.
     pub chunks: Chunks,
+    /// Whether the shard is made from a backup, even one that has no keys for it.
+    pub is_restored: bool,
 }
 
 /// Writes replicas for [`Shard::recover`] to start from, each as a committed snapshot of `history`. Never create a
@@ -67,8 +69,9 @@ pub fn create_replicas(
     replicas: impl IntoIterator<Item = FirstReplica<impl IntoIterator<Item = Vec<u8>>>>,
 ) -> edkv_log::Result<()> {
     let mut batch = Batch::new();
-    for FirstReplica { shard, voters, chunks } in replicas {
-        let Stored { hard, committed_meta, entries, commit } = Stored::initial(history, voters);
+    for FirstReplica { shard, voters, chunks, is_restored } in replicas {
+        let Stored { hard, committed_meta, entries, commit } =
+            if is_restored { Stored::restored(history, voters) } else { Stored::initial(history, voters) };
         let install = Record::Write(Write { hard, snapshot: Some(committed_meta), after: commit, entries, commit });
         let keys = chunks.into_iter().map(|chunk| Record::Keys(chunk.into()));
         for record in [Record::Begin].into_iter().chain(keys).chain([install]) {

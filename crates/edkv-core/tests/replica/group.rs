@@ -216,7 +216,7 @@ pub(crate) fn log_with(history: HistoryId, voters: &[u32], later: &Batch) -> Rec
     let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "test".into(), node: 0 });
     let open =
         || edkv_log::open(disk.clone(), FreshnessMarker::on(&MemDisk::new()), &owner, Options::default(), 1).unwrap();
-    let replica = FirstReplica { shard: 0, voters: ids(voters), chunks: Vec::new() };
+    let replica = FirstReplica { shard: 0, voters: ids(voters), chunks: Vec::new(), is_restored: false };
     let mut log = open().0;
     create_replicas(&mut log, history, (!voters.is_empty()).then_some(replica)).unwrap();
     log.write([later]).unwrap();

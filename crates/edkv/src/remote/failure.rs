@@ -95,6 +95,12 @@ fn explain_loss(lost: &Lost) -> Report {
 
 pub(crate) fn describe_cut(&Loss { epoch, last_index, resume }: &Loss) -> String {
     let shard = resume.shard;
+    if epoch == 0 {
+        return format!(
+            "Shard {shard} was restored from a backup, or lost writes in an epoch that it no longer remembers.\n\
+             Once you have dealt with this, sync from {resume}."
+        );
+    }
     format!(
         "The leader of shard {shard} failed in epoch {epoch}, and another took over.\n\
          Everything up to index {last_index} is safe. Whatever that leader acknowledged after it is gone, and will \

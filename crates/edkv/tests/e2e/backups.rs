@@ -5,13 +5,14 @@ use std::io::Write;
 use std::path::Path;
 use std::process::Stdio;
 
-use anyhow::{Context, Result, ensure};
-use edkv_lab::{Cluster, DiskFile, wait_for};
+use anyhow::{Context, Result, bail, ensure};
+use edkv_lab::{Cluster, DiskFile, Node, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, shard_of, slot};
 use serde_json::Value;
 
-use crate::support::{Records, Router, bulk, is_lost, ok, ready_to_lose, receipt, single, start};
+use crate::init::start_empty;
+use crate::support::{Records, Router, bulk, is_lost, ok, ready_to_lose, receipt, single, small, start};
 
 /// Runs `edkv` with `answer` on stdin, checks that the exit code is `code`, and returns all the output.
 pub(crate) fn edkv(cluster: &Cluster, args: &[&str], answer: &str, code: i32) -> Result<String> {
@@ -110,4 +111,31 @@ fn inspect_reads_and_exports_a_directory_without_changing_it() -> Result<()> {
     wait_for("the node to listen", || node.status())?;
     edkv(&cluster, &["recover", "--yes", "--shards=0-5", "--from=exported"], "", 0)?;
     Router::new(&cluster).check(&records)
+}
+
+#[test]
+fn a_sync_of_the_whole_history_fails_after_a_restore() -> Result<()> {
+    let cluster = start(small())?;
+    let mut router = Router::new(&cluster);
+    // Most shards have no key in the backup.
+    router.save(&Records::small(0..1))?;
+    edkv(&cluster, &["backup", "monday"], "", 0)?;
+    router.save(&Records::small(1..100))?;
+    let marks = router.mark_all()?;
+    start_empty(&cluster)?;
+    cluster.init(&["--from", text(&cluster.dir().join("monday"))])?;
+    check_disowned(&mut router, &marks)?;
+
+    cluster.stop_all()?;
+    cluster.nodes().iter().try_for_each(Node::start)?;
+    cluster.wait_ready()?;
+    for (key, _) in &marks {
+        let reply = router.call(&["ED.SYNC", key])?;
+        let Reply::Error(ErrorReply::Lost(loss)) = reply else { bail!("the sync got {reply:?}") };
+        assert_eq!((loss.epoch, loss.last_index), (0, 0));
+    }
+    assert!(edkv(&cluster, &["sync", "--key=trip", "--timeout=60s"], "", 4)?.contains("restored from a backup"));
+    let marks = router.mark_all()?;
+    router.save(&Records::small(1..100))?;
+    router.sync_from(&marks)
 }

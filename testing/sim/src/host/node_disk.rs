@@ -77,7 +77,8 @@ impl NodeDisk {
     /// Writes the initial, empty replica of each group, given the group's voters.
     pub(crate) fn create(&mut self, id: NodeId, groups: impl Iterator<Item = (u32, Vec<NodeId>)>, rng: &mut Rng) {
         let (mut log, _) = self.open(id, Options::default(), rng);
-        let replicas = groups.map(|(shard, voters)| FirstReplica { shard, voters, chunks: Vec::new() });
+        let replicas =
+            groups.map(|(shard, voters)| FirstReplica { shard, voters, chunks: Vec::new(), is_restored: false });
         create_replicas(&mut log, HistoryId(1), replicas).expect("no fault has been planned yet");
     }
 

@@ -98,6 +98,7 @@ impl Node {
             shard,
             voters: plan.replicas(shard).into_iter().map(id).collect(),
             chunks: Vec::new(),
+            is_restored: false,
         };
         open()
             .and_then(|(mut log, _)| create_replicas(&mut log, HistoryId(1), held().map(first)))
