@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! dialler:  edkv-peer <versions> <cluster> <from> <to>
-//!           <cluster id> <worker> <the dialler's number>
+//!           <cluster id> <worker> <the dialler's number> <revision>
 //! listener: welcome <version of its placement>            or            refused: <why>
 //! ```
 //!
@@ -32,6 +32,9 @@ use crate::state::Cluster;
 /// A node that gets this refusal shuts down, if the version that follows is later than its own. An earlier version
 /// means that a recovery of the meta group has undone the removal, and the listener does not know yet.
 const REMOVED: &str = "the caller has been removed from the cluster, by placement ";
+/// Tells apart builds that claim the same cluster versions, but cannot read each other's frames. `89a44e3` sends no
+/// revision, and refuses a line that has one. From the first release on, new frames wait for a cluster version instead.
+const REVISION: &str = "r2";
 /// The first and the longest pause between attempts to dial. The pause doubles each time.
 const REDIAL: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(160));
 
@@ -111,7 +114,7 @@ async fn dial_address(cluster: &Cluster, address: &str, to: &str, worker: usize)
 
 /// The handshake's second line, for a connection from `worker`.
 pub(super) fn details(cluster: &Cluster, worker: usize) -> String {
-    format!("{} {worker} {}", cluster.placement().cluster_id, cluster.me.number)
+    format!("{} {worker} {} {REVISION}", cluster.placement().cluster_id, cluster.me.number)
 }
 
 /// The listener's side of the handshake. Returns `None` after answering a placement query, which ends the connection.
@@ -125,7 +128,12 @@ pub(super) async fn answer(
     if is_to_any {
         return answer_query(cluster, &mut stream, &from, versions, &details).await.map(|()| None);
     }
-    let Some((id, worker, number)) = parse_details(&details) else {
+    let Some((details, REVISION)) = details.rsplit_once(' ') else {
+        let why =
+            format!("the build of {from:?} cannot be a peer of this one; stop every node, and start all on one build");
+        return refuse(&mut stream, why).await;
+    };
+    let Some((id, worker, number)) = parse_details(details) else {
         return refuse(&mut stream, format!("the caller is {from:?}, and did not say of which cluster")).await;
     };
     let admission = || admit(&cluster.placement(), id, &from, number);

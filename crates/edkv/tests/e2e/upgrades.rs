@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::{env, fs};
 
@@ -172,13 +172,34 @@ fn a_placement_of_a_newer_build_stops_the_start_and_is_left_alone() -> Result<()
     Router::new(&cluster).check(&records)
 }
 
+/// `89a44e3` claims the same versions, and accepts only a second line of exactly three words.
+#[test]
+fn a_build_with_other_frames_is_no_peer_in_either_direction() -> Result<()> {
+    let cluster = start(small())?;
+    let (a0, b0, id) = (cluster.node("a0"), cluster.node("b0"), cluster.current_placement()?.cluster_id);
+    let mut stream = TcpStream::connect(a0.addresses().peer)?;
+    write!(stream, "edkv-peer 2-2 lab b0 a0\n{id} 0 1\n")?;
+    let answer = BufReader::new(&stream).lines().next().context("there is no answer")??;
+    assert!(answer.starts_with("refused") && answer.contains("stop every node"), "{answer}");
+
+    b0.kill();
+    let listener = wait_for("the port to be free", || Ok(TcpListener::bind(b0.addresses().listen_peer)?))?;
+    let details = wait_for("a member to call", || {
+        let mut lines = BufReader::new(listener.accept()?.0).lines();
+        ensure!(lines.next().context("it hung up")??.ends_with(" b0"), "it is a query");
+        Ok(lines.next().context("it hung up")??)
+    })?;
+    assert_eq!(details.split(' ').count(), 4, "{details}");
+    wait_for("a0 to answer", || a0.status().map(drop))
+}
+
 #[test]
 fn an_unknown_message_stops_a_node_if_it_comes_from_a_member() -> Result<()> {
     let cluster = start(small())?;
     let (a0, placement) = (cluster.node("a0"), cluster.current_placement()?);
     let call = |versions: &str, cluster_id: &str| {
         let mut stream = TcpStream::connect(a0.addresses().peer)?;
-        write!(stream, "edkv-peer {versions} lab b0 a0\n{cluster_id} 0 1\n")?;
+        write!(stream, "edkv-peer {versions} lab b0 a0\n{cluster_id} 0 1 r2\n")?;
         let answer = BufReader::new(&stream).lines().next().context("there is no answer")??;
         anyhow::Ok((stream, answer))
     };
