@@ -232,6 +232,15 @@ impl<E: Environment> Command<E> {
     /// Waits for leaders without a quorum to step down, which can take ten leases. Otherwise the plan would skip their
     /// groups.
     async fn await_step_downs(&mut self) -> Result<(), Problem> {
+        // A leader serves for a lease after it has lost its quorum. One that serves for longer reaches nodes that this
+        // command does not.
+        let in_doubt = |Self { view, options, .. }: &Self| {
+            let is_in_doubt = |&group: &u32| options.covers(view, group) && view.serves_without_visible_quorum(group);
+            (0..=view.placement.meta_group_number()).find(is_in_doubt).map(Problem::HasQuorum)
+        };
+        if in_doubt(self).is_some() {
+            _ = self.poll_until(2 * self.view.placement.settings.timing.lease, in_doubt).await;
+        }
         self.poll_until(self.wait, |Self { view, options, .. }| {
             let is_losing_quorum = |&group: &u32| {
                 let has_leader = view.replicas(group).any(|(_, it)| it.leader.is_some() && !is_pending(it));

@@ -51,6 +51,16 @@ impl View {
         self.replicas(group).map(|(_, replica)| replica).filter(|it| it.serving).max_by_key(|it| it.epoch)
     }
 
+    /// Whether `group` has a leader that serves, although the verified voters that replied are no majority.
+    pub(super) fn serves_without_visible_quorum(&self, group: u32) -> bool {
+        self.leader(group).is_some_and(|leader| {
+            let counts = |&(node, it): &(u32, &ReplicaStatus)| {
+                it.verified && it.history == leader.history && leader.voters.iter().any(|id| id == self.name(node))
+            };
+            2 * self.replicas(group).filter(counts).count() <= leader.voters.len()
+        })
+    }
+
     /// For each history of `group`, the replica with the highest [`recency`], and its node's number.
     pub(super) fn best_of_each_history(&self, group: u32) -> Vec<(u32, &ReplicaStatus)> {
         let histories: BTreeSet<_> = self.replicas(group).filter_map(|(_, it)| it.history.as_ref()).collect();

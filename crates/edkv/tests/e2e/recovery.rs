@@ -12,7 +12,7 @@ use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Receipt, key_for_shard};
 
 use crate::backups::{check_disowned, edkv};
-use crate::support::{Records, Router, bulk, led_by_a0, receipt, single, small, start};
+use crate::support::{Records, Router, bulk, led_by_a0, losing, receipt, single, small, start};
 
 fn wait_for_advice(cluster: &Cluster, advice: &str) -> Result<()> {
     wait_for(advice, || {
@@ -93,6 +93,20 @@ fn a_shard_that_lost_two_disks_goes_on_from_the_third_once_the_operator_agrees()
     let old_epoch = Receipt::parse(marks[0].1.as_bytes())?.epoch;
     assert!((old_epoch + 1..1_000).contains(&Receipt::parse(router.mark_all()?[0].1.as_bytes())?.epoch));
     wait_until("a new generation of the placement", || Ok(cluster.node("c0").placement()?.generation() > 0))
+}
+
+#[test]
+fn a_recovery_within_a_lease_of_the_loss_is_not_fooled_by_the_leader() -> Result<()> {
+    let cluster = start(losing())?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
+    router.save(&records)?;
+    let has_caught_up = |node: &Node| Ok(node.status()?.replicas.iter().map(|it| it.keys).sum::<u64>() == 50);
+    wait_until("a0 to hold every key", || has_caught_up(cluster.node("a0")))?;
+    cluster.node("c0").kill();
+    wipe(&[cluster.node("b0")])?;
+    let printed = edkv(&cluster, &["recover", "--yes"], "", 0)?;
+    assert!(printed.contains("Recovered: shards 0-5 and the meta group"), "{printed}");
+    router.check(&records)
 }
 
 #[test]
