@@ -50,7 +50,31 @@ pub(crate) struct Replica<'a> {
 }
 
 impl ClusterStatus {
+    /// Asks the nodes that the cluster had when `client` connected.
     pub(crate) async fn take(client: &Client, timeout: Duration) -> Self {
+        Self::ask(client, client.nodes(), timeout).await
+    }
+
+    /// For a command that runs for long. Asks the nodes that the cluster has now, according to whichever of `known` has
+    /// the latest placement, and leaves those in `known`.
+    pub(crate) async fn follow(client: &Client, known: &mut Vec<NodeInfo>, timeout: Duration) -> Self {
+        let first = Self::ask(client, known.clone(), timeout).await;
+        match tokio::time::timeout(timeout.min(NODE_TIMEOUT), first.current_nodes(client)).await {
+            Ok(Some(current)) if current != *known => {
+                known.clone_from(&current);
+                Self::ask(client, current, timeout).await
+            }
+            _ => first,
+        }
+    }
+
+    async fn current_nodes(&self, client: &Client) -> Option<Vec<NodeInfo>> {
+        let versions = self.nodes.iter().filter_map(|node| Some((node.status.as_ref()?.placement_version, &node.info)));
+        let (_, latest) = versions.max_by_key(|&(version, _)| version)?;
+        client.connection_to(&latest.address).await.ok()?.nodes().await.ok()
+    }
+
+    async fn ask(client: &Client, nodes: Vec<NodeInfo>, timeout: Duration) -> Self {
         let permits = Arc::new(Semaphore::new(MAX_ASKING));
         let ask = |(place, info): (usize, NodeInfo)| {
             let (permits, client) = (permits.clone(), client.clone());
@@ -71,7 +95,7 @@ impl ClusterStatus {
                 )
             }
         };
-        let asking: JoinSet<_> = client.nodes().into_iter().enumerate().map(ask).collect();
+        let asking: JoinSet<_> = nodes.into_iter().enumerate().map(ask).collect();
         Self::of(BTreeMap::from_iter(asking.join_all().await).into_values().collect(), client.shard_count())
     }
 

@@ -1,6 +1,8 @@
 //! `edkv backup`: writes a directory with one file for each shard, copied from followers while the cluster serves.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -8,7 +10,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use edkv_client::Client;
+use edkv_client::{Client, NodeInfo};
 use edkv_log::{Disk, RealDisk, TempFile};
 use edkv_server::backup::{EXTENSION, Label, Writer};
 use edkv_wire::Receipt;
@@ -23,6 +25,8 @@ use crate::text::{gather, list};
 
 /// How often to poll for a shard's leader while the shard has none.
 const POLL_EVERY: Duration = Duration::from_millis(200);
+/// How often to ask which nodes the cluster has.
+const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -40,6 +44,8 @@ struct Backup<'a> {
     args: &'a Args,
     client: Client,
     temp_dir: &'a Path,
+    /// The cluster's nodes, as [`follow_nodes`] last found them.
+    nodes: &'a RefCell<Vec<NodeInfo>>,
     cluster_status: ClusterStatus,
     bytes: u64,
 }
@@ -64,8 +70,12 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
     fs::create_dir(&temp_dir).with_context(|| format!("cannot make {}", temp_dir.display()))?;
 
     let cluster_status = ClusterStatus::take(&client, args.remote.timeout).await;
-    let mut backup = Backup { args, client, temp_dir: &temp_dir, cluster_status, bytes: 0 };
-    let (receipts, failures) = backup.save_all().await;
+    let nodes = &RefCell::new(client.nodes());
+    let mut backup = Backup { args, client: client.clone(), temp_dir: &temp_dir, nodes, cluster_status, bytes: 0 };
+    let (receipts, failures) = tokio::select! {
+        saved = backup.save_all() => saved,
+        never = follow_nodes(&client, nodes, args.remote.timeout) => match never {},
+    };
     let (count, size) = (receipts.len(), HumanBytes(backup.bytes));
     let missing: Vec<u32> = failures.keys().copied().collect();
     let why = gather(failures.into_iter()).map(|why| format!("cannot back up {why}")).collect::<Vec<_>>().join("\n");
@@ -86,6 +96,16 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
     };
     let json = json!({ "directory": directory, "bytes": backup.bytes, "as_of": receipts, "missing_shards": missing });
     Ok(Report { exit, text: line(text), advice, json })
+}
+
+/// Keeps `nodes` current. While one shard is copied, every node that was known before may be replaced.
+async fn follow_nodes(client: &Client, nodes: &RefCell<Vec<NodeInfo>>, timeout: Duration) -> Infallible {
+    let mut known = client.nodes();
+    loop {
+        sleep(FOLLOW_EVERY).await;
+        ClusterStatus::follow(client, &mut known, timeout).await;
+        nodes.replace(known.clone());
+    }
 }
 
 impl Backup<'_> {
@@ -114,7 +134,8 @@ impl Backup<'_> {
             }
             left = failures.into_keys().collect();
             sleep(POLL_EVERY).await;
-            self.cluster_status = ClusterStatus::take(&self.client, timeout).await;
+            let mut known = self.nodes.borrow().clone();
+            self.cluster_status = ClusterStatus::follow(&self.client, &mut known, timeout).await;
         }
     }
 

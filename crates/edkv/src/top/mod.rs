@@ -48,8 +48,10 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
 async fn watch(client: &Client, args: &Args, publisher: &mpsc::SyncSender<Figures>) -> io::Result<()> {
     let mut last: Option<(Instant, ClusterStatus)> = None;
+    let mut nodes = client.nodes();
     loop {
-        let (began, cluster_status) = (Instant::now(), ClusterStatus::take(client, args.remote.timeout).await);
+        let (began, cluster_status) =
+            (Instant::now(), ClusterStatus::follow(client, &mut nodes, args.remote.timeout).await);
         let earlier = last.as_ref().map(|(then, cluster_status)| (began - *then, cluster_status));
         // If the screen has not taken the previous figures yet, drop these.
         let _ = publisher.try_send(Figures::between(earlier, &cluster_status));

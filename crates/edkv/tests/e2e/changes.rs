@@ -12,10 +12,11 @@ use edkv_cluster::{AdminOp, ClusterFile, NodeEntry, Timing};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{
-    EDKV, Records, Router, gossip_neighbours, is_refusal, led_by_a0, losing, nine_led_from_zone_c, single, small,
-    start, wait_until,
+    EDKV, Process, Records, Router, gossip_neighbours, is_refusal, led_by_a0, losing, nine_led_from_zone_c, single,
+    small, start, wait_until,
 };
 
 fn growing() -> Result<Cluster> {
@@ -76,6 +77,24 @@ fn a_node_is_added_drained_filled_again_and_removed_with_no_epoch_cut() -> Resul
     assert!(cluster.node("b0").shards()?.iter().all(|shard| shard.replicas == ["a1", "b0", "c0"]));
     router.sync_from(&marks)?;
     router.check(&records)
+}
+
+#[test]
+fn a_backup_follows_the_shards_to_nodes_that_were_added_after_it_began() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..single() })?;
+    Router::new(&cluster).save(&Records::small(0..100))?;
+    let (old, new) = (cluster.node("a0"), cluster.start_spare("a")?);
+    // This leaves time to pause the command before its last shard.
+    let mut backup = Process(cluster.tool(&["backup", "saved", "--timeout=30s", "--rate=500B"])?.spawn()?);
+    wait_until("the backup to begin", || Ok(cluster.dir().join("saved.partial/shard-00000.backup").exists()))?;
+    kill_process(Pid::from_child(&backup.0), Signal::STOP)?;
+    cluster.admin(&AdminOp::Add(new.entry()))?;
+    succeed(&cluster, "node drain a0")?;
+    wait_until_empty(old)?;
+    kill_process(Pid::from_child(&backup.0), Signal::CONT)?;
+    let status = backup.wait_for_exit()?;
+    assert!(status.success() && cluster.dir().join("saved").exists(), "{status}");
+    Ok(())
 }
 
 #[test]
