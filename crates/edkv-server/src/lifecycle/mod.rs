@@ -96,11 +96,18 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
         tracing::info!(node = me.id, client = me.client, cluster = %cluster.placement().cluster_id, "started");
 
         let told_to_stop = async {
-            tokio::select! {
-                () = signalled() => {}
-                () = cluster.removed.notified() => tracing::warn!("{}", Error::Removed(me.id.clone())),
-            }
-            let outcome = shutdown::stop(host, log).await;
+            let stopped = async {
+                signalled().await;
+                shutdown::stop(host, log).await
+            };
+            let outcome = tokio::select! {
+                outcome = stopped => outcome,
+                () = cluster.removed.notified() => {
+                    tracing::warn!("{}", Error::Removed(me.id.clone()));
+                    shutdown::leave(host).await;
+                    Ok(())
+                }
+            };
             watchdog.into_iter().for_each(Watchdog::stop);
             shutdown::close_log(closer);
             outcome

@@ -40,6 +40,16 @@ pub(crate) async fn stop(host: LocalHost, log: &LogQueue) -> Result<(), Error> {
     }
 }
 
+/// Stops a node that has been removed. Every group has moved on without it, and its peers refuse it, so it can neither
+/// save a write nor learn the fate of one.
+pub(crate) async fn leave(host: LocalHost) {
+    tracing::info!("stopping");
+    host.replicas.is_stopping.store(true, Ordering::Relaxed);
+    host.replicas.each_group(Shard::retire).for_each(drop);
+    // Requests in flight get a redirection.
+    sleep(host.cluster.settings().timing.lease / 2).await;
+}
+
 /// Records where the log ends. This blocks, and the node must then exit, since the log takes no more writes.
 pub(crate) fn close_log(closer: Closer) {
     let (report, outcome) = std::sync::mpsc::channel();

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpStream;
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -77,6 +78,31 @@ fn a_node_is_added_drained_filled_again_and_removed_with_no_epoch_cut() -> Resul
     assert!(cluster.node("b0").shards()?.iter().all(|shard| shard.replicas == ["a1", "b0", "c0"]));
     router.sync_from(&marks)?;
     router.check(&records)
+}
+
+/// The successor drops the old leader at once, so the old leader never hears that its last puts have committed.
+#[test]
+fn a_removed_node_that_had_the_only_copies_reports_no_loss() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..single() })?;
+    let added = cluster.add_node("a")?;
+    succeed(&cluster, "node progress")?;
+    let mut router = Router::new(&cluster);
+    let (marks, is_removed) = (router.mark_all()?, AtomicBool::new(false));
+    thread::scope(|scope| {
+        for (key, _) in &marks {
+            scope.spawn(|| {
+                let mut router = Router::new(&cluster);
+                while !is_removed.load(Ordering::Relaxed) {
+                    drop(router.call(&["SET", key, "moving"]));
+                }
+            });
+        }
+        let removal = succeed(&cluster, "node remove a1");
+        is_removed.store(true, Ordering::Relaxed);
+        removal
+    })?;
+    assert!(added.wait_for_exit()?.success() && !added.log().contains("may be lost"), "{}", added.log());
+    router.sync_from(&marks)
 }
 
 #[test]
