@@ -71,7 +71,11 @@ impl Shard {
     /// Sets the desired membership. Before the first call, the membership is left unchanged.
     pub fn set_target(&mut self, target: Target) {
         if self.moving.target.as_ref() != Some(&target) {
+            let is_new_rate = self.moving.target.as_ref().is_some_and(|old| old.rate != target.rate);
             (self.moving.target, self.moving.copies_begun) = (Some(target), 0);
+            if is_new_rate {
+                self.renew_copy_rates();
+            }
             self.review_roll_call();
             self.schedule(Urgency::Immediate);
         }

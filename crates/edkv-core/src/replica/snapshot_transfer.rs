@@ -313,6 +313,15 @@ impl Shard {
         outgoing.request_chunks(now.time, &mut self.output.chunks)
     }
 
+    /// Gives the copies that are under way the rate that they would have if they began now.
+    pub(super) fn renew_copy_rates(&mut self) {
+        let mut transfers = std::mem::take(&mut self.outgoing);
+        for outgoing in transfers.iter_mut().filter(|it| it.has_snapshot) {
+            (outgoing.rate, outgoing.next_chunk_at) = (self.next_copy_rate(outgoing.source.to), Time::ZERO);
+        }
+        self.outgoing = transfers;
+    }
+
     /// Drops the incoming snapshot, and tells the sender that none of its chunks is stored.
     pub fn abandon_incoming_snapshot(&mut self) {
         let Some(incoming) = self.incoming.take() else { return };

@@ -14,6 +14,17 @@ fn a_move_keeps_to_its_rate() {
     }
 }
 
+#[test]
+fn a_new_rate_applies_to_a_copy_that_is_under_way() {
+    for (before, after, waits) in [(1 << 20, 1 << 30, 1), (4 << 20, 1 << 20, 2)] {
+        let mut group = Group { rate: Some(before), ..Group::new() };
+        group.fill(12);
+        group.set_target(&[0, 1, 3], &[2]);
+        group.rate = Some(after);
+        assert_eq!(group.waits_for_a_move(), Some(waits), "from {before} to {after} bytes a second");
+    }
+}
+
 /// At this rate, the pause between two chunks exceeds the transfer's timeout.
 #[test]
 fn a_move_that_cannot_finish_at_its_rate_goes_faster() {
