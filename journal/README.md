@@ -238,6 +238,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 213 [One follower's full memory stops a shard's growth](213-a-full-follower-stops-growth.md)
 - 251 [A rolling upgrade from 89a44e3 stopped every node](251-two-builds-stopped-each-other.md)
 - 252 [`edkv recover` believed a leader that had just lost its quorum](252-recover-believed-a-lease.md)
+- 256 [A node announced its new addresses to a meta group that had moved](256-new-addresses-went-to-an-old-meta-group.md)
 
 ### The clients and the import
 

@@ -6,6 +6,7 @@
 //!
 //! Two machines may run with one id. The one that the placement lists keeps the id for as long as it answers.
 
+use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::dial;
-use super::placement_query::PlacementQuery;
+use super::placement_query::{MemberQueries, PlacementQuery};
 use super::preamble::send;
 use crate::state::LocalHost;
 
@@ -35,13 +36,28 @@ pub(crate) async fn announce_addresses(host: LocalHost) {
             "the placement has other addresses for this node, which announces its own; if this lasts, check that no other \
              machine runs with this node's id"
         );
-        while is_wrong(&host.cluster.placement()) {
-            let mut announcements = JoinSet::new();
-            for holder in host.cluster.placement().meta_group.holders() {
-                announcements.spawn(timeout(ANNOUNCE_EVERY, announce_to(host, NodeId(holder), own.clone())));
+        let announcing = async {
+            while is_wrong(&host.cluster.placement()) {
+                let mut announcements = JoinSet::new();
+                for holder in host.cluster.placement().meta_group.holders() {
+                    announcements.spawn(timeout(ANNOUNCE_EVERY, announce_to(host, NodeId(holder), own.clone())));
+                }
+                sleep(ANNOUNCE_EVERY).await;
             }
-            sleep(ANNOUNCE_EVERY).await;
+        };
+        tokio::select! {
+            () = announcing => {}
+            never = ask_for_placements(host) => match never {},
         }
+    }
+}
+
+/// Gossip goes to the node's old address, so the node has to ask whether the meta group has moved.
+async fn ask_for_placements(host: LocalHost) -> Infallible {
+    let queries = MemberQueries::default();
+    loop {
+        sleep(ANNOUNCE_EVERY).await;
+        queries.ask_members(host.cluster).await;
     }
 }
 

@@ -7,12 +7,12 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_cluster::{ClusterFile, NodeEntry, Timing};
+use edkv_cluster::{AdminOp, ClusterFile, NodeEntry, Timing};
 use edkv_lab::{Cluster, Flushes, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
 use crate::support::{
-    EDKV, Records, Router, address, complaint, holds_within, is_refusal, receipt, small, start, wait_until,
+    EDKV, Records, Router, address, complaint, holds_within, is_refusal, led_by_a0, receipt, small, start, wait_until,
 };
 
 /// Runs `edkv LINE` through the node at `address`.
@@ -208,6 +208,21 @@ fn a_node_announces_its_new_addresses_to_peers_whose_files_have_the_old() -> Res
         wait_until_healthy_at(&entries[0])?;
     }
     Ok(())
+}
+
+#[test]
+fn a_node_announces_its_new_addresses_although_the_meta_group_has_moved_meanwhile() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..led_by_a0() })?;
+    succeed(&address(&cluster, "a0"), "put trip paid --durable")?;
+    let moved = cluster.node("a0");
+    moved.stop()?;
+    let added = cluster.add_node("a")?;
+    cluster.admin(&AdminOp::Drain("a0".to_owned()))?;
+    wait_until("a1 to lead the meta group", || Ok(added.status()?.meta_group.is_some_and(|it| it.serving)))?;
+    let entries = [at_addresses_of(cluster.node("b1"), moved), cluster.node("b0").entry(), cluster.node("c0").entry()];
+    restart_with(&cluster, moved, &entries)?;
+    wait_until("the new addresses", || Ok(added.placement()?.nodes.iter().any(|it| it.entry() == entries[0])))?;
+    wait_until_healthy_at(&entries[1])
 }
 
 #[test]
