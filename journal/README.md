@@ -262,6 +262,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 239 [A scope confirmed an adopted receipt that was never issued](239-a-scope-confirmed-a-receipt-from-the-future.md)
 - 240 [The asyncio client took a long reply for silence](240-a-long-reply-passed-for-silence.md)
 - 241 [`--json` printed nothing for a bad argument](241-json-printed-nothing.md)
+- 257 [An import's own temporary key kept it from finishing](257-an-imports-leftovers-filled-the-memory.md)
 
 ### Security
 

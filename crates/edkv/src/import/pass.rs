@@ -65,6 +65,10 @@ impl Pass<'_> {
     pub(super) async fn run(self, progress: &ProgressBar) -> Result<BTreeMap<u32, Findings>> {
         let (client, shards) = (&self.target.client, self.shards.borrow().keys().copied().collect::<Vec<_>>());
         let marks = try_join_all(shards.iter().map(|&shard| client.mark(self.target.key_for(shard)))).await?;
+        // What an interrupted pass left may take the room that this pass needs.
+        for &shard in &shards {
+            self.record_fault(shard, &[], self.delete_temporary_keys(shard).await)?;
+        }
         for master in &self.source.masters {
             self.copy_master(master, progress).await?;
         }
@@ -133,9 +137,13 @@ impl Pass<'_> {
         }
     }
 
+    async fn delete_temporary_keys(&self, shard: u32) -> Result<(), Fault> {
+        self.for_each_step(shard, TEMPORARY_KEYS, async |keys| self.target.delete(&keys).await).await
+    }
+
     /// Deletes abandoned temporary keys, and then counts or deletes the keys that the source lacks.
     async fn sweep(&self, shard: u32, masters: &[Pipeline]) -> Result<(), Fault> {
-        self.for_each_step(shard, TEMPORARY_KEYS, async |keys| self.target.delete(&keys).await).await?;
+        self.delete_temporary_keys(shard).await?;
         // A scan repeats keys after a change of leader.
         let mut extra = BTreeSet::new();
         let if_absent = async |key: Vec<u8>| match masters[self.source.owner_of(&key)].call("EXISTS", &key, &[]).await {

@@ -10,7 +10,7 @@ use edkv_wire::slot;
 
 use super::redis::{REDIS, Redis, Server, VALKEY};
 use super::{Import, key_count};
-use crate::support::{Router, bulk, losing, ready_to_lose, single, small, start};
+use crate::support::{Router, bulk, losing, ok, ready_to_lose, single, small, start};
 
 fn keys_on(cluster: &Cluster, node: &str, pattern: &str) -> Result<usize> {
     Ok(cluster.node(node).connect()?.call(&["KEYS", pattern])?.as_array().context("KEYS was refused")?.len())
@@ -56,6 +56,36 @@ fn a_killed_import_leaves_no_partial_key_and_the_next_run_finishes() -> Result<(
     Import::start(&cluster, &redis, &[])?.expect(0)?.says("1 keys are verified and durable.\n");
     assert_eq!(key_count(&cluster)?, 1);
     redis.check_copied(&cluster, &[])
+}
+
+/// Fills edkv with keys that begin with `prefix`, and returns whether an import of 5 MB then succeeds.
+fn fits_after_filling(prefix: &str, flags: &[&str]) -> Result<bool> {
+    let cluster = start(Options { shards: 1, max_memory: Some(128 << 20), ..single() })?;
+    let (redis, value) = (Redis::single(&cluster, REDIS, &[])?, "x".repeat(100_000));
+    (0..50).try_for_each(|n| redis.call(&["SET", &n.to_string(), &value]).map(drop))?;
+    let mut router = Router::new(&cluster);
+    for n in 0.. {
+        if router.call(&["SET", &format!("{prefix}{n}"), &value])? != ok() {
+            break;
+        }
+    }
+    let is_done = Import::start(&cluster, &redis, flags)?.process.wait_for_exit()?.success();
+    Ok(is_done && key_count(&cluster)? == 50)
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn abandoned_temporary_keys_leave_the_next_import_room() -> Result<()> {
+    assert!(fits_after_filling("{1}edkv-import-in-progress:", &[])?);
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the import copies before it deletes")]
+fn keys_that_an_import_is_to_delete_leave_it_room() {
+    let fits = fits_after_filling("gone:", &["--replace", "--delete"]).unwrap();
+    assert!(fits, "known issue: the import copies before it deletes");
 }
 
 #[test]
