@@ -20,3 +20,8 @@ A nil shows the delete only if a put was known before the read was sent. The che
 ## The test
 
 In `test_judge.py`, "a slow read from before the put" fails without the fix. Two new bad histories show that the judge still catches a synced delete that is undone, whether it was acknowledged or only read.
+
+## The first fix excused too much
+
+A second reader showed three bad histories that the old judge had caught and the new one passed, wholly or in part. In two, the read was sent before the put's reply, but its receipt came after the put's. In the third, the put was never answered,
+but the delete was. A nil now shows the delete in those cases too, and `test_judge.py` has all three.
