@@ -77,5 +77,5 @@ The tests are in `departed`: `a_put_that_the_network_has_delayed_does_not_land_a
 the packet had arrived. Any fix refuses that write too. It now waits until the node has closed that connection, which a node does only after it has run the packet, or will never run it.
 
 The cost: two commands, and one more request in each greeting, which takes each shard's lock once. Each put of our clients pays a lookup in a small map. After a change of leader, each connection
-that was open pays one round trip for its first write to that shard, and the client's pause before a retry: up to 1 ms in Rust, 5 ms in Python. None of this was measured. Stock Redis libraries
+that was open pays one round trip for its first write to that shard, and the client's pause before a retry: up to 1 ms in Rust, 5 ms in Python, where it proved to be [far more](246-a-pool-was-refused-again-and-again.md). None of this was measured. Stock Redis libraries
 ask for no ticket, and a node that is too old to give one is used as before.

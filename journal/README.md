@@ -263,6 +263,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 240 [The asyncio client took a long reply for silence](240-a-long-reply-passed-for-silence.md)
 - 241 [`--json` printed nothing for a bad argument](241-json-printed-nothing.md)
 - 257 [An import's own temporary key kept it from finishing](257-an-imports-leftovers-filled-the-memory.md)
+- 246 [After a change of leader, a busy Python client was refused for seconds](246-a-pool-was-refused-again-and-again.md)
 
 ### Security
 

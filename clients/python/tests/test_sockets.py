@@ -32,6 +32,8 @@ class Cluster:
         """The value of each put, in the order in which the puts were applied."""
         self.is_stalled, self.may_go_on, self.has_gone_on = threading.Event(), threading.Event(), threading.Event()
         """A connection that gets a put of the key `stall` stops before it has read the value."""
+        self.in_old_term = set()
+        """The connections whose next put is refused, as a node does once in each term."""
         self.addresses = {}
         for node in (b"a", b"b"):
             listener = socket.create_server(("127.0.0.1", 0))
@@ -63,7 +65,10 @@ class Cluster:
                     words.append(stream.read(length))
                     if not stream.read(2):
                         raise ValueError("the request is cut short")
-                if words[:2] == [b"ED.GET", b"trickle"]:
+                if words[0] == b"ED.SET" and connection in self.in_old_term:
+                    self.in_old_term.remove(connection)
+                    connection.sendall(b"-TRYAGAIN shard 0: the new leader is settling\r\n")
+                elif words[:2] == [b"ED.GET", b"trickle"]:
                     for byte in resp(self._answer(words)):
                         connection.sendall(bytes([byte]))
                         time.sleep(0.15)
@@ -92,6 +97,18 @@ class Cluster:
         for connection in self.connections:
             with suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
+
+
+class ANewTerm(unittest.TestCase):
+    def test_a_put_goes_again_at_once_on_the_connection_that_refused_it(self):
+        """After a pause, it would take another of the pool's connections, and be refused again."""
+        cluster = Cluster(self)
+        with edkv.Client(cluster.seed, timeout=PATIENCE, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
+            client.put("key", "old")
+            cluster.in_old_term.update(cluster.connections)
+            with mock.patch("edkv._router.Router._pause_and_refresh", side_effect=AssertionError("it paused")):
+                client.put("key", "new")
+        self.assertEqual(cluster.applied, [b"old", b"new"])
 
 
 class OldDisksThatReturn(unittest.TestCase):

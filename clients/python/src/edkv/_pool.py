@@ -43,6 +43,10 @@ class Unanswered(Exception):
     """The request may have taken effect: no reply came, or the reply did not give the outcome."""
 
 
+def _is_settling(reply: Any) -> bool:
+    return isinstance(reply, redis.ResponseError) and reply.status_code == "TRYAGAIN" and "is settling" in str(reply)
+
+
 class Pool:
     def __init__(
         self,
@@ -75,7 +79,8 @@ class Pool:
         until: float = math.inf,
         writes: bool = False,
     ) -> list[Any]:
-        """Sends the requests once, in one pipeline, and returns a reply for each. `may_send` is asked last of all.
+        """Sends the requests in one pipeline, and returns a reply for each. `may_send` is asked last of all. They are
+        sent a second time only if a new leader has refused one, so a write must be the pipeline's only call.
 
         Error replies, `NotApplied` and `Unanswered` are returned, not raised. The node's silence counts only after
         `blocks_for`. No wait goes on past the time `until`.
@@ -89,6 +94,10 @@ class Pool:
         try:
             if may_send():
                 await self._revoke_and_exchange(dialled, requests, replies, give_up, until, blocks_for)
+                # A node refuses each connection once in each term. Any other connection would be refused again.
+                if not blocks_for and any(map(_is_settling, replies)) and may_send():
+                    replies.clear()
+                    await self._revoke_and_exchange(dialled, requests, replies, give_up, until, blocks_for)
             else:
                 replies = [NotApplied("an earlier write to the key was cancelled, and may still land")] * len(requests)
         except BaseException as error:
