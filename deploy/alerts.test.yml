@@ -28,6 +28,20 @@ tests:
           - exp_labels: { job: edkv, shard: "3", severity: page }
             exp_annotations: { summary: "Nobody serves shard 3" }
 
+  - name: one node that waits to join is no outage, but all are
+    interval: 1m
+    input_series:
+      - { series: 'edkv_ready{job="edkv", instance="a0"}', values: 0x20 }
+      - { series: 'edkv_ready{job="edkv", instance="b0"}', values: 1x4 0x15 }
+      - { series: 'edkv_cluster_version{job="edkv", instance="b0"}', values: 2x4 stale }
+    alert_rule_test:
+      - { alertname: EdkvNoMemberRuns, eval_time: 4m }
+      - alertname: EdkvNoMemberRuns
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: edkv, severity: page }
+            exp_annotations: { summary: "Every running node of edkv waits to join a cluster, so no shard serves" }
+
   - name: a restart is not reported
     interval: 1m
     input_series:

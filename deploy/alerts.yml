@@ -16,6 +16,14 @@ groups:
         annotations:
           summary: "Nobody serves shard {{ $labels.shard }}"
 
+      # A node that waits to join reports only edkv_ready.
+      - alert: EdkvNoMemberRuns
+        expr: count by (job) (edkv_ready) unless count by (job) (edkv_cluster_version)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Every running node of {{ $labels.job }} waits to join a cluster, so no shard serves"
+
       - alert: EdkvNodeDown
         # Quiet once repair has rebuilt every node that is down.
         expr: >

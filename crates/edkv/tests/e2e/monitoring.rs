@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use edkv_cluster::{Timing, Window};
-use edkv_lab::{Node, Options};
+use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::key_for_shard;
 
 use crate::support::{Router, is_lost, is_refusal, led_by_a0, receipt, small, start, wait_until};
@@ -36,6 +36,14 @@ fn every_metric_in_the_alert_rules_exists() -> Result<()> {
         assert!(metrics.get(name).is_some(), "{name} is not reported");
     }
     assert!(metrics.get(r#"edkv_sync_wait_seconds_bucket{le="0.02"}"#).is_some());
+    Ok(())
+}
+
+#[test]
+fn a_node_that_waits_to_join_reports_that_it_is_not_ready() -> Result<()> {
+    let cluster = Cluster::start_uninitialized(small())?;
+    let metrics = wait_for("a0 to listen", || cluster.node("a0").metrics())?;
+    assert_eq!((metrics.get("edkv_ready"), metrics.get("edkv_cluster_version")), (Some(0.0), None));
     Ok(())
 }
 

@@ -151,7 +151,7 @@ impl Unsealed {
 
     /// Serves the bound ports. Never returns.
     async fn serve_ports(self: &Arc<Self>, listeners: &Listeners) {
-        let routes = http::routes(|| false, || "# EOF\n".to_owned());
+        let routes = http::routes(|| false, || "# TYPE edkv_ready gauge\nedkv_ready 0\n# EOF\n".to_owned());
         tokio::join!(
             with(&listeners.client, |listener| clients::serve(self.clone(), listener)),
             with(&listeners.peer, |listener| self.clone().note_dials(listener)),
