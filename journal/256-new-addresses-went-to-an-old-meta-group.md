@@ -23,3 +23,14 @@ While it announces, the node also asks the members for their placement, once a s
 ## The cost
 
 A few queries a second, while the placement has other addresses for the node.
+
+## A node that missed its new addresses
+
+2027-01-06. Found by the same tester.
+
+A node that is in no file was given new addresses with `edkv node add`, and started while no member answered. It took the silence for no change, bound its old addresses, and stayed out for good.
+
+It now asks once a second until enough members have answered. If they have other addresses for it, it stops in good order, says so, and exits with 1, so that a service manager starts it again. We did not have it
+announce its old addresses, which would undo the operator's change. Nor can it wait before it binds, since no node of a cluster need be in a file.
+
+The test is `an_added_node_that_hears_of_its_new_address_late_asks_for_a_restart`. The cost is that restart.

@@ -17,6 +17,9 @@ pub enum Error {
     /// The node has new addresses, but a process with the same id still answers at the old peer address.
     #[error("node {0} of this cluster is running at {1}; stop it first, or to copy a cluster use `edkv init --from`")]
     RunningElsewhere(String, String),
+    /// The node learned only after its start that it had been given new addresses.
+    #[error("node {0} was given new addresses while it was down; start it again, to listen on them")]
+    NewAddresses(String),
     /// An address cannot be bound.
     #[error("cannot listen on the {0} address {1}: {2}; it must be this machine's and free, or else pass --listen-{0}")]
     Listen(&'static str, String, io::Error),

@@ -1,11 +1,16 @@
 //! Finds this node's entry in the placement at startup, and the addresses that it should have.
 
+use std::future::pending;
+use std::time::Duration;
+
 use edkv_cluster::Placement;
-use edkv_core::bootstrap::later_placement;
+use edkv_core::bootstrap::{is_in_touch, later_placement};
 
 use super::error::Error;
 use super::options::Options;
 use crate::peer::PlacementQuery;
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 /// This node's entry in `placement`, with its current addresses: the cluster file's, or else the latest placement's.
 pub(super) async fn identify(options: &Options, placement: &Placement) -> Result<edkv_cluster::Node, Error> {
@@ -30,6 +35,23 @@ pub(super) async fn identify(options: &Options, placement: &Placement) -> Result
         me.take_addresses(&told.entry());
     }
     Ok(me)
+}
+
+/// A node that is in no file, and that heard of no new addresses at its start, may just have got no answer. So it asks
+/// until enough members answer. Returns only if it has then been given other addresses than those in `saved`.
+pub(super) async fn find_missed_addresses(options: &Options, saved: &Placement, me: &edkv_cluster::Node) -> Error {
+    let entry_in = |placement: &Placement| placement.node_named(&me.id).map(edkv_cluster::Node::entry);
+    let is_listed = options.listed_nodes().iter().any(|entry| entry.id == me.id);
+    let mut is_unsure = !is_listed && entry_in(saved) == Some(me.entry());
+    while is_unsure {
+        tokio::time::sleep(ASK_EVERY).await;
+        let answers = PlacementQuery::ask_members(saved, &me.id, options.security.peer_tls.as_ref()).await;
+        if later_placement(saved, &answers).and_then(entry_in).is_some_and(|told| told != me.entry()) {
+            return Error::NewAddresses(me.id.clone());
+        }
+        is_unsure = !is_in_touch(saved, &me.id, &answers);
+    }
+    pending().await
 }
 
 /// Fails if this node's id still answers at the peer address in `me`. This process then runs on a copy of the disk,

@@ -23,7 +23,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 pub use self::error::Error;
-use self::identity::identify;
+use self::identity::{find_missed_addresses, identify};
 pub use self::inspect::{Inspection, inspect};
 use self::listeners::Listeners;
 pub use self::options::{Options, Origin};
@@ -90,15 +90,18 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
             () = signalled() => return Ok(()),
         };
         let Running { host, log, closer, reconciler, mut disk_failure } =
-            start(&options, me, placement, listeners, opened)?;
+            start(&options, me, placement.clone(), listeners, opened)?;
         let watchdog = watchdog.and_then(|command| Watchdog::spawn(host, command));
         let (cluster, me) = (host.cluster, &host.cluster.me);
         tracing::info!(node = me.id, client = me.client, cluster = %cluster.placement().cluster_id, "started");
 
         let told_to_stop = async {
             let stopped = async {
-                signalled().await;
-                shutdown::stop(host, log).await
+                let cause = tokio::select! {
+                    () = signalled() => Ok(()),
+                    missed = find_missed_addresses(&options, &placement, me) => Err(missed),
+                };
+                shutdown::stop(host, log).await.and(cause)
             };
             let outcome = tokio::select! {
                 outcome = stopped => outcome,

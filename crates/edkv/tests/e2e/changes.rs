@@ -15,6 +15,7 @@ use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::settings::at_addresses_of;
 use crate::support::{
     EDKV, Process, Records, Router, gossip_neighbours, is_refusal, led_by_a0, losing, nine_led_from_zone_c, single,
     small, start, wait_until,
@@ -385,6 +386,21 @@ fn an_added_node_takes_up_the_address_that_it_was_given_while_it_was_down() -> R
     cluster.admin(&AdminOp::Add(NodeEntry { client: unused.entry().client, ..added.entry() }))?;
     added.start()?;
     wait_for("a1 to listen at its new address", || Ok(TcpStream::connect(unused.addresses().client).map(drop)?))
+}
+
+#[test]
+fn an_added_node_that_hears_of_its_new_address_late_asks_for_a_restart() -> Result<()> {
+    let cluster = growing()?;
+    let (added, unused) = (cluster.add_node("a")?, cluster.node("b1"));
+    cluster.wait_ready()?;
+    added.kill();
+    cluster.admin(&AdminOp::Add(at_addresses_of(unused, added)))?;
+    cluster.change_network(|network| network.isolate(&["a1"]));
+    added.start()?;
+    wait_for("a1 to listen at its old address", || added.status())?;
+    cluster.heal();
+    assert!(added.wait_for_exit()?.code() == Some(1) && added.log().contains("new addresses"), "{}", added.log());
+    Ok(())
 }
 
 #[test]
