@@ -304,6 +304,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 254 [A removed node reported a loss that had not happened](254-a-removed-node-reported-a-loss.md)
 - 255 [A new `move_rate` did not reach a copy that was under way](255-a-new-move-rate-missed-running-copies.md)
 - 258 [No alert fired when every node waited to join](258-no-alert-when-every-node-waits.md)
+- 259 [`edkv node replace` reported success for a node that never ran](259-a-node-that-never-ran-was-done.md)
 
 ### Limits, and whether they can be lifted
 

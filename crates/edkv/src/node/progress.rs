@@ -42,8 +42,12 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         Some(AdminOp::Add(new) | AdminOp::Replace { new, .. }) => Some(new),
         _ => None,
     };
+    let (added, mut was_dead) = (newcomer, None);
     loop {
         let (placement, shards) = cluster.fetch().await?;
+        let dead = added.filter(|new| placement.node_named(&new.id).is_some_and(|it| it.state == NodeState::Dead));
+        // A node that was dead already is only being given new addresses, and is started afterwards.
+        let was_dead = *was_dead.get_or_insert(dead.is_some());
         let mut progress = Progress::of(&placement, &placement.outcome(), &shards, op);
         if progress.moves_left == 0 || !progress.under_way.is_empty() {
             moved_at = bar.elapsed();
@@ -56,6 +60,10 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                 progress.notes.push(note);
             }
         }
+        let silence = dead.map(|NodeEntry { id, client, .. }| {
+            format!("{id} does not answer at {client}, so repair has given its replicas to other nodes")
+        });
+        progress.notes.extend(silence.iter().map(|silence| format!("{silence}.")));
         let summary = progress.summary();
         if progress.done || !wait {
             bar.finish_and_clear();
@@ -66,6 +74,11 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                      one, or undrain one. `edkv node undrain {id}` cancels the removal."
                 );
                 return Err(Failure::new(Exit::Unknown, &why, &next));
+            }
+            if let Some(why) = silence.filter(|_| !was_dead) {
+                let next = "The operation has taken effect. Start the node, or correct its addresses with `edkv node add`, \
+                            and it gets its share.";
+                return Err(Failure::new(Exit::Failed, &why, next));
             }
             let json = serde_json::to_value(&progress).expect("it is plain data");
             return Ok(Report { exit: Exit::Done, text: line(summary), advice: progress.notes.join("\n"), json });

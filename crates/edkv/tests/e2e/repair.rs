@@ -134,3 +134,15 @@ fn a_node_whose_disk_stays_full_is_repaired() {
     };
     assert!(is_repaired().unwrap(), "known issue: repair does not replace a full node");
 }
+
+#[test]
+fn a_replacement_that_never_runs_is_not_reported_as_done() -> Result<()> {
+    // The command must first see the node before repair gives it up, even on a busy machine.
+    let cluster = start(Options { spares_per_zone: 1, repair_after: Some(3 * REPAIR_AFTER), ..repairing(2) })?;
+    let new = cluster.node("a2").entry();
+    let replace = ["node", "replace", "a0", "a2", "--client", &new.client, "--peer", &new.peer, "--timeout", "60s"];
+    let output = cluster.tool(&replace)?.output()?;
+    let printed = String::from_utf8(output.stderr)?;
+    assert!(output.status.code() == Some(1) && printed.contains("repair has given"), "{}: {printed}", output.status);
+    Ok(())
+}
