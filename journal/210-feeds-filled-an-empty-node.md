@@ -52,3 +52,13 @@ Feeds can still fill a disk that other programs have mostly taken, as in `89a44e
 A node whose keys have used up their share still stops its feeds' growth on its own, as in `89a44e3`. So a later handover to it can make a consumer stale. That is a known issue, shown by
 `a_handover_to_a_node_that_was_full_makes_no_consumer_stale`. We did not try to log that limit. It holds `max_memory` at every commit, which an entry that follows a report would not,
 and a full node with a new, empty replica would cut the whole shard's feed to a few blocks.
+
+## A file system whose size falls for a while
+
+2027-01-06. Found by a tester of the fixes, on real processes. Still open.
+
+ZFS is said to give a dataset's own use plus the pool's free space as its size. So a pool that is full for a second still makes every replica drop its feed, and consumers get `STALE`. We had no ZFS, and made a tmpfs smaller.
+
+We tried the largest size that the process has seen. That kept the changes. But a node whose disk really shrinks then stays at `DISKFULL` with no keys until it restarts, and
+`a_node_with_no_keys_takes_puts_although_its_feeds_are_set_larger_than_its_disk` failed. The two cases look the same to the node, apart from how long they last, so we took the change back.
+The test is `a_disk_whose_size_falls_for_a_while_costs_the_feed_no_change`.

@@ -52,3 +52,13 @@ The cost above now follows any restart of a fenced node that has not joined, and
 
 A replaced machine whose process ran all the while still trusts its fence. It and the source of its recovery have seen just what they would have seen had the third node died, and in that case they must serve.
 `a_fence_on_a_replaced_machine_that_never_stopped_does_not_bring_back_its_recovery` is expected to fail.
+
+## A doubted fence stalls a recovery
+
+2027-01-06. Found by a tester of the operator's tools, on real processes. Still open.
+
+After a power cut one node of three stayed down. During `edkv recover`, the fenced node that was not the source was killed and restarted. It was still unverified, so it doubted its fence, and waited for the node that was down.
+The command waited for all of `--wait`, and exited with 5. A second run finishes the recovery, and nothing is lost.
+
+The command could send its fence again while it waits. We have not tried that: a run that outlived a cancellation would then clear the very doubt that this page added.
+The test is `a_recovery_outlasts_a_restart_of_a_fenced_node_that_had_rebooted`.

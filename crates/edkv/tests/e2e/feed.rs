@@ -115,6 +115,22 @@ fn a_disk_that_another_program_fills_costs_the_feed_no_change() -> Result<()> {
     Ok(())
 }
 
+/// ZFS reports a dataset's own use plus the pool's free space as its size.
+#[test]
+#[should_panic(expected = "known issue: a full pool costs the feed its changes")]
+fn a_disk_whose_size_falls_for_a_while_costs_the_feed_no_change() {
+    let is_kept = || -> Result<bool> {
+        let cluster = start(with_feed(64 << 20, small()))?;
+        let (consumer, mut router) = (Consumer::at_end(&cluster)?, Router::new(&cluster));
+        (0..100).try_for_each(|_| router.call(&["SET", "trip", &"x".repeat(100_000)]).map(drop))?;
+        consumer.clone().catch_up(&cluster)?;
+        cluster.node("c0").set_disk_size(64 << 20, 0)?;
+        let first = ["XREAD", "COUNT", "1", "STREAMS", &consumer.name, &consumer.id.to_string()];
+        Ok(!holds_within(60, || Ok(is_stale(&router.call(&first)?))))
+    };
+    assert!(is_kept().unwrap(), "known issue: a full pool costs the feed its changes");
+}
+
 #[test]
 #[should_panic(expected = "known issue: feeds fill what other programs have left")]
 fn a_node_with_no_keys_takes_puts_although_other_programs_leave_its_feeds_little_disk() {

@@ -12,7 +12,7 @@ use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Receipt, key_for_shard};
 
 use crate::backups::{check_disowned, edkv};
-use crate::support::{Records, Router, bulk, led_by_a0, losing, receipt, single, small, start};
+use crate::support::{Process, Records, Router, bulk, led_by_a0, losing, receipt, single, small, start};
 
 fn wait_for_advice(cluster: &Cluster, advice: &str) -> Result<()> {
     wait_for(advice, || {
@@ -234,6 +234,27 @@ fn stuck_on_a0_and_b0() -> Result<Cluster> {
     cluster.node("a0").delete_marker()?;
     start_listening(&[cluster.node("a0"), cluster.node("b0")])?;
     Ok(cluster)
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: the recovery waits for the node that is down")]
+fn a_recovery_outlasts_a_restart_of_a_fenced_node_that_had_rebooted() {
+    let is_finished = || -> Result<bool> {
+        let cluster = stuck_on_a0_and_b0()?;
+        let [a0, b0] = ["a0", "b0"].map(|id| cluster.node(id));
+        b0.kill();
+        b0.delete_marker()?;
+        start_listening(&[b0])?;
+        cluster.change_network(|network| network.isolate(&["a0"]));
+        let mut recovery = Process(cluster.tool(&["recover", "--yes", "--wait=30s", "--timeout=60s"])?.spawn()?);
+        wait_until("the new history to begin", || Ok(meta_group(a0)?.recovering && meta_group(b0)?.fenced))?;
+        b0.kill();
+        start_listening(&[b0])?;
+        cluster.heal();
+        Ok(recovery.wait_for_exit()?.success())
+    };
+    assert!(is_finished().unwrap(), "known issue: the recovery waits for the node that is down");
 }
 
 #[test]
