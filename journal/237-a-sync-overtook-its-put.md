@@ -24,6 +24,8 @@ read a refusal. The ioredis recipe sends the refused commands again one after an
 The first version of that recipe let ioredis pause 100 ms before each resend. Long pipelines timed out, and their rest was sent afterwards, over newer values. The test caught it.
 The recipe now pauses once, and sends nothing that has timed out.
 
+The node's first version counted such a sync under `rejected_calls`, although every error of a sync is a failed call. `each_command_counts_once_under_load` caught that.
+
 ## The tests
 
 `no_read_or_sync_overtakes_a_refused_write_of_its_pipeline`, `a_refusal_stands_for_reads_and_syncs_too_if_the_client_resumes_every_shard` and `a_pipeline_keeps_its_order_through_a_full_window`.

@@ -116,15 +116,15 @@ impl Session {
     }
 
     /// Refuses a command that would overtake a refused one.
-    pub(super) fn check_order(&self, slot: u16, writes: bool) -> Result<(), Stop> {
+    pub(super) fn check_order(&self, slot: u16, writes: bool) -> Result<(), ErrorReply> {
         let number = self.shard_of(slot);
         let among = |refusals: &[(u32, Refusal)]| refusals.iter().find(|it| it.0 == number).map(|it| it.1);
         let (in_batch, unresumed) = (among(&self.batch.refused), self.batch.unresumed.as_deref().and_then(among));
         // A client that sent `ED.HOLD 0` puts its own reads and syncs in order. A Redis library does not.
         let stands = writes || self.batch.is_strict || (in_batch.is_some() && !self.block_limit.is_zero());
         match (in_batch.or(unresumed).filter(|_| stands), in_batch) {
-            (Some(Refusal::NotLeader(_)), None) => Err(self.reply_until_resumed(slot).into()),
-            (Some(refusal), _) => Err(self.refusal_reply(slot, refusal).into()),
+            (Some(Refusal::NotLeader(_)), None) => Err(self.reply_until_resumed(slot)),
+            (Some(refusal), _) => Err(self.refusal_reply(slot, refusal)),
             (None, _) => Ok(()),
         }
     }

@@ -42,6 +42,8 @@ enum Kind {
 enum End {
     Resolved(DurabilityResult),
     Refused(Refusal),
+    /// The query follows a refused command, and gets this refusal.
+    OutOfOrder(ErrorReply),
     TimedOut,
 }
 
@@ -54,7 +56,6 @@ impl Session {
             [receipt] => Some(self.receipt_for(args[1], receipt)?),
             _ => return Err(bad_input("syntax error: use ED.SYNC key [receipt] [TIMEOUT ms]")),
         };
-        self.check_order(slot(args[1]), false)?;
         let reply_start = self.out().len();
         self.begin_wait(slot(args[1]), Kind::Sync, DurabilityQuery::Sync(from), timeout, reply_start);
         Ok(())
@@ -66,7 +67,6 @@ impl Session {
             return Err(bad_input("syntax error: use ED.FATE key receipt [TIMEOUT ms]"));
         };
         let (receipt, reply_start) = (self.receipt_for(args[1], receipt)?, self.out().len());
-        self.check_order(slot(args[1]), false)?;
         self.begin_wait(slot(args[1]), Kind::Fate, DurabilityQuery::Fate(receipt), timeout, reply_start);
         Ok(())
     }
@@ -119,6 +119,13 @@ impl Session {
             blocked_until: None,
         };
         let number = self.replies.leave_gap(waiter, reply_start);
+        if matches!(kind, Kind::Sync | Kind::Fate)
+            && let Err(refusal) = self.check_order(slot, false)
+            && let Some(waiter) = self.replies.take_waiter(number)
+        {
+            self.end_wait(number, &waiter, End::OutOfOrder(refusal));
+            return self.replies.close_gaps();
+        }
         self.poll_wait(number);
     }
 
@@ -174,6 +181,7 @@ impl Session {
                 ErrorReply::Unknown("no majority confirmed the write in time; it may or may not survive".into())
             }
             (End::Refused(refusal), _) => self.refusal_reply(waiter.slot, refusal),
+            (End::OutOfOrder(refusal), _) => refusal,
             (End::TimedOut, _) => ErrorReply::Timeout("no result yet; ask again, from the same receipt".into()),
         };
         let reply = self.replies.reply_in(number);

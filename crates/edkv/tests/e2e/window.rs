@@ -119,6 +119,7 @@ fn no_read_or_sync_overtakes_a_refused_write_of_its_pipeline() -> Result<()> {
         let reply = client.receive()?;
         assert!(is_refusal(&reply), "{command} got {reply:?}");
     }
+    assert_eq!(crate::info::figures(&mut client)?["cmdstat_ed.sync.failed_calls"], 1.0, "as any error of a sync");
     Ok(())
 }
 
