@@ -230,6 +230,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 192 [Nodes named different leaders for ever after two recoveries](192-two-leaders-of-one-epoch.md)
 - 193 [A move waited for five of a lease that had been undone](193-a-pause-outlived-its-lease.md)
 - 195 [A stalled link was never dialled again](195-stalled-links.md)
+- 260 [Health probes kept an idle cluster down](260-probes-kept-an-idle-cluster-down.md)
 - 196 [Gossip was slow or mute without a zone](196-gossip-without-a-zone.md)
 - 206 [One full disk stopped every shard on its node](206-one-full-disk-stopped-its-shards.md)
 - 209 [A slow follower never finished its snapshot](209-a-slow-follower-never-caught-up.md)

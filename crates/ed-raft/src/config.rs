@@ -71,7 +71,7 @@ impl Config {
     }
 
     /// How soon a health probe must be acknowledged.
-    pub(crate) fn probe_limit(&self) -> Duration {
+    pub fn probe_limit(&self) -> Duration {
         self.lease * 5 / 2
     }
 

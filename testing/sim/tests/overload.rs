@@ -268,3 +268,19 @@ fn an_overload_on_very_slow_links_causes_no_election() {
         assert_eq!(outcome.elections, 0, "known issue: an overload causes elections on very slow links");
     }
 }
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn health_probes_do_not_keep_an_idle_cluster_down_on_narrow_links() {
+    // With no bound on the paddings, one put in a thousand is carried.
+    let outcome = run(Scenario::IdleReturn);
+    assert!(10 * outcome.carried() > outcome.offered());
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: single health probes cause elections")]
+fn an_idle_cluster_settles_on_links_that_one_probe_fills_for_over_a_lease() {
+    let outcome = run(Scenario::IdleReturn);
+    assert!(outcome.longest_outage() < ms(3000), "known issue: single health probes cause elections");
+}

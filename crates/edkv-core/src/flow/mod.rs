@@ -8,6 +8,7 @@
 //! - `pacing` decides which followers writers wait for, besides a quorum.
 //! - `fairness` decides which connections wait.
 //! - `rounds` and `packets` decide when entries are sent.
+//! - `paddings` keeps health probes from filling a narrow link.
 //! - `scaler` decides how many threads are in use.
 //!
 //! [`tuning`] has the base numbers. Several rules use multiples of a base number or of the lease.
@@ -17,6 +18,7 @@ mod limit;
 mod load;
 mod pacing;
 mod packets;
+mod paddings;
 mod rounds;
 mod scaler;
 pub mod tuning;
@@ -35,6 +37,7 @@ pub use self::load::Load;
 pub(crate) use self::load::{Sample, Traffic};
 pub(crate) use self::pacing::{Bottleneck, Pacing};
 pub(crate) use self::packets::Packets;
+pub use self::paddings::Paddings;
 pub use self::rounds::Rounds;
 pub use self::scaler::{Scaler, Utilization};
 use self::tuning::{AWAITED_STEP_BYTES, FAIR_STEP_BYTES, MAX_TRANSFERS, PACKET_BYTES};

@@ -136,7 +136,21 @@ impl PeerMessage {
 
     /// Whether the host must pad the message. See [`Body::HealthProbe`].
     pub fn is_health_probe(&self) -> bool {
-        matches!(self, Self::Raft(message, _) | Self::UnderReplicated(message, _) if matches!(message.body, Body::HealthProbe(_)))
+        self.health_probe().is_some()
+    }
+
+    /// When the health probe began, if the message is one.
+    pub fn health_probe(&self) -> Option<Time> {
+        if let Some(&Body::HealthProbe(began)) = self.body() { Some(began) } else { None }
+    }
+
+    /// When the health probe began, if the message acknowledges one.
+    pub fn answered_probe(&self) -> Option<Time> {
+        if let Some(&Body::HealthProbeAck(began)) = self.body() { Some(began) } else { None }
+    }
+
+    fn body(&self) -> Option<&Body> {
+        if let Self::Raft(message, _) | Self::UnderReplicated(message, _) = self { Some(&message.body) } else { None }
     }
 }
 

@@ -10,7 +10,7 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ed_raft::{Config, NodeId, Time};
+use ed_raft::{NodeId, Time};
 use edkv_core::Frame;
 use edkv_core::replica::PeerMessage;
 use edkv_secure::Stream;
@@ -26,7 +26,7 @@ use crate::state::Cluster;
 
 /// The most bytes queued for one peer. The last frame may go over.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// A link that has sent nothing for this long queues at most `KEPT_BYTES`.
+/// A link that has begun no packet and had no answer for this long queues at most `KEPT_BYTES`.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 /// A send buffer is shrunk to this after use.
 const KEPT_BYTES: usize = 512 << 10;
@@ -76,17 +76,20 @@ impl Links {
 
     /// Queues a message until the next [`Self::send_queued`].
     pub(crate) fn queue(&mut self, to: NodeId, shard: u32, peer_message: PeerMessage) {
-        let probe = peer_message.is_health_probe().then(|| (clock::now().time, self.cluster.settings().timing.lease));
+        let (cluster, probe) = (self.cluster, peer_message.health_probe().map(|began| (clock::now().time, began)));
         let link = self.to(to, self.lane_of(shard));
         let mut queued = link.queued.borrow_mut();
         // Windows bound the entries for a stuck peer, but nothing bounds heartbeats. Snapshot chunks are kept, because
         // they are never resent.
-        let is_stuck = || clock::now().time - link.taken_at.get() > STUCK_AFTER;
-        let is_futile =
-            queued.len() >= KEPT_BYTES && !matches!(peer_message, PeerMessage::SnapshotChunk { .. }) && is_stuck();
+        let is_futile = queued.len() >= KEPT_BYTES
+            && !matches!(peer_message, PeerMessage::SnapshotChunk { .. })
+            && link.is_stuck(clock::now().time);
         if queued.len() < MAX_QUEUED_BYTES && !is_futile {
-            if let Some((now, lease)) = probe.filter(|&(now, _)| now >= link.padded_until.get()) {
-                let config = Config { lease, ..Config::default() };
+            if let Some((now, began)) = probe.filter(|&(now, _)| now >= link.padded_until.get()) {
+                let config = cluster.probe_config();
+                if !cluster.paddings.lock().admit(now, to, (shard, began), &config) {
+                    return;
+                }
                 link.padded_until.set(now + config.padding_span());
                 Frame::Padding(vec![0; config.probe_bytes() as usize]).encode(&mut queued);
             }
@@ -183,6 +186,11 @@ impl Link {
         }
     }
 
+    /// One large packet can take many seconds to write, but the peer answers for as long as it reads any of it.
+    fn is_stuck(&self, now: Time) -> bool {
+        now - self.taken_at.get().max(self.answered_at.get()) > STUCK_AFTER
+    }
+
     /// Whether the link is broken, given when gossip last brought a heartbeat of its peer.
     fn review(&self, heard_at: Option<Time>) -> bool {
         let is_heard_after = |delay: Duration| heard_at > Some(self.answered_at.get() + delay);
@@ -229,5 +237,14 @@ mod tests {
         let (link, at) = (Link::default(), |seconds| Some(Time::ZERO + Duration::from_secs(seconds)));
         assert!((0..10).all(|_| !link.review(at(4))));
         assert!(link.review(at(6)), "this peer is alive");
+    }
+
+    #[test]
+    fn a_link_is_not_stuck_while_its_peer_reads_one_large_packet() {
+        let (link, at) = (Link::default(), |seconds| Time::ZERO + Duration::from_secs(seconds));
+        link.taken_at.set(at(1));
+        link.answered_at.set(at(9));
+        assert!(!link.is_stuck(at(10)));
+        assert!(link.is_stuck(at(11)));
     }
 }

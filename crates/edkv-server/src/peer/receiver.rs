@@ -62,6 +62,10 @@ pub(crate) async fn receive_from(
             slice.pause_if_over().await;
             match frame {
                 Frame::PeerMessage { shard, peer_message } => {
+                    if let Some(began) = peer_message.answered_probe() {
+                        let config = host.cluster.probe_config();
+                        host.cluster.paddings.lock().note_answer(now.time, caller, (shard, began), &config);
+                    }
                     let is_control = peer_message.is_control();
                     if let Some(worker) = worker.filter(|_| !is_control) {
                         workers.note_received_on(shard, worker);

@@ -1,8 +1,9 @@
 //! This node's identity, and its view of the cluster: the placement, the leaders, and which shards serve.
 
-use ed_raft::NodeId;
+use ed_raft::{Config, NodeId};
 use edkv_cluster::NodeEntry;
 use edkv_cluster::{Placement, Settings};
+use edkv_core::flow::Paddings;
 use edkv_core::rebalance::{Availability, Detector, Leaders};
 use edkv_log::MemberFile;
 use edkv_secure::PeerTls;
@@ -43,6 +44,8 @@ pub(crate) struct Cluster {
     pub(crate) closed_peers: Mutex<BTreeSet<NodeId>>,
     /// For each thread that has links, the peers that are known to run and yet do not answer it.
     pub(crate) broken_links: Mutex<BTreeMap<usize, Vec<NodeId>>>,
+    /// The padded health probes of all threads.
+    pub(crate) paddings: Mutex<Paddings>,
     /// Notified when the node learns that it has been removed from the cluster.
     pub(crate) removed: Notify,
     /// Set, to an explanation, when the node meets something that only a newer build can read. The node then exits.
@@ -77,6 +80,7 @@ impl Cluster {
             heard_of: HeardOf::new(member_file, &placement, listed),
             closed_peers: Mutex::default(),
             broken_links: Mutex::default(),
+            paddings: Mutex::default(),
             removed: Notify::new(),
             unreadable: watch::Sender::new(None),
             memory,
@@ -95,6 +99,11 @@ impl Cluster {
     /// The cluster's current settings. This takes a lock that all threads share, so keep it off the path of a put.
     pub(crate) fn settings(&self) -> Settings {
         self.placement.borrow().settings
+    }
+
+    /// The configuration that sizes and times health probes.
+    pub(crate) fn probe_config(&self) -> Config {
+        Config { lease: self.settings().timing.lease, ..Config::default() }
     }
 
     /// Subscribes to changes of the placement.

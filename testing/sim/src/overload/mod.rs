@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ed_raft::{Index, NodeId, Time};
+use edkv_core::flow::Paddings;
 use fastrand::Rng;
 
 use self::clients::Client;
@@ -55,6 +56,7 @@ struct Io {
     value: Vec<u8>,
     /// Until when each connection's health probes need no padding.
     padded_until: BTreeMap<Route, Time>,
+    paddings: BTreeMap<usize, Paddings>,
 }
 
 struct World {
@@ -102,7 +104,8 @@ impl World {
         event_queue.plan(Time::ZERO, Event::Sample);
         let outcome = Outcome { shards: vec![Default::default(); plan.shards as usize], ..Outcome::default() };
         let (network, value) = (Network::new(plan.zones, plan.nodes_per_machine), vec![0; plan.value_bytes as usize]);
-        let io = Io { plan, event_queue, network, rng, outcome, value, padded_until: BTreeMap::new() };
+        let (padded_until, paddings) = Default::default();
+        let io = Io { plan, event_queue, network, rng, outcome, value, padded_until, paddings };
         let mut world =
             Self { io, nodes, clients, owed: BTreeMap::new(), returned_at: Time::ZERO, last_behind: Time::ZERO };
         world.nodes.iter_mut().for_each(|node| node.go_on(&mut world.io));

@@ -143,6 +143,10 @@ impl Node {
         for frame in frames {
             match frame {
                 Frame::PeerMessage(number, peer_message) => {
+                    if let Some(began) = peer_message.answered_probe() {
+                        let paddings = io.paddings.entry(self.number).or_default();
+                        paddings.note_answer(now, NodeId(from as u32), (number, began), &Config::default());
+                    }
                     let is_control = peer_message.is_control();
                     let answers = self.visit(number, now, |shard| {
                         shard.note_received(received);
@@ -290,8 +294,14 @@ fn send(from: usize, to: NodeId, shard: u32, peer_message: PeerMessage, io: &mut
         FRAME_BYTES + postcard::experimental::serialized_size(&peer_message).expect("it can be encoded") as u64;
     io.outcome.snapshots +=
         u64::from(matches!(peer_message, PeerMessage::SnapshotChunk { chunk: SnapshotChunk::End(_), .. }));
-    if peer_message.is_health_probe() && io.padded_until.get(&route).is_none_or(|&until| io.event_queue.now >= until) {
-        io.padded_until.insert(route, io.event_queue.now + config.padding_span());
+    let now = io.event_queue.now;
+    if let Some(began) = peer_message.health_probe()
+        && io.padded_until.get(&route).is_none_or(|&until| now >= until)
+    {
+        if !io.paddings.entry(from).or_default().admit(now, to, (shard, began), &config) {
+            return 0;
+        }
+        io.padded_until.insert(route, now + config.padding_span());
         bytes += config.probe_bytes();
     }
     io.network.write(route, bytes, Frame::PeerMessage(shard, Box::new(peer_message)));

@@ -73,6 +73,8 @@ pub enum Scenario {
     SlowLongBursts,
     /// The same with 1 MB a second and no bursts. Not yet handled well.
     LongerQueues,
+    /// Five nodes with 64 nearly idle shards can each send 3 MB a second, and are all cut off for 3 s. Not yet handled well.
+    IdleReturn,
     /// Each node takes 300 puts a second.
     Trickle,
     /// No faults, under the load that three nodes are sized for.
@@ -220,6 +222,15 @@ impl Plan {
         Self { shards: 1, keys: 8, value_bytes: 256 << 10, clients: vec![loud(200); 4], ..plan }
     }
 
+    fn idle_return() -> Self {
+        let node = |zone| {
+            [(0, Change::Sending(megabytes(3))), (2000, Change::Isolate), (5000, Change::Return)]
+                .map(|(at, it)| (at, zone, it))
+        };
+        let plan = Self::one_leader(0, (5000, 35_000), (0..5).flat_map(node).collect());
+        Self { zones: 5, home_zones: 5, value_bytes: 10, clients: quiet(640, 20), ..plan }
+    }
+
     fn calm() -> Self {
         let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
         Self { home_zones: 3, value_bytes: 250, clients, ..Self::one_leader(0, (1000, 2000), Vec::new()) }
@@ -326,6 +337,7 @@ impl Scenario {
             Self::LongQueues => Plan::equal_links(2, ms(0)),
             Self::SlowLongBursts => Plan::equal_links(2, ms(8000)),
             Self::LongerQueues => Plan::equal_links(1, ms(0)),
+            Self::IdleReturn => Plan::idle_return(),
             Self::Trickle => Plan::trickle(),
             Self::Calm => Plan::calm(),
         }
