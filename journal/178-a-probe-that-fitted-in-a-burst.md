@@ -79,3 +79,5 @@ These are the slowest equal links with no election in 40 s of that flood, in the
 
 With five replicas the followers' bytes come in turns, and a follower that gets none for most of a lease cannot tell that from a dead leader. The other failures were not traced.
 `an_overload_on_very_slow_links_causes_no_election` and `an_overload_on_very_slow_links_with_long_bursts_causes_no_election` are expected to fail.
+
+Leaders of several shards still resigned above the bar: see [261](261-a-leader-of-several-shards-resigned.md).

@@ -288,6 +288,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 162 [A needless write passed the window](162-a-needless-write-passed-the-window.md)
 - 167 [A recovery from a backup failed on tight disks](167-a-restore-on-tight-disks.md)
 - 178 [A health probe that fitted in a burst](178-a-probe-that-fitted-in-a-burst.md)
+- 261 [A leader of several shards resigned on an ample link](261-a-leader-of-several-shards-resigned.md)
 - 185 [A slow follower never took a checkpoint, and a move left one behind](185-a-slow-follower-never-checkpointed.md)
 - 191 [A snapshot beside a checkpoint passed `max_memory`](191-a-snapshot-beside-a-checkpoint.md)
 - 197 [A drain filled the zone's other node](197-a-drain-filled-the-other-node.md)

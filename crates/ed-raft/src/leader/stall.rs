@@ -97,6 +97,8 @@ pub(super) struct Reported {
     received: u64,
     /// The value of `received` at [`Inquiry::moved_at`].
     baseline: u64,
+    /// Whether entries have had to be sent again since [`Inquiry::moved_at`].
+    has_rewound: bool,
     /// Since when the follower's probes have passed, and how long the latest probe took.
     passing: Option<(Time, Duration)>,
 }
@@ -136,6 +138,13 @@ impl Reported {
     /// Stops counting the bytes received so far as progress, because the entries must be sent again, or none were sent.
     pub(super) fn discount(&mut self) {
         self.baseline = u64::MAX;
+    }
+
+    /// One rewind in a period shows no fault: a host drops messages when its queue for a working link is full.
+    pub(super) fn note_rewind(&mut self) {
+        if std::mem::replace(&mut self.has_rewound, true) {
+            self.discount();
+        }
     }
 }
 
@@ -224,8 +233,14 @@ impl Leader {
         let own = (core.disk.flushed() == core.log.last().index, Index(u64::MAX), Duration::ZERO);
         let least =
             self.quorum_value(core, own, |it| Some(rank(it))).filter(|&(can_take, ..)| is_in_danger && can_take);
+        let moved = self.stall.inquiry.map_or(0, |it| it.moved);
         for progress in self.followers.values_mut() {
+            let was_left_behind = progress.is_left_behind;
             progress.is_left_behind = Some(rank(progress)) < least;
+            if was_left_behind && !progress.is_left_behind {
+                // It takes over the period's count. Otherwise each change of recipients would undo the link's progress.
+                progress.reported.iter_mut().for_each(|it| it.baseline = it.received.saturating_sub(moved));
+            }
             if progress.is_left_behind && !progress.needs_snapshot(&core.log) {
                 progress.reported.iter_mut().for_each(Reported::discount);
             }
@@ -260,6 +275,7 @@ impl Leader {
         progress.reported = Some(Reported {
             received,
             baseline: earlier.map_or(received, |earlier| earlier.baseline.min(received)),
+            has_rewound: earlier.is_some_and(|earlier| earlier.has_rewound),
             passing: report.probe_took.map(|took| (earlier.and_then(|it| it.passing).map_or(now, |it| it.0), took)),
         });
 
@@ -272,7 +288,7 @@ impl Leader {
             inquiry.has_kept_up = is_ample || now - inquiry.moved_at < core.config.lease * LEASES_OF_ASKING;
             (inquiry.moved_at, inquiry.moved, inquiry.enough) = (now, 0, enough);
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
-            reports.for_each(|reported| reported.baseline = reported.received);
+            reports.for_each(|reported| (reported.baseline, reported.has_rewound) = (reported.received, false));
         }
     }
 
