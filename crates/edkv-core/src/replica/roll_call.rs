@@ -48,6 +48,8 @@ pub struct CommitInfo {
     /// See [`Shard::is_recovering`].
     is_recovering: bool,
     fence: Fence,
+    /// Whether a recovery began the sender's history.
+    is_recovered: bool,
 }
 
 #[derive(Default)]
@@ -141,7 +143,10 @@ impl Shard {
     pub(super) fn may_be_cancelled(&self) -> bool {
         let own = self.replica.committed_meta().history();
         let is_rival = |it: &CommitInfo| it.history == own || (it.history != self.fence.history && !it.is_recovering);
-        let has_gone_on = |it: &CommitInfo| is_rival(it) && it.committed.term > self.fence.generation;
+        // Terms do not order two recoveries, since one may have reached no node that knew of the other.
+        let may_be_later = |it: &CommitInfo| it.is_recovered && it.history != own && it.fence != self.fence;
+        let has_gone_on =
+            |it: &CommitInfo| is_rival(it) && (it.committed.term > self.fence.generation || may_be_later(it));
         let is_past_fence = |it: &CommitInfo| it.fence.generation >= self.fence.generation && it.fence != self.fence;
         let has_cancelled = |it: &CommitInfo| it.history == own && !it.has_lost_data && is_past_fence(it);
         self.is_fence_doubted
@@ -173,7 +178,8 @@ impl Shard {
             let (history, committed) = (committed_meta.history(), committed_meta.last());
             let has_lost_data = self.replica.disk_state().status.has_lost_data();
             let (is_recovering, fence) = (self.is_recovering(), self.fence);
-            let info = CommitInfo { query, history, committed, has_lost_data, is_recovering, fence };
+            let is_recovered = committed_meta.recovery_generation().is_some();
+            let info = CommitInfo { query, history, committed, has_lost_data, is_recovering, fence, is_recovered };
             self.output.peer_messages.push((from, PeerMessage::CommitInfo(info)));
         }
     }

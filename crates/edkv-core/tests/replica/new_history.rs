@@ -207,6 +207,40 @@ fn a_replica_that_reboots_behind_its_fence_joins_once_every_node_has_answered() 
     assert_eq!(group.served_history(), Some(100));
 }
 
+/// The second recovery reaches no node that knows of the first, so its history has the earlier terms.
+#[test]
+fn an_old_fence_does_not_bring_back_a_recovery_that_one_of_an_earlier_generation_replaced() {
+    for has_keys in [false, true] {
+        let mut group = Group { stored: Some(Batch::new()), ..Group::before_the_first_tick(0) };
+        group.wait();
+        group.cut_off.extend(0..3);
+        group.set_target(&[0, 1, 2], &[]);
+        if !has_keys {
+            group.start(0, None);
+            group.stored = Some(Batch::new());
+            group.wait();
+        }
+        group.fence(&[0, 1], 100);
+        group.shards[1].force_new_history(group.now, Term(100)).unwrap();
+        group.wait();
+        let voters: &[u32] = if has_keys { &[0, 1, 2] } else { &[] };
+        let copy = log_with(HistoryId(0), voters, &group.stored.take().unwrap());
+
+        group.start(0, None);
+        group.wait();
+        group.fence(&[0, 2], 50);
+        group.shards[2].force_new_history(group.now, Term(50)).unwrap();
+        group.reconnect(&[0, 2]);
+        group.set(group.serving()[0], b"trip", b"paid").unwrap();
+        group.wait();
+
+        group.start(0, Some(&copy));
+        (0..3).for_each(|_| _ = group.reconnect(&[1]));
+        assert_ne!(group.served_history(), Some(100));
+        assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+    }
+}
+
 /// An empty replica has no keys to give up, but it still makes a majority with the node that began the history.
 #[test]
 fn a_fence_on_an_old_empty_disk_does_not_bring_back_a_recovery_that_a_later_one_replaced() {
