@@ -147,7 +147,10 @@ impl Shard {
         let may_be_later = |it: &CommitInfo| it.is_recovered && it.history != own && it.fence != self.fence;
         let has_gone_on =
             |it: &CommitInfo| is_rival(it) && (it.committed.term > self.fence.generation || may_be_later(it));
-        let is_past_fence = |it: &CommitInfo| it.fence.generation >= self.fence.generation && it.fence != self.fence;
+        // A fence of the same generation for another history is a rival's, which has replaced nothing.
+        let is_past_fence = |it: &CommitInfo| {
+            it.fence.generation > self.fence.generation || it.fence == Fence { history: None, ..self.fence }
+        };
         let has_cancelled = |it: &CommitInfo| it.history == own && !it.has_lost_data && is_past_fence(it);
         self.is_fence_doubted
             && !self.is_recovering()
