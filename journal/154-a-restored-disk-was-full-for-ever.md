@@ -56,4 +56,4 @@ Found by reading. Any fixed price is paid by enough data: 4 GiB of fields at 1,0
 
 The test is `fields_that_are_deleted_one_by_one_never_use_up_a_stuck_disk`. It gives a replica 200 bytes of room, in place of giving it gigabytes of fields.
 
-The cost: in that last 1 MiB every `HDEL` and `ZREM` gets `DISKFULL`, unless it deletes its key. Deletes of keys [can still use the room up](230-deletes-used-up-a-stuck-disk.md).
+The cost: in that last 1 MiB every `HDEL` and `ZREM` gets `DISKFULL`, even for a key's last element, as a tester found. `DEL` still works. Deletes of keys [can still use the room up](230-deletes-used-up-a-stuck-disk.md).

@@ -65,19 +65,9 @@ time that it sent the rest, the window had closed again. The shard took 10 to 40
 Such a round now has four calls for each that the application made during the last round, and at most 32 KiB. `small_puts_keep_up_with_a_window_that_is_never_open_twice_running` fails without that.
 The cost is more refused traffic to a shard that takes nothing: up to four times the application's own rate. `a_backlog_is_not_sent_again_and_again_to_a_window_that_stays_full` holds it to that.
 
-## The test asked for more than the machine had
+The 32 KiB goes by the average size of the waiting calls. An application that makes a burst of calls and then waits for them still gets one call in each round.
 
-With that fix, the scenario with five replicas gave these results. The machine's other cores were busy.
+With the fix, on a machine whose other cores were busy, every call was served in 4 runs of 4 on two cores, and in one run that shared four cores with three other scenarios. With four others there, or alone on one core, calls
+timed out in 4 runs of 4. Given room, a scenario with five replicas uses two or three cores, of which its own clients and relays take one, and CI runs one scenario for each core.
 
-| Cores, and what shared them | Runs in which every call was served |
-|---|---|
-| Two, nothing | 4 of 4 |
-| Four, three other scenarios | 1 of 1 |
-| Four, four other scenarios | 0 of 2 |
-| One, nothing | 0 of 2 |
-
-CI runs one scenario for each core. But the short load is meant for two cores: given room, a scenario with five replicas uses two or three, and its own clients and relays take one. The load does not slow down when
-calls wait. So on one core a backlog grows until calls time out, whatever the nodes do, and `greedy` passed in CI only if its neighbours happened to leave it enough. No other scenario demands that every call is served.
-
-`greedy` now runs twice, with the same load, faults and bounds. `greedy_on_two_cores` is held to two cores, runs alone, and demands everything. `greedy` runs in the crowd as before, and demands everything but the three
-claims that every call is served in time. What CI no longer asks is that those three hold on less than two cores. That adds one or two minutes to CI.
+So we tried demanding service only of a run that has two cores to itself. A second reader found that such a run passes without the client's fix, and so is weaker. The test is as it was.

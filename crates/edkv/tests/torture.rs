@@ -5,7 +5,6 @@
 
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::{PoisonError, RwLock};
 use std::thread;
 use std::time::Duration;
 
@@ -13,7 +12,6 @@ use edkv_lab::Cluster;
 use edkv_torture::record::{Caller, Op, Record};
 use edkv_torture::report::Report;
 use edkv_torture::scenario::{self, Scenario, Setup};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
 const LEFT_BEHIND: &str = env!("CARGO_TARGET_TMPDIR");
@@ -21,47 +19,9 @@ const LEFT_BEHIND: &str = env!("CARGO_TARGET_TMPDIR");
 /// Set in a process that runs one test for another.
 const IS_APART: &str = "EDKV_TEST_IS_APART";
 
-/// Most scenarios share the machine, with one for each core. That is less CPU than they would use.
-static MACHINE: RwLock<()> = RwLock::new(());
-
-/// The claims of `greedy` that every call is served in time. They need a machine that can carry the load, so only
-/// [`play_on_two_cores`] demands them.
-const NEED_TWO_CORES: [&str; 3] = [
-    "Ordinary clients are served meanwhile",
-    "While memory is full, only puts are refused",
-    "Once it is freed, puts are served again",
-];
-
 fn play(name: &str, replicas: usize) {
-    let _shared = MACHINE.read().unwrap_or_else(PoisonError::into_inner);
     let test = format!("{name}::with_{replicas}_replicas");
-    let left_out: &[&str] = if name == "greedy" { &NEED_TWO_CORES } else { &[] };
-    apart(&test, || play_with(name, &replicas.to_string(), Setup::short(EDKV, replicas), left_out));
-}
-
-/// Runs a scenario on the two cores that the short load is meant for, with no other scenario beside it.
-fn play_on_two_cores(name: &str, replicas: usize) {
-    let _alone = MACHINE.write().unwrap_or_else(PoisonError::into_inner);
-    apart(&format!("{name}_on_two_cores::with_{replicas}_replicas"), || {
-        let (allowed, mut two) = (sched_getaffinity(None).unwrap(), CpuSet::new());
-        (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).take(2).for_each(|core| two.set(core));
-        sched_setaffinity(None, &two).unwrap();
-        play_with(name, &format!("{replicas}-on-two-cores"), Setup::short(EDKV, replicas), &[]);
-    });
-}
-
-mod greedy_on_two_cores {
-    #[test]
-    #[ignore = "cargo xtask torture"]
-    fn with_3_replicas() {
-        super::play_on_two_cores("greedy", 3);
-    }
-
-    #[test]
-    #[ignore = "cargo xtask torture"]
-    fn with_5_replicas() {
-        super::play_on_two_cores("greedy", 5);
-    }
+    apart(&test, || play_with(name, &replicas.to_string(), Setup::short(EDKV, replicas)));
 }
 
 /// Runs `test` in a process of its own. A scenario's clients and relays hold up to a thousand sockets, so with one
@@ -78,12 +38,11 @@ fn apart(test: &str, body: impl FnOnce()) {
     assert!(said.contains("1 passed"), "there is no test {test}");
 }
 
-fn play_with(name: &str, variant: &str, setup: Setup, left_out: &[&str]) {
+fn play_with(name: &str, variant: &str, setup: Setup) {
     let scenario = Scenario::named(&name.replace('_', "-")).unwrap();
     let previous = std::env::var_os("EDKV_PREVIOUS").map(Into::into);
-    let mut report = scenario.run(Setup { previous, ..setup }).unwrap();
+    let report = scenario.run(Setup { previous, ..setup }).unwrap();
     println!("{report}");
-    report.expectations.retain(|line| !left_out.contains(&line.claim.as_str()));
     if !report.passed() {
         let stem = Path::new(LEFT_BEHIND).join(format!("{}-{variant}", scenario.name));
         std::fs::write(stem.with_extension("html"), report.page()).unwrap();
@@ -121,9 +80,8 @@ macro_rules! with_the_feed {
             $(#[test]
             #[ignore = "cargo xtask torture"]
             fn $name() {
-                let _shared = super::MACHINE.read().unwrap_or_else(std::sync::PoisonError::into_inner);
                 super::apart(concat!("with_the_feed::", stringify!($name)), || {
-                    super::play_with(stringify!($name), "feed", super::Setup::short(super::EDKV, 3).with_feed(), &[]);
+                    super::play_with(stringify!($name), "feed", super::Setup::short(super::EDKV, 3).with_feed());
                 });
             })*
         }
