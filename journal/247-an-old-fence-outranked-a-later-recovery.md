@@ -24,3 +24,6 @@ An answer says whether a recovery began its history. Any such history that can n
 ## The cost
 
 The answer to a roll call has one more field. If a shard is recovered for the second time, a fenced node restarts empty, and a node that missed the recovery returns, `edkv recover` must be run again.
+
+The simulator met that with seed 12231 of `recovery`: the node that had missed the recovery held the very history that was being replaced. No answer can show that, since a history does not record its source.
+The shard then waited, and raised no alarm. Now the replica that is kept out reports `suspects_data_loss`, which calls the operator, as in the simulator. `seeds_that_once_failed_pass` has the seed, and 30,000 seeds pass.

@@ -88,6 +88,7 @@ fn leaders_whose_locks_are_held_keep_every_rule() {
 fn seeds_that_once_failed_pass() {
     pass(Target::Node, 5_582, 1);
     pass(Target::Recovery, 3_021, 1);
+    pass(Target::Recovery, 12_231, 1);
     pass(Target::Feed, 1_700_000_397, 1);
     for seed in [1_500_018_259, 1_700_001_059, 1_700_004_003] {
         pass(Target::LongFaults, seed, 1);

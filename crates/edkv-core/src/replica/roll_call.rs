@@ -98,9 +98,10 @@ impl Shard {
         let answered = answers.filter(|it| !is_new || it.committed > self.replica.last()).filter_map(|it| it.history);
         let has_rival = BTreeSet::from_iter(answered.chain(own)).len() > 1;
         let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
-        !is_verified
-            && self.replica.leader().is_none()
-            && (has_rival || (own.is_some() && self.have_too_many_lost_data()))
+        let is_stuck = !is_verified && (has_rival || (own.is_some() && self.have_too_many_lost_data()));
+        // Only an operator can say which of two recoveries is the later.
+        let is_kept_out = self.is_fence_doubted && self.latest_answers().any(|it| self.may_be_a_later_recovery(it));
+        self.replica.leader().is_none() && (is_stuck || is_kept_out)
     }
 
     /// Whether the nodes that have not reported a loss are fewer than a majority of the shard's replicas. No answer need
@@ -143,18 +144,23 @@ impl Shard {
     pub(super) fn may_be_cancelled(&self) -> bool {
         let own = self.replica.committed_meta().history();
         let is_rival = |it: &CommitInfo| it.history == own || (it.history != self.fence.history && !it.is_recovering);
-        // Terms do not order two recoveries, since one may have reached no node that knew of the other.
-        let may_be_later = |it: &CommitInfo| it.is_recovered && it.history != own && it.fence != self.fence;
-        let has_gone_on =
-            |it: &CommitInfo| is_rival(it) && (it.committed.term > self.fence.generation || may_be_later(it));
+        let has_gone_on = |it: &CommitInfo| is_rival(it) && it.committed.term > self.fence.generation;
         // A fence of the same generation for another history is a rival's, which has replaced nothing.
         let is_past_fence = |it: &CommitInfo| {
             it.fence.generation > self.fence.generation || it.fence == Fence { history: None, ..self.fence }
         };
         let has_cancelled = |it: &CommitInfo| it.history == own && !it.has_lost_data && is_past_fence(it);
+        let objects = |it: &CommitInfo| has_gone_on(it) || has_cancelled(it) || self.may_be_a_later_recovery(it);
         self.is_fence_doubted
             && !self.is_recovering()
-            && self.other_holders().any(|id| self.answer_of(id).is_none_or(|it| has_gone_on(it) || has_cancelled(it)))
+            && self.other_holders().any(|id| self.answer_of(id).is_none_or(objects))
+    }
+
+    /// Whether `answer` is from a third history, which a recovery began and which can no longer be cancelled. Terms do not
+    /// order two recoveries, since one may have reached no node that knew of the other.
+    fn may_be_a_later_recovery(&self, answer: &CommitInfo) -> bool {
+        let is_third = ![self.replica.committed_meta().history(), self.fence.history].contains(&answer.history);
+        is_third && answer.is_recovered && !answer.is_recovering && answer.fence != self.fence
     }
 
     /// Asks once a lease, even after an answer: a node may since have given up a superseded history. Returns the next

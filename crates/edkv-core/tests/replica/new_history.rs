@@ -238,6 +238,7 @@ fn an_old_fence_does_not_bring_back_a_recovery_that_one_of_an_earlier_generation
         (0..3).for_each(|_| _ = group.reconnect(&[1]));
         assert_ne!(group.served_history(), Some(100));
         assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+        assert!(group.shards[0].status(group.now, |_| None).suspects_data_loss);
     }
 }
 
