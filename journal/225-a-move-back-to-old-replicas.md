@@ -45,3 +45,6 @@ Take two runs. In both, moves from nodes 1 and 2 to nodes 3 and 4 begin, and are
 The placement, the disks and so all later messages are the same in both. No rule for the replicas can tell them apart, and we serve. The second takes four lost or old disks of five, and
 `removed_members_elect_nobody_when_their_moves_are_reversed_late_and_all_the_present_ones_lose_their_disks` is expected to fail. The same holds for any node that became a voter during a move and was then turned away.
 The runs would differ only if no learner were promoted until the meta group had stored that it may be. Every move, and the end of every recovery, would then wait for the meta group.
+
+A tester then showed the same on real processes with a move that was never reversed. The shard had made the move, and the meta group was down, so the placement had not ended it. The new node and another lost their disks, and the
+node that was leaving got an old copy of its own. That looks just like a move that has not begun, with one disk lost. `a_removed_member_elects_nobody_when_its_move_is_made_but_not_ended_and_two_disks_are_lost` is expected to fail.

@@ -280,6 +280,21 @@ fn removed_members_elect_nobody_when_their_moves_are_reversed_late_and_all_the_p
     assert!(group.serving().is_empty(), "known issue: removed members serve an old state");
 }
 
+/// The same with one move, which the shard has made and the placement has not ended. Node 1 is the one that leaves.
+#[test]
+#[should_panic(expected = "known issue: a removed member serves an old state")]
+fn a_removed_member_elects_nobody_when_its_move_is_made_but_not_ended_and_two_disks_are_lost() {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.announce(moving(&[0, 2, 3], &[3], &[1]));
+    group.wait();
+    group.set(0, b"trip", b"paid").unwrap();
+    group.wait();
+    assert!(group.voters() == [0, 2, 3] && group.shards[0].replica().is_all_committed());
+    group.lose_disks_under(group.target.clone(), &[1, 2], &[0, 3]);
+    assert!(group.serving().is_empty(), "known issue: a removed member serves an old state");
+}
+
 /// A recovery of the meta group gives every shard a new revision. `edkv recover` goes on only if the shards still
 /// look stuck just afterwards.
 #[test]
