@@ -33,6 +33,17 @@ pub(super) struct Batch {
     is_strict: bool,
 }
 
+impl Batch {
+    pub(super) fn refusals(&self) -> usize {
+        self.refused.len()
+    }
+
+    /// Forgets the refusals since there were `count`. The client was not told of them, and so would never resume.
+    pub(super) fn forget_refusals_after(&mut self, count: usize) {
+        self.refused.truncate(count);
+    }
+}
+
 impl Session {
     /// Call when input arrives. `continues` means that the previous read ended in the middle of a request.
     pub(crate) fn begin_batch(&mut self, continues: bool) {

@@ -199,6 +199,7 @@ impl Session {
         };
 
         let (watches, mut deferred) = (std::mem::take(&mut self.transaction.watches), Vec::new());
+        let refusals = self.batch.refusals();
         let receipts = self.on_shard(slot, true, |shard, now: Now, out| {
             shard.serving(now)?;
             if !watches.iter().all(|watch| shard.store().is_unchanged(watch, shard.wall_time(now).earliest_ms)) {
@@ -215,6 +216,7 @@ impl Session {
         self.transaction.watches = watches;
         // A library sends a refused transaction again, but not its `WATCH`, and it would then commit unchecked.
         if matches!(receipts, Err(Stop::Error(_))) && !self.transaction.watches.is_empty() {
+            self.batch.forget_refusals_after(refusals);
             self.out().nil_array();
             return Ok(());
         }

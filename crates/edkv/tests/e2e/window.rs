@@ -143,6 +143,24 @@ fn a_refusal_stands_for_reads_and_syncs_too_if_the_client_resumes_every_shard() 
     })
 }
 
+/// The client sees nil and no refusal, so it has no reason to resume.
+#[test]
+fn an_aborted_transaction_leaves_no_refusal_standing() -> Result<()> {
+    let cluster = start(with_window(Window { entries: 100, ..WIDE }))?;
+    let key = key_for_shard(0, cluster.file().shards);
+    let mut client = cluster.home_node(0).connect()?;
+    assert_eq!([client.call(&["ED.RESUME"])?, client.call(&["WATCH", &format!("{{{key}}}seat")])?], [ok(), ok()]);
+    let (mut plain, _) = fill_window(&cluster, "here")?;
+    client.call(&["MULTI"])?;
+    client.call(&["SET", &format!("{{{key}}}seat"), "mine"])?;
+    assert_eq!(client.call(&["EXEC"])?, Reply::Nil);
+
+    cluster.heal();
+    wait_for("the window to empty", || receipt(&plain.call(&["ED.SET", &key, "", "DURABLE"])?))?;
+    assert_eq!(client.call(&["WATCH", &key])?, ok());
+    Ok(())
+}
+
 #[test]
 fn a_backlog_that_outlasts_the_lease_costs_no_election() -> Result<()> {
     let cluster = start(with_window(WIDE))?;
