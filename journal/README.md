@@ -265,6 +265,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 239 [A scope confirmed an adopted receipt that was never issued](239-a-scope-confirmed-a-receipt-from-the-future.md)
 - 240 [The asyncio client took a long reply for silence](240-a-long-reply-passed-for-silence.md)
 - 241 [`--json` printed nothing for a bad argument](241-json-printed-nothing.md)
+- 264 [With no leader for a while, the redis-py recipe still reordered a pipeline](264-redis-py-came-back-to-a-failed-command.md)
+- 265 [After a handover, a long ioredis pipeline timed out](265-an-ioredis-pipeline-timed-out-in-its-queue.md)
+- 266 [An aborted transaction left a refusal standing](266-an-aborted-transaction-left-a-refusal.md)
 - 257 [An import's own temporary key kept it from finishing](257-an-imports-leftovers-filled-the-memory.md)
 - 246 [After a change of leader, a busy Python client was refused for seconds](246-a-pool-was-refused-again-and-again.md)
 

@@ -1,10 +1,11 @@
 // Lets a test drive ioredis or node-redis. crates/edkv/tests/e2e/libraries.rs describes the requests and the answers.
 
 import { createInterface } from "node:readline";
+import { Cluster } from "ioredis";
 
 const [library, keyPrefix, host, port, password, caFile] = process.argv.slice(2);
 const { connect, call, durably } = await import(`./recipes/${library}.js`);
-const redis = await connect(host, Number(port), { password, caFile, keyPrefix });
+let redis = await connect(host, Number(port), { password, caFile, keyPrefix });
 
 async function readAloud(key) {
   let value = "nothing";
@@ -26,6 +27,24 @@ async function burst(key, count) {
   const replies = await pipeline.get(key).exec();
   for (const [error] of replies) if (error) throw error;
   return `${Number(replies.at(-1)[1])} ${Number(await redis.get(key))}`;
+}
+
+async function save(key, count) {
+  const pipeline = redis.pipeline().exists(key);
+  for (let number = 1; number <= count; number++) pipeline.call("ED.SET", key, number, "DURABLE");
+  for (const [error] of await pipeline.exec()) if (error) throw error;
+  return redis.get(key);
+}
+
+async function race(key, value) {
+  redis.set(key, value).catch(() => {});
+  await new Promise((resolve) => setTimeout(resolve, 50));
+  return redis.get(key);
+}
+
+function dropRecipe() {
+  redis = new Cluster([{ host, port }]).on("error", console.error);
+  return "OK";
 }
 
 // node-redis offers `WATCH` only on the client of one node.
@@ -51,6 +70,9 @@ async function obey(order, key, ...rest) {
   if (order === "GET") return redis.get(key);
   if (order === "count") return count(key);
   if (order === "burst") return burst(key, ...rest);
+  if (order === "save") return save(key, ...rest);
+  if (order === "race") return race(key, ...rest);
+  if (order === "stock") return dropRecipe();
   if (order === "watch") return watch(key);
   if (order === "swap") return swap(key, ...rest);
   if (order === "find") return find(key);

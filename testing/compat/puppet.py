@@ -3,6 +3,7 @@
 import sys
 
 from recipes.redis_py import connect, durably
+from redis import RedisCluster
 
 host, port, *secrets = sys.argv[1:]
 redis = connect(host, int(port), *secrets)
@@ -23,8 +24,12 @@ def owner(slot):
     return " ".join("{role}@{endpoint}:{port}".format(**node) for node in shard["nodes"])
 
 
-def obey(order, key, *rest):
+def obey(order, key=None, *rest):
+    global redis
     match order:
+        case "stock":
+            redis = RedisCluster(host, int(port), decode_responses=True)
+            return "OK"
         case "set":
             return redis.set(key, *rest) and "OK"
         case "count":

@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, Command, ReplyError } from "ioredis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
+const REFUSAL = /^(TRYAGAIN|CLUSTERDOWN|MOVED) /;
 
 export async function connect(host, port, { password, caFile, keyPrefix } = {}) {
   const tls = caFile && { ca: readFileSync(caFile) };
@@ -54,29 +55,52 @@ function guardWatches(redis) {
   });
 }
 
-// ioredis sends each refused command of a pipeline again by itself, so they race. This sends them one after another.
-// A command that a later one on its slot has already overtaken is not sent again, and fails.
+// ioredis sends each refused command of a pipeline again by itself, so they race. This sends those of a slot one after
+// another. A command fails instead if a later one on its slot has overtaken it, or an earlier one stays unserved.
+// A command with no known slot, such as `ED.SYNC`, counts for every slot.
 function keepPipelinesInOrder(redis) {
   const send = redis.sendCommand.bind(redis);
   const sent = new WeakMap(); // Each pipelined command's batch, and its first reply.
-  const mayShareSlot = (a, b) => a.getSlot() == null || b.getSlot() == null || a.getSlot() === b.getSlot();
+  const slotOf = (command) => command.getSlot() ?? null;
 
-  async function resend(command, { batch, position }) {
-    const succeeded = await (batch.succeeded ??= Promise.all(batch.commands.map((it) => sent.get(it).succeeds)));
-    const overtakes = (later, at) => at > position && succeeded[at] && !later.inTransaction && mayShareSlot(command, later);
-    if (command.isSettled) return; // It has timed out.
+  function giveUp(command) {
     const { error } = command.redirection;
-    const isOvertaken = batch.commands.some(overtakes);
-    // ioredis would pause for each `TRYAGAIN`, and once is enough.
-    if (isOvertaken || (batch.hasResent && error.message.startsWith("TRYAGAIN"))) command.redirection = undefined;
-    if (isOvertaken) return command.reject(error);
-    batch.hasResent = true;
-    await send(command);
+    command.redirection = undefined;
+    command.reject(error);
+    return false;
+  }
+
+  // Returns whether the command was served. `earlier` says so of the commands that it must follow.
+  async function resend(command, earlier) {
+    if (!(await Promise.all(earlier)).every(Boolean)) return giveUp(command);
+    // ioredis would pause for each `TRYAGAIN`, and refresh its slot map for each `MOVED`. Once is enough.
+    const needsDirection = slotOf(command) === null && command.redirection.error.message.startsWith("MOVED");
+    if (earlier.length > 0 && !needsDirection) command.redirection = undefined;
+    return send(command).then(() => true, (error) => error instanceof ReplyError && !REFUSAL.test(error.message));
+  }
+
+  async function resendRefused({ commands }) {
+    const succeeded = await Promise.all(commands.map((it) => sent.get(it).succeeds));
+    const served = new Set(); // The slots of the later commands that succeeded.
+    for (let at = commands.length - 1; at >= 0; at--) {
+      const [command, slot] = [commands[at], slotOf(commands[at])];
+      const isOvertaken = slot === null ? served.size > 0 : served.has(slot) || served.has(null);
+      if (command.redirection && isOvertaken) giveUp(command);
+      if (succeeded[at] && !command.inTransaction) served.add(slot);
+    }
+    const latest = new Map(); // The latest resend of each slot.
+    for (const command of commands.filter((it) => it.redirection)) {
+      const slot = slotOf(command);
+      const earlier = slot === null ? [...latest.values()] : [latest.get(slot) ?? latest.get(null)].filter(Boolean);
+      if (slot === null) latest.clear();
+      latest.set(slot, resend(command, earlier));
+    }
   }
 
   redis.sendCommand = (command, stream, batch) => {
     if (batch && sent.get(command)?.batch !== batch) {
-      const entry = { batch, position: (batch.commands ??= []).push(command) - 1 };
+      (batch.commands ??= []).push(command);
+      const entry = { batch };
       entry.succeeds = new Promise((resolve) => {
         entry.noteFailure = () => resolve(false);
         command.promise.then(() => resolve(true), entry.noteFailure);
@@ -86,7 +110,8 @@ function keepPipelinesInOrder(redis) {
     const entry = command.redirection && sent.get(command);
     if (!entry) return send(command, stream, batch);
     entry.noteFailure();
-    entry.batch.resent = Promise.resolve(entry.batch.resent).then(() => resend(command, entry)).catch(() => {});
+    command._clearTimers(); // Its timeout starts again when its turn comes.
+    entry.batch.resent ??= resendRefused(entry.batch);
     return command.promise;
   };
 }

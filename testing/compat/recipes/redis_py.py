@@ -4,9 +4,10 @@ import ssl
 import time
 
 from redis import Connection, SSLConnection, exceptions
-from redis.cluster import RedisCluster
+from redis.cluster import PipelineStrategy, RedisCluster
 
 MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
+REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 
 
@@ -36,7 +37,7 @@ class InOrder(Connection):
         try:
             return super().read_response(*args, **keywords)
         except exceptions.ResponseError as error:
-            self.must_resume |= error.status_code in {"TRYAGAIN", "CLUSTERDOWN", "MOVED"}
+            self.must_resume |= error.status_code in REFUSALS
             raise
 
 
@@ -47,10 +48,54 @@ class TrustingOnly(InOrder, SSLConnection):
         return ssl.create_default_context(cafile=self.ca_certs)
 
 
+def is_unserved(result):
+    if isinstance(result, exceptions.ResponseError):
+        return result.status_code in REFUSALS
+    return isinstance(result, NO_REPLY)
+
+
+class OneAfterAnother(PipelineStrategy):
+    """Sends a pipeline's unserved commands again in order, and stops at the first that stays unserved.
+
+    redis-py would go on with the later ones, and then come back to that one.
+    """
+
+    def __init__(self, pipeline, cluster):
+        super().__init__(pipeline)
+        self.cluster = cluster
+
+    def send_cluster_commands(self, stack, raise_on_error=True, allow_redirections=True):
+        began = time.monotonic()
+        super().send_cluster_commands(stack, raise_on_error=False, allow_redirections=False)
+        for command in stack:
+            if not is_unserved(command.result):
+                continue
+            if command.replies:  # It has several parts, and some have run.
+                break
+            targets = {"target_nodes": command.target_nodes} if command.target_nodes else {}
+            try:
+                command.result = self.cluster.execute_command(*command.args, **command.options, **targets)
+            except exceptions.RedisError as error:
+                command.result = error
+                if is_unserved(error):
+                    break
+        if raise_on_error:
+            self._raise_first_error(stack, began)
+        return [command.result for command in stack]
+
+
+class Cluster(RedisCluster):
+    def pipeline(self, *args, **keywords):
+        pipeline = super().pipeline(*args, **keywords)
+        if isinstance(pipeline._execution_strategy, PipelineStrategy):
+            pipeline._execution_strategy = OneAfterAnother(pipeline, self)
+        return pipeline
+
+
 def connect(host, port, password=None, ca_file=None):
     tls = {"ssl": True, "connection_class": TrustingOnly, "ssl_ca_certs": ca_file} if ca_file else {}
     options = {"connection_class": InOrder, **tls}
-    return RedisCluster(host, port, password=password, socket_timeout=3, decode_responses=True, **options)
+    return Cluster(host, port, password=password, socket_timeout=3, decode_responses=True, **options)
 
 
 def durably(redis, key, read):

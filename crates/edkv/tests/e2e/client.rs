@@ -15,7 +15,8 @@ use edkv_client::{
 use edkv_lab::{Cluster, PATIENCE};
 use tokio::task::JoinSet;
 
-use crate::support::{ROOT, address, ready_to_lose, small, start, wait_until};
+use crate::init::edkv;
+use crate::support::{ROOT, address, led_by_a0, ready_to_lose, small, start, wait_until};
 
 /// A client with timeouts so long that none ever ends a call.
 pub(crate) async fn connect(cluster: &Cluster) -> Result<Client> {
@@ -166,6 +167,24 @@ async fn a_scope_reports_a_real_loss_and_what_survived_it() -> Result<()> {
     assert_eq!(again.get("{981}tip").await?.value, None);
     assert_eq!(again.get("{981}fare").await?.value, Some(b"1250".to_vec()));
     Ok(again.sync().await?)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the scope confirms it")]
+async fn a_scope_rejects_a_made_up_receipt_of_an_epoch_that_ended_whole() {
+    let is_confirmed = async {
+        let cluster = start(edkv_lab::Options { shards: 1, ..led_by_a0() })?;
+        let client = connect(&cluster).await?;
+        let hand_over = |zone| edkv(&cluster, &["home", zone, "--shards", "0"], 0);
+        let scope = client.scope();
+        client.sync(scope.put("fare", "1250").await?.receipt).await?;
+        hand_over("b")?;
+        let real = client.get_durable("fare").await?.receipt;
+        hand_over("c")?;
+        scope.adopt(Receipt { index: real.index + 1_000_000, ..real });
+        anyhow::Ok(scope.sync().await.is_ok())
+    };
+    assert!(!is_confirmed.await.unwrap(), "known issue: the scope confirms it");
 }
 
 #[tokio::test]

@@ -10,6 +10,9 @@
 //! | `swap key value` | sets the key in the watch's `MULTI`, and says `won` if that commits |
 //! | `peek key` | redis-rs only: gets the key in a plain pipeline |
 //! | `burst key count` | redis-py and ioredis: sets the key to 1, 2, ... and gets it in one long pipeline, gets it again, and gives both values |
+//! | `save key count` | ioredis only: sets the key to 1, 2, ... durably in one pipeline, and gets it |
+//! | `race key value` | ioredis only: sets the key without awaiting that, and gets it |
+//! | `stock` | redis-py and ioredis: goes on without the recipe's `connect` |
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
 //! | `bill key other` | redis-py only: the same, with an `MGET` of both keys |
 //! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
@@ -27,10 +30,11 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::{AdminOp, Window};
 use edkv_lab::{Authority, Cluster, Options, wait_for, wait_until};
-use edkv_wire::{Receipt, key_for_shard, shard_of, slot};
+use edkv_wire::resp::Reply;
+use edkv_wire::{ErrorReply, Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
 
-use crate::support::{Process, ROOT, Records, Router, address, losing, small, start};
+use crate::support::{Process, ROOT, Records, Router, address, is_refusal, led_by_a0, losing, small, start};
 
 type Connect = fn(&Cluster) -> Result<Puppet>;
 
@@ -117,6 +121,99 @@ fn a_pipeline_keeps_its_order_through_a_full_window() -> Result<()> {
     }
     ensure!(wrong.is_empty(), "{wrong:#?}");
     Ok(())
+}
+
+/// redis-py sends the refused commands again one by one, goes on after one has got `CLUSTERDOWN`, and comes back to that
+/// one last. On a busy machine this may miss a bug.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_py_pipeline_keeps_its_order_through_a_time_with_no_leader() -> Result<()> {
+    let said = burst_with_no_leader(Puppet::redis_py)?;
+    ensure!(said == "40 40" || said.starts_with("error"), "redis-py said {said:?}");
+    Ok(())
+}
+
+fn burst_with_no_leader(connect: Connect) -> Result<String> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let (mut puppet, mut probe) = (connect(&cluster)?, cluster.node("a0").connect()?);
+    wait_for("a pipeline to succeed", || puppet.expect("burst fare 3", "3 3"))?;
+    ["b0", "c0"].into_iter().for_each(|node| cluster.change_network(|network| network.isolate(&[node])));
+    wait_until("the leader to step down", || {
+        Ok(matches!(probe.call(&["GET", "fare"])?, Reply::Error(error) if !matches!(error, ErrorReply::TryAgain(_))))
+    })?;
+    writeln!(puppet.orders, "burst fare 40")?;
+    thread::sleep(Duration::from_secs(1));
+    cluster.heal();
+    puppet.hear()
+}
+
+/// Each put takes a round trip, and together they outlast the recipe's timeout for one command.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn an_ioredis_command_does_not_time_out_while_it_waits_to_be_sent_again() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    cluster.change_network(|network| {
+        ["a", "c"].into_iter().for_each(|zone| network.set_round_trip("b", zone, Duration::from_millis(100)))
+    });
+    let mut puppet = Puppet::ioredis(&cluster)?;
+    puppet.expect("set fare 0", "OK")?;
+    move_lead(&cluster, "b")?;
+    puppet.expect("save fare 40", "40")
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the transaction commits unchecked")]
+fn ioredis_keeps_a_watch_without_its_recipe() {
+    let said = || -> Result<String> {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let mut puppet = Puppet::ioredis(&cluster)?;
+        ["stock", "set seat free", "watch seat"].into_iter().try_for_each(|order| puppet.expect(order, "OK"))?;
+        move_lead(&cluster, "b")?;
+        Router::new(&cluster).call(&["SET", "seat", "rival"])?;
+        wait_for("the next leader", || puppet.expect("GET seat", "rival"))?;
+        puppet.ask("swap seat mine")
+    };
+    assert!(said().unwrap() != "won", "known issue: the transaction commits unchecked");
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the pipeline is reordered")]
+fn redis_py_keeps_a_pipeline_in_order_without_its_recipe() {
+    let is_reordered = || -> Result<bool> {
+        for _ in 0..10 {
+            let said = burst_with_no_leader(|cluster| {
+                let mut puppet = Puppet::redis_py(cluster)?;
+                puppet.expect("stock", "OK").map(|()| puppet)
+            })?;
+            if said != "40 40" && !said.starts_with("error") {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    assert!(!is_reordered().unwrap(), "known issue: the pipeline is reordered");
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the get overtakes the put")]
+fn ioredis_keeps_calls_in_order_that_are_not_awaited() {
+    let said = || -> Result<String> {
+        let cluster = start(Options { shards: 1, window: Window { entries: 20, ..losing().window }, ..losing() })?;
+        let (mut puppet, mut filler) = (Puppet::ioredis(&cluster)?, cluster.node("a0").connect()?);
+        puppet.expect("set fare old", "OK")?;
+        cluster.change_network(|network| network.isolate(&["a0"]));
+        while !is_refusal(&filler.call(&["SET", "other", "1"])?) {}
+        puppet.ask("race fare new")
+    };
+    assert!(said().unwrap() != "old", "known issue: the get overtakes the put");
+}
+
+fn move_lead(cluster: &Cluster, zone: &str) -> Result<()> {
+    cluster.admin(&AdminOp::Home { shards: vec![0], zone: zone.to_owned() })?;
+    wait_until("the handover", || Ok(cluster.wait_for_leader(0)?.id().starts_with(zone)))
 }
 
 /// A watch lives in the old leader's connection, so its transaction must not commit on another.
