@@ -25,3 +25,5 @@ In `test_judge.py`, "a slow read from before the put" fails without the fix. Two
 
 A second reader showed three bad histories that the old judge had caught and the new one passed, wholly or in part. In two, the read was sent before the put's reply, but its receipt came after the put's. In the third, the put was never answered,
 but the delete was. A nil now shows the delete in those cases too, and `test_judge.py` has all three.
+
+A third reader found six more, all with a durable nil. The order within a pipeline, a receipt of an earlier epoch, and the receipt of a read that saw the put now place a nil too. `test_judge.py` has one of each.
