@@ -45,8 +45,6 @@ pub struct CommitInfo {
     committed: Position,
     /// Whether the sender is empty, or knows that it may have committed more.
     has_lost_data: bool,
-    /// See [`Shard::is_recovering`].
-    is_recovering: bool,
     fence: Fence,
     /// Whether a recovery began the sender's history.
     is_recovered: bool,
@@ -99,8 +97,9 @@ impl Shard {
         let has_rival = BTreeSet::from_iter(answered.chain(own)).len() > 1;
         let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
         let is_stuck = !is_verified && (has_rival || (own.is_some() && self.have_too_many_lost_data()));
-        // Only an operator can say which of two recoveries is the later.
-        let is_kept_out = self.is_fence_doubted && self.latest_answers().any(|it| self.may_be_a_later_recovery(it));
+        // Only an operator can say whether the fence still stands.
+        let is_kept_out =
+            self.is_fence_doubted && self.is_fenced() && self.latest_answers().any(|it| self.objects_to_fence(it));
         self.replica.leader().is_none() && (is_stuck || is_kept_out)
     }
 
@@ -138,29 +137,24 @@ impl Shard {
     }
 
     /// Whether the recovery that this replica is fenced for may have been cancelled or replaced. That is so until every other
-    /// node has answered, and if any other history has committed since the fence. A history that is itself still
-    /// recovering has no put to lose. It is also so if a node of this replica's history has lifted or replaced the fence,
-    /// unless that node has lost data, which drops a fence too.
+    /// node has answered, and none [objects](Self::objects_to_fence).
     pub(super) fn may_be_cancelled(&self) -> bool {
-        let own = self.replica.committed_meta().history();
-        let is_rival = |it: &CommitInfo| it.history == own || (it.history != self.fence.history && !it.is_recovering);
-        let has_gone_on = |it: &CommitInfo| is_rival(it) && it.committed.term > self.fence.generation;
-        // A fence of the same generation for another history is a rival's, which has replaced nothing.
-        let is_past_fence = |it: &CommitInfo| {
-            it.fence.generation > self.fence.generation || it.fence == Fence { history: None, ..self.fence }
-        };
-        let has_cancelled = |it: &CommitInfo| it.history == own && !it.has_lost_data && is_past_fence(it);
-        let objects = |it: &CommitInfo| has_gone_on(it) || has_cancelled(it) || self.may_be_a_later_recovery(it);
         self.is_fence_doubted
-            && !self.is_recovering()
-            && self.other_holders().any(|id| self.answer_of(id).is_none_or(objects))
+            && self.other_holders().any(|id| self.answer_of(id).is_none_or(|it| self.objects_to_fence(it)))
     }
 
-    /// Whether `answer` is from a third history, which a recovery began and which can no longer be cancelled. Terms do not
-    /// order two recoveries, since one may have reached no node that knew of the other.
-    fn may_be_a_later_recovery(&self, answer: &CommitInfo) -> bool {
-        let is_third = ![self.replica.committed_meta().history(), self.fence.history].contains(&answer.history);
-        is_third && answer.is_recovered && !answer.is_recovering && answer.fence != self.fence
+    /// Whether a node may have seen something that came after this replica's fence. It does not matter what this replica
+    /// holds, since it would make a majority even if it were empty.
+    fn objects_to_fence(&self, answer: &CommitInfo) -> bool {
+        let (ours, theirs) = (self.fence, answer.fence);
+        // Losing data drops a fence too, and keeps its generation.
+        let is_lifted = theirs == Fence { history: None, ..ours } && !answer.has_lost_data;
+        // Terms do not order two recoveries, since one may have reached no node that knew of the other. And one that has
+        // not served yet holds the synced puts of its source.
+        let is_another_recovery = answer.is_recovered && answer.history != self.replica.committed_meta().history();
+        let has_gone_on = is_another_recovery || answer.committed.term > ours.generation;
+        let takes_part = theirs == ours || answer.history == ours.history;
+        theirs.generation > ours.generation || (!takes_part && (is_lifted || has_gone_on))
     }
 
     /// Asks once a lease, even after an answer: a node may since have given up a superseded history. Returns the next
@@ -186,9 +180,8 @@ impl Shard {
             let committed_meta = self.replica.committed_meta();
             let (history, committed) = (committed_meta.history(), committed_meta.last());
             let has_lost_data = self.replica.disk_state().status.has_lost_data();
-            let (is_recovering, fence) = (self.is_recovering(), self.fence);
             let is_recovered = committed_meta.recovery_generation().is_some();
-            let info = CommitInfo { query, history, committed, has_lost_data, is_recovering, fence, is_recovered };
+            let info = CommitInfo { query, history, committed, has_lost_data, fence: self.fence, is_recovered };
             self.output.peer_messages.push((from, PeerMessage::CommitInfo(info)));
         }
     }

@@ -242,6 +242,52 @@ fn an_old_fence_does_not_bring_back_a_recovery_that_one_of_an_earlier_generation
     }
 }
 
+/// Node 0 was the source of a first attempt, so its own history has no put to lose. It still makes a majority.
+#[test]
+fn a_fence_on_the_source_of_a_failed_recovery_does_not_bring_back_the_next_one() {
+    let mut group = Group { stored: Some(Batch::new()), ..Group::before_the_first_tick(0) };
+    group.wait();
+    group.cut_off.extend(0..3);
+    group.set_target(&[0, 1, 2], &[]);
+    for (source, generation) in [(0, 50), (1, 100)] {
+        group.fence(&[0, 1], generation);
+        group.shards[source].force_new_history(group.now, Term(generation)).unwrap();
+        group.wait();
+    }
+    let copy = log_with(HistoryId(0), &[0, 1, 2], &group.stored.take().unwrap());
+    group.fence(&[0, 2], 200);
+    group.shards[2].force_new_history(group.now, Term(200)).unwrap();
+    group.reconnect(&[0, 2]);
+    group.set(group.serving()[0], b"trip", b"paid").unwrap();
+    group.wait();
+
+    group.start(0, Some(&copy));
+    (0..3).for_each(|_| _ = group.reconnect(&[1]));
+    assert_ne!(group.served_history(), Some(100));
+    assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+}
+
+/// A history that has not served yet still holds the synced puts of its source.
+#[test]
+fn an_old_fence_does_not_bring_back_its_recovery_while_a_later_one_is_pending() {
+    let (mut group, copy) = Group::begin_a_history_and_copy();
+    group.fence(&[0, 2], 200);
+    group.shards[2].force_new_history(group.now, Term(200)).unwrap();
+    group.reconnect(&[0, 2]);
+    group.set(group.serving()[0], b"trip", b"paid").unwrap();
+    group.wait();
+    group.cut_off.extend(0..3);
+    group.wait();
+    group.fence(&[2], 300);
+    group.shards[2].force_new_history(group.now, Term(300)).unwrap();
+    group.wait();
+
+    group.start(0, Some(&copy));
+    (0..3).for_each(|_| _ = group.reconnect(&[0, 1, 2]));
+    assert_ne!(group.served_history(), Some(100));
+    assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+}
+
 /// An empty replica has no keys to give up, but it still makes a majority with the node that began the history.
 #[test]
 fn a_fence_on_an_old_empty_disk_does_not_bring_back_a_recovery_that_a_later_one_replaced() {
