@@ -24,3 +24,10 @@ command cannot reach.
 ## The cost
 
 The command takes two leases longer if it cannot reach most of a healthy shard's nodes.
+
+## The meta group's own lease
+
+A tester who attacked the fix found this. The meta group keeps a lease of up to 2 s after the setting is lowered, so the command recovered the shards, left the meta group with no quorum, and exited with 0.
+It now waits for at least twice that. `a_recovery_within_the_meta_groups_own_lease_of_the_loss_is_not_fooled_by_its_leader` fails without it. The wait that this page describes is therefore at least 4 s.
+
+Just after a lease of over 4 s is lowered, the command can still be fooled. By reading, it also counts two voters that share a vote as two here. A second run mends either.

@@ -14,7 +14,7 @@ use super::Host;
 use crate::replica::{RecoveryError, Shard, Start, Target, Zones};
 
 /// Several round trips between any two places on Earth.
-const AMPLE_LEASE: Duration = Duration::from_secs(2);
+pub(crate) const AMPLE_LEASE: Duration = Duration::from_secs(2);
 
 /// Whether `placement` affects `host` since version `saved`. If so, save the placement before acting on it, or a
 /// restart would recreate a deleted replica, empty.

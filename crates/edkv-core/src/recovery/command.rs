@@ -239,7 +239,9 @@ impl<E: Environment> Command<E> {
             (0..=view.placement.meta_group_number()).find(is_in_doubt).map(Problem::HasQuorum)
         };
         if in_doubt(self).is_some() {
-            _ = self.poll_until(2 * self.view.placement.settings.timing.lease, in_doubt).await;
+            // The meta group may keep a longer lease than the setting.
+            let lease = self.view.placement.settings.timing.lease.max(crate::rebalance::AMPLE_LEASE);
+            _ = self.poll_until(2 * lease, in_doubt).await;
         }
         self.poll_until(self.wait, |Self { view, options, .. }| {
             let is_losing_quorum = |&group: &u32| {

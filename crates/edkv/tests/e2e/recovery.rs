@@ -97,7 +97,21 @@ fn a_shard_that_lost_two_disks_goes_on_from_the_third_once_the_operator_agrees()
 
 #[test]
 fn a_recovery_within_a_lease_of_the_loss_is_not_fooled_by_the_leader() -> Result<()> {
-    let cluster = start(losing())?;
+    recover_at_once(start(losing())?)
+}
+
+/// The meta group keeps a longer lease than the setting. The shards have had two old leases to take the new one.
+#[test]
+fn a_recovery_within_the_meta_groups_own_lease_of_the_loss_is_not_fooled_by_its_leader() -> Result<()> {
+    let mut options = losing();
+    options.timing.lease = std::time::Duration::from_secs(2);
+    let cluster = start(options)?;
+    edkv(&cluster, &["config", "set", "timing.lease", "500ms"], "", 0)?;
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    recover_at_once(cluster)
+}
+
+fn recover_at_once(cluster: Cluster) -> Result<()> {
     let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
     router.save(&records)?;
     let has_caught_up = |node: &Node| Ok(node.status()?.replicas.iter().map(|it| it.keys).sum::<u64>() == 50);
