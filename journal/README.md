@@ -243,6 +243,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 252 [`edkv recover` believed a leader that had just lost its quorum](252-recover-believed-a-lease.md)
 - 256 [A node announced its new addresses to a meta group that had moved](256-new-addresses-went-to-an-old-meta-group.md)
 - 248 [A fence of the same generation passed for a cancellation](248-a-rival-fence-passed-for-a-cancellation.md)
+- 270 [Failed attempts at one entry passed for progress](270-failed-attempts-passed-for-progress.md)
 
 ### The clients and the import
 

@@ -184,7 +184,7 @@ impl Progress {
             self.rewound_in_round = round;
             // A follower rejects every heartbeat until its snapshot has arrived, and no chunk is sent again for that.
             if !self.needs_snapshot(log) {
-                self.reported.iter_mut().for_each(Reported::note_rewind);
+                self.reported.iter_mut().for_each(|it| it.note_rewind(self.held));
             }
         }
     }

@@ -97,8 +97,8 @@ pub(super) struct Reported {
     received: u64,
     /// The value of `received` at [`Inquiry::moved_at`].
     baseline: u64,
-    /// Whether entries have had to be sent again since [`Inquiry::moved_at`].
-    has_rewound: bool,
+    /// What the follower held when entries last had to be sent again.
+    held_at_rewind: Option<Index>,
     /// Since when the follower's probes have passed, and how long the latest probe took.
     passing: Option<(Time, Duration)>,
 }
@@ -140,9 +140,10 @@ impl Reported {
         self.baseline = u64::MAX;
     }
 
-    /// One rewind in a period shows no fault: a host drops messages when its queue for a working link is full.
-    pub(super) fn note_rewind(&mut self) {
-        if std::mem::replace(&mut self.has_rewound, true) {
+    /// One rewind shows no fault: a host drops messages when its queue for a working link is full. A second does, if the
+    /// follower holds no more than it did at the first.
+    pub(super) fn note_rewind(&mut self, held: Index) {
+        if self.held_at_rewind.replace(held) >= Some(held) {
             self.discount();
         }
     }
@@ -275,7 +276,7 @@ impl Leader {
         progress.reported = Some(Reported {
             received,
             baseline: earlier.map_or(received, |earlier| earlier.baseline.min(received)),
-            has_rewound: earlier.is_some_and(|earlier| earlier.has_rewound),
+            held_at_rewind: earlier.and_then(|earlier| earlier.held_at_rewind),
             passing: report.probe_took.map(|took| (earlier.and_then(|it| it.passing).map_or(now, |it| it.0), took)),
         });
 
@@ -288,7 +289,7 @@ impl Leader {
             inquiry.has_kept_up = is_ample || now - inquiry.moved_at < core.config.lease * LEASES_OF_ASKING;
             (inquiry.moved_at, inquiry.moved, inquiry.enough) = (now, 0, enough);
             let reports = self.followers.values_mut().filter_map(|progress| progress.reported.as_mut());
-            reports.for_each(|reported| (reported.baseline, reported.has_rewound) = (reported.received, false));
+            reports.for_each(|reported| reported.baseline = reported.received);
         }
     }
 

@@ -72,3 +72,28 @@ fn a_group_of_five_with_two_crawling_links_serves_within_fifteen_leases() {
     let serves = ["c", "d", "e"].iter().any(|host| play(&mut group, &format!("get at {host}")).contains("reads"));
     assert!(serves, "known issue: no replica serves");
 }
+
+/// Each attempt to send x to b carries `bytes`, and then breaks. Returns whether a still leads after 15 leases.
+fn leads_on_over_a_link_that_breaks_after(bytes: u64) -> bool {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, lose entries from a to b, hold entries from a to c, hold heartbeats from a to b c");
+    play(&mut group, "put x at a, wait 1s");
+    for attempt in 0..3 {
+        for part in 1..=6 {
+            play(&mut group, &format!("received {} at b, wait 100ms", attempt * bytes + part * bytes / 6));
+        }
+        play(&mut group, "deliver heartbeats from a to b, hold heartbeats from a to b, wait 100ms");
+    }
+    play(&mut group, "status a").starts_with("a: leader in term 1")
+}
+
+#[test]
+fn failed_attempts_at_one_entry_do_not_add_up_to_progress() {
+    assert!(!leads_on_over_a_link_that_breaks_after(1_800_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the leader stays")]
+fn a_leader_whose_connections_break_after_a_few_megabytes_is_replaced() {
+    assert!(!leads_on_over_a_link_that_breaks_after(2_500_000), "known issue: the leader stays");
+}
