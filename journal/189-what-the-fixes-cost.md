@@ -42,4 +42,15 @@ It was timed in the same way, three times each, on an idle machine. There was no
 
 Latency is unchanged, within the spread of the runs. The whole benchmark's median processor time was 2.7% higher, which is also within it.
 
+`1fed1bf0` adds a lookup of the connection's known terms to each put of our clients, and a comparison of the node's two clocks to each command. It was timed in the same way, three times each. There was no election.
+
+| | Put p99 | Sync p99 | Servers' cores |
+|---|---|---|---|
+| Our client, `89a44e3` | 0.42 (0), 0.43 (0), 0.45 (0.1) | 10.0, 10.0, 10.7 | 8.6, 8.6, 8.6 |
+| Our client, `1fed1bf0` | 0.44 (0), 0.47 (0), 0.44 (0) | 10.1, 10.3, 10.0 | 8.6, 8.6, 8.7 |
+| Plain connections, `89a44e3` | 0.33 (0.1), 0.34 (0.1), 0.40 (0.5) | 10.2, 10.3, 11.8 | 12.0, 11.9, 11.9 |
+| Plain connections, `1fed1bf0` | **1.21** (1.4), **1.07** (1.2), 0.40 (0.2) | 16.9, 15.9, 11.0 | 11.8, 12.3, 11.9 |
+
+With our client nothing has changed. With plain connections the later build had two bad runs, in both of which the host stole over a core, so these do not show whose fault that was. The median processor time was 1% higher.
+
 What each fix costs in availability, or in a change of format, is on its own page.

@@ -46,3 +46,6 @@ The first paddings still go at once, and the elections that they cause can lose 
 The simulated links have one strict queue of any length. At 3 MB/s, a single probe to four peers fills that for longer than a leader waits for its quorum. So `idle-return` carries only a part of its puts, and the elections go on.
 At 4 MB/s it settles in 2 s. A bound on all peers together could lift this, but peers that are down must not use it up. That was not tried.
 `an_idle_cluster_settles_on_links_that_one_probe_fills_for_over_a_lease` is expected to fail.
+
+A tester then showed that on real processes, after SIGTERM and a start of every node, with queues of 300 ms. With five replicas at 16 Mbit/s, and with three at 8 Mbit/s, the cluster had not settled after 35 s, in two runs each.
+Those lost 13 to 95 unsynced puts. Five replicas at 25 Mbit/s, and three at 16, served within 5 s and lost none.
