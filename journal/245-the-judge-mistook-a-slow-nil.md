@@ -27,3 +27,6 @@ A second reader showed three bad histories that the old judge had caught and the
 but the delete was. A nil now shows the delete in those cases too, and `test_judge.py` has all three.
 
 A third reader found six more, all with a durable nil. The order within a pipeline, a receipt of an earlier epoch, and the receipt of a read that saw the put now place a nil too. `test_judge.py` has one of each.
+
+A fourth reader found four more, so we turned the rule round. A nil shows the delete, as it did at first, except in the one case of this page: it may have come before every put, and a later read found a put while the delete was still awaiting its reply.
+On all the histories that the readers had made, the judge now gives the verdicts that it gave at first.
