@@ -39,6 +39,8 @@ def obey(order, key=None, *rest):
             for number in range(1, int(rest[0]) + 1):
                 pipeline.set(key, str(number).ljust(1000))
             return f"{int(pipeline.get(key).execute()[-1])} {int(redis.get(key))}"
+        case "exists":
+            return redis.pipeline().exists(key, *rest).execute()[0]
         case "watch":
             watcher.watch(key)
             return "OK"

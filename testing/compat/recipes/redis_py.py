@@ -71,6 +71,7 @@ class OneAfterAnother(PipelineStrategy):
             if not is_unserved(command.result):
                 continue
             if command.replies:  # It has several parts, and some have run.
+                self.cluster.nodes_manager.initialize()  # So that the next pipeline finds the leaders.
                 break
             targets = {"target_nodes": command.target_nodes} if command.target_nodes else {}
             try:

@@ -133,6 +133,17 @@ fn a_redis_py_pipeline_keeps_its_order_through_a_time_with_no_leader() -> Result
     Ok(())
 }
 
+/// The two keys are in different shards, of which one moves.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_py_pipeline_over_two_shards_finds_the_next_leader() -> Result<()> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    let mut puppet = Puppet::redis_py(&cluster)?;
+    puppet.expect("exists a b", "0")?;
+    move_lead(&cluster, "b")?;
+    wait_for("a pipeline to succeed", || puppet.expect("exists a b", "0"))
+}
+
 fn burst_with_no_leader(connect: Connect) -> Result<String> {
     let cluster = start(Options { shards: 1, ..led_by_a0() })?;
     let (mut puppet, mut probe) = (connect(&cluster)?, cluster.node("a0").connect()?);
