@@ -211,6 +211,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 250 [A sync with no receipt succeeded after a restore](250-a-sync-succeeded-after-a-restore.md)
 - 247 [An old fence outranked a later recovery of an earlier generation](247-an-old-fence-outranked-a-later-recovery.md)
 - 249 [Two exceptions let an old fence through](249-two-exceptions-let-an-old-fence-through.md)
+- 272 [The old disk of a learner brought back a failed recovery](272-a-learners-old-disk-brought-back-its-recovery.md)
 
 ### Hangs, and shards that stopped
 

@@ -75,7 +75,9 @@ impl Shard {
         if has_lost_data && self.is_fenced() {
             self.store_fence(Fence { history: None, ..self.fence });
         }
-        self.is_fence_doubted = self.is_fenced();
+        // A learner has joined, but the history can go on without it, and may have been replaced just the same.
+        let is_learner = self.fence.history.is_some() && !self.replica.membership().is_voter(self.replica.id());
+        self.is_fence_doubted = self.is_fenced() || is_learner;
     }
 
     /// Cancels every recovery up to `generation`, even one whose request is still in flight. Returns

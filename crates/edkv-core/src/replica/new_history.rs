@@ -152,10 +152,15 @@ impl Shard {
     pub(super) fn admits(&mut self, now: Now, sender: Header, is_under_replicated: bool) -> bool {
         let ours = self.replica.committed_meta().history();
         self.announce_recovery(sender.from, sender.history);
+        if self.is_fence_doubted && sender.history == self.fence.history {
+            if is_under_replicated && self.may_be_cancelled() {
+                return false;
+            }
+            self.is_fence_doubted = false;
+        }
         match self.awaited_history() {
             None => !is_under_replicated || sender.history == ours,
             Some(awaited) if sender.history != Some(awaited) => false,
-            Some(_) if is_under_replicated && self.may_be_cancelled() => false,
             Some(_) if ours.is_none() => true,
             Some(_) => {
                 self.supersede(now);

@@ -98,8 +98,7 @@ impl Shard {
         let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
         let is_stuck = !is_verified && (has_rival || (own.is_some() && self.have_too_many_lost_data()));
         // Only an operator can say whether the fence still stands.
-        let is_kept_out =
-            self.is_fence_doubted && self.is_fenced() && self.latest_answers().any(|it| self.objects_to_fence(it));
+        let is_kept_out = self.is_fence_doubted && self.latest_answers().any(|it| self.objects_to_fence(it));
         self.replica.leader().is_none() && (is_stuck || is_kept_out)
     }
 
@@ -139,8 +138,7 @@ impl Shard {
     /// Whether the recovery that this replica is fenced for may have been cancelled or replaced. That is so until every other
     /// node has answered, and none [objects](Self::objects_to_fence).
     pub(super) fn may_be_cancelled(&self) -> bool {
-        self.is_fence_doubted
-            && self.other_holders().any(|id| self.answer_of(id).is_none_or(|it| self.objects_to_fence(it)))
+        self.other_holders().any(|id| self.answer_of(id).is_none_or(|it| self.objects_to_fence(it)))
     }
 
     /// Whether a node may have seen something that came after this replica's fence. It does not matter what this replica
@@ -161,8 +159,7 @@ impl Shard {
     /// query's time.
     pub(super) fn call_roll(&mut self, now: Now) -> Time {
         self.review_roll_call();
-        let doubts_fence = self.is_fence_doubted && self.is_fenced();
-        if !self.needs_roll_call() && !doubts_fence {
+        if !self.needs_roll_call() && !self.is_fence_doubted {
             self.roll_call.answers.clear();
             return Time::NEVER;
         }

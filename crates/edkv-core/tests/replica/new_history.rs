@@ -1,6 +1,6 @@
 //! What a fence forbids, which of two histories survives, and when a new history may serve.
 
-use ed_raft::{HistoryId, Refusal, Term};
+use ed_raft::{HistoryId, Refusal, Replica, Term};
 use edkv_core::recovery::QuorumStatus;
 use edkv_core::replica::{Budget, StepError};
 use edkv_log::{Batch, Recovered};
@@ -286,6 +286,55 @@ fn an_old_fence_does_not_bring_back_its_recovery_while_a_later_one_is_pending() 
     (0..3).for_each(|_| _ = group.reconnect(&[0, 1, 2]));
     assert_ne!(group.served_history(), Some(100));
     assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+}
+
+impl Group {
+    /// Node 1 begins history 100, and is cut off as soon as node 0 `has_joined`. Node 0's disk is copied, and lost. Nodes 0
+    /// and 2 then recover in `generation`, and sync a put. At last node 0 starts on the copy, and node 1 returns.
+    fn return_to_a_failed_recovery(has_joined: impl Fn(&Replica) -> bool, generation: u64) -> Self {
+        let mut group = Self::leaderless(&[0, 1, 2], &[]);
+        group.start(0, None);
+        group.stored = Some(Batch::new());
+        group.wait();
+        group.fence(&[0, 1], 100);
+        group.shards[1].force_new_history(group.now, Term(100)).unwrap();
+        group.cut_off = [2].into();
+        let has_joined = (0..5000).any(|_| {
+            group.tick();
+            has_joined(group.shards[0].replica())
+        });
+        assert!(has_joined);
+        group.cut_off.extend(0..3);
+        group.wait();
+        let copy = log_with(HistoryId(0), &[], &group.stored.take().unwrap());
+
+        group.start(0, None);
+        group.wait();
+        group.fence(&[0, 2], generation);
+        group.shards[2].force_new_history(group.now, Term(generation)).unwrap();
+        group.reconnect(&[0, 2]);
+        group.set(group.serving()[0], b"trip", b"paid").unwrap();
+        group.wait();
+
+        group.start(0, Some(&copy));
+        assert_eq!(group.shards[0].replica().committed_meta().history(), Some(HistoryId(100)));
+        (0..3).for_each(|_| _ = group.reconnect(&[1]));
+        group
+    }
+}
+
+#[test]
+fn the_old_disk_of_a_failed_recoverys_learner_does_not_bring_it_back() {
+    let group = Group::return_to_a_failed_recovery(|replica| replica.committed_meta().history().is_some(), 200);
+    assert_ne!(group.served_history(), Some(100));
+    assert_eq!(group.shards[2].store().len(), 2, "the synced put was set aside");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the failed recovery serves")]
+fn the_old_disk_of_a_failed_recoverys_voter_does_not_outrank_a_recovery_of_an_earlier_generation() {
+    let group = Group::return_to_a_failed_recovery(|replica| replica.membership().is_voter(replica.id()), 50);
+    assert_ne!(group.served_history(), Some(100), "known issue: the failed recovery serves");
 }
 
 /// An empty replica has no keys to give up, but it still makes a majority with the node that began the history.

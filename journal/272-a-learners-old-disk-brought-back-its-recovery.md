@@ -1,0 +1,33 @@
+# The old disk of a learner brought back a failed recovery
+
+2027-01-06
+
+Found by a tester who attacked [the last fix for old fences](249-two-exceptions-let-an-old-fence-through.md), on real processes.
+
+## How it showed
+
+A node joined a recovery as a learner, its disk was copied, and the source died. A later recovery served, and a put was synced. The node rebooted on the copy, and the source returned and promoted it. The synced put was set aside, in four runs of four.
+
+## The cause
+
+Only a replica that was still waiting behind its fence doubted it. One that had joined did not, although the history was as easily replaced.
+
+## The fix
+
+A replica that starts with a fence, and is no voter, holds the same roll call. The doubt ends when the replica first admits a message of the fence's history.
+
+## The test
+
+`the_old_disk_of_a_failed_recoverys_learner_does_not_bring_it_back` fails without the fix.
+
+## The cost
+
+If a learner of a recovery restarts while another of the shard's nodes is down, `edkv recover` must be run again. Wherever another recovery keeps a replica out, that command needs `--prefer`, since it cannot tell which history served last.
+
+## What is left
+
+Nobody has attacked this fix.
+
+The same tester lost a synced put with the old disk of a *voter* of the failed recovery, where the later recovery had the lower generation. It repeated in four runs of four. There are two causes: the roll call compares positions across
+histories, and a recovered history yields to a majority of a later generation that has no leader and counts unverified disks. No fix has been tried yet. The leads are to let another recovery's answer stop the roll call, and to yield only to a leader.
+`the_old_disk_of_a_failed_recoverys_voter_does_not_outrank_a_recovery_of_an_earlier_generation` is expected to fail.
