@@ -13,6 +13,9 @@ use serde_json::Value;
 use crate::shell::{Run, cargo, program};
 use crate::{compat, previous};
 
+/// What a short torture scenario with five replicas uses. With one core each, their clients cannot even make the load.
+const CORES_PER_SCENARIO: usize = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub(crate) enum Tier {
     Slow,
@@ -49,6 +52,10 @@ pub(crate) fn run(tiers: &[Tier], Selection { filters, flags }: &Selection) -> R
         let mut command = binary.command();
         command.args(["--ignored", "--exact"]).args(tests.iter().map(|(name, _)| name));
         command.args(tiers.contains(&Tier::Measure).then_some("--nocapture")).args(flags);
+        if binary.source.ends_with("tests/torture.rs") {
+            let at_once = std::thread::available_parallelism()?.get() / CORES_PER_SCENARIO;
+            command.env("RUST_TEST_THREADS", at_once.max(1).to_string());
+        }
         command.envs(previous.iter().map(|path| (previous::VARIABLE, path)));
         if !command.envs(environment.clone()).status()?.success() {
             failed.push(binary.source);

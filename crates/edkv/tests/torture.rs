@@ -12,6 +12,7 @@ use edkv_lab::Cluster;
 use edkv_torture::record::{Caller, Op, Record};
 use edkv_torture::report::Report;
 use edkv_torture::scenario::{self, Scenario, Setup};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const EDKV: &str = env!("CARGO_BIN_EXE_edkv");
 const LEFT_BEHIND: &str = env!("CARGO_TARGET_TMPDIR");
@@ -49,6 +50,21 @@ fn play_with(name: &str, variant: &str, setup: Setup) {
         report.record.save(&stem.with_extension("record")).unwrap();
         panic!("see above, and {}.html and .record", stem.display());
     }
+}
+
+/// A lack of CPU is a fault too. It may cost time, but never a right answer.
+#[test]
+#[ignore = "cargo xtask torture"]
+fn a_cluster_that_is_starved_of_cpu_keeps_the_promises_through_kills() {
+    apart("a_cluster_that_is_starved_of_cpu_keeps_the_promises_through_kills", || {
+        let (allowed, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+        one.set((0..CpuSet::MAX_CPU).rfind(|&core| allowed.is_set(core)).unwrap());
+        sched_setaffinity(None, &one).unwrap();
+        let mut report = Scenario::named("kill").unwrap().run(Setup::short(EDKV, 5)).unwrap();
+        println!("{report}");
+        report.expectations.retain(|line| line.claim == "The cluster did some work");
+        assert!(report.passed() && !report.expectations.is_empty());
+    });
 }
 
 macro_rules! scenarios {
