@@ -11,7 +11,7 @@ With one scenario for each core, about half of the short scenarios failed. Most 
 | Build | Scenarios at once, and cores | Result |
 |---|---|---|
 | `efb3bbfc` | 16 on 16, the other cores busy | 11 had failed when we stopped it |
-| `3a1342b7`, with two small fixes | 28 on 28 | 16 had failed when we stopped it |
+| `3a1342b7`, with two small fixes | 28 on 28 | 18 had failed when we stopped it |
 | `40e5ed6c`, which had passed CI on the earlier machine | 32 on 32, otherwise idle | 10 failed in the same ways within 145 s. Another 27 failed at once, probably [for want of descriptors](219-torture-ran-out-of-descriptors.md) |
 | `3a1342b7`, with the same two fixes | 8 on 24, the other cores busy | **77 of 77 passed** |
 

@@ -30,6 +30,9 @@ pub(super) struct Batch {
     /// the shard.
     unresumed: Option<Vec<(u32, Refusal)>>,
     /// The client has sent `ED.RESUME` without a shard, so `unresumed` stands for reads and syncs too.
+    // Off by default. Keeps a pipelined read or sync from overtaking a refused write. No gain was measured. Off because
+    // the refusal then stands until the client resumes, so the client must take part. Turn it on in a client that sends
+    // refused commands again, as the recipe for redis-py does. See journal/237-a-sync-overtook-its-put.md.
     is_strict: bool,
 }
 
