@@ -170,6 +170,13 @@ That came with [the fix for full feeds](210-feeds-filled-an-empty-node.md), and 
 A release build ran all 39 scenarios, once each. **38 kept every rule. `crowd-3` was judged to break five,** which was [a fault of the judge](245-the-judge-mistook-a-slow-nil.md). `long-lease-3` took 19 s to heal.
 A tester's run of `mix-full-3`, with seed 60602, broke D8: [two clocks were wrong in turn](244-two-clocks-that-were-wrong-in-turn.md).
 
+## `2f7f7157`, with seed 949812406
+
+A release build ran all 39 scenarios once, in five groups side by side. **All kept every rule,** and every rule was exercised. No client stalled for over 0.1 s. The judge as it was at `fd651d4a` found nothing either, in the 37 records that had been kept.
+`backup-3` took 19 s to heal, against 2 s the last time. That was not traced.
+
+Two more runs belong to `fd651d4a`. With seed 60601 all 39 were kept. Of 24 scenarios outside a whole run, with seed 60602, `mix-moves-5` also failed: no shard served 30 s after the last fault, on crowded cores. That looked like [the storm of probes](260-probes-kept-an-idle-cluster-down.md), and was not proved to be.
+
 ## In CI
 
 CI runs four scenarios with seed 61583, which take 80 s. None of them forbids the loss of unsynced puts, so a stall that causes an election fails nothing. Partitions are left out, since repeated ones

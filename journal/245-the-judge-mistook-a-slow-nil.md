@@ -30,3 +30,5 @@ A third reader found six more, all with a durable nil. The order within a pipeli
 
 A fourth reader found four more, so we turned the rule round. A nil shows the delete, as it did at first, except in the one case of this page: it may have come before every put, and a later read found a put while the delete was still awaiting its reply.
 On all the histories that the readers had made, the judge now gives the verdicts that it gave at first.
+
+A fifth reader showed that the marks around a plain read must place it too, and they now do. One history of that reader's still passes: a slow `MGET` whose nil is placed only by another of its keys, with a stale read before the delete's reply.
