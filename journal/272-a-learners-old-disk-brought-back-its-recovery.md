@@ -26,7 +26,7 @@ If a learner of a recovery restarts while another of the shard's nodes is down, 
 
 ## What is left
 
-Nobody has attacked this fix.
+This fix was attacked only by reading. A learner whose fence had been lifted when its disk was copied is not doubted.
 
 The same tester lost a synced put with the old disk of a *voter* of the failed recovery, where the later recovery had the lower generation. It repeated in four runs of four. There are two causes: the roll call compares positions across
 histories, and a recovered history yields to a majority of a later generation that has no leader and counts unverified disks. No fix has been tried yet. The leads are to let another recovery's answer stop the roll call, and to yield only to a leader.

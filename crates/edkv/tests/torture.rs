@@ -3,6 +3,7 @@
 //! Treat a failure here as a bug until shown otherwise. The test prints the counterexample, and keeps the HTML report
 //! and the record.
 
+use std::iter::successors;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -52,19 +53,44 @@ fn play_with(name: &str, variant: &str, setup: Setup) {
     }
 }
 
-/// A lack of CPU is a fault too. It may cost time, but never a right answer.
+/// A lack of CPU is a fault too. It may cost time, but never a right answer, and the cluster must mend once it ends.
 #[test]
 #[ignore = "cargo xtask torture"]
-fn a_cluster_that_is_starved_of_cpu_keeps_the_promises_through_kills() {
-    apart("a_cluster_that_is_starved_of_cpu_keeps_the_promises_through_kills", || {
+fn kills_while_the_cluster_is_starved_of_cpu_for_a_while() {
+    apart("kills_while_the_cluster_is_starved_of_cpu_for_a_while", || {
         let (allowed, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
         one.set((0..CpuSet::MAX_CPU).rfind(|&core| allowed.is_set(core)).unwrap());
+        thread::spawn(move || {
+            thread::sleep(Duration::from_secs(40));
+            // A thread that begins meanwhile inherits its parent's cores.
+            loop {
+                give_cores(&allowed, &one);
+                thread::sleep(Duration::from_secs(1));
+            }
+        });
         sched_setaffinity(None, &one).unwrap();
-        let mut report = Scenario::named("kill").unwrap().run(Setup::short(EDKV, 5)).unwrap();
-        println!("{report}");
-        report.expectations.retain(|line| line.claim == "The cluster did some work");
-        assert!(report.passed() && !report.expectations.is_empty());
+        play_with("kill", "starved", Setup::short(EDKV, 5));
     });
+}
+
+/// Moves every thread of this process and of its descendants that is held to `from` onto the cores `to`.
+fn give_cores(to: &CpuSet, from: &CpuSet) {
+    let numbers_in = |dir: String| {
+        let entries = std::fs::read_dir(dir).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok())
+    };
+    let parent_of = |process: &i32| {
+        let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+        status.lines().find_map(|line| line.strip_prefix("PPid:")?.trim().parse().ok())
+    };
+    let is_ours = |&process: &i32| successors(Some(process), parent_of).any(|it| it == std::process::id() as i32);
+    for process in numbers_in("/proc".to_owned()).filter(is_ours) {
+        for task in numbers_in(format!("/proc/{process}/task")).map(rustix::process::Pid::from_raw) {
+            if sched_getaffinity(task).is_ok_and(|cores| cores == *from) {
+                _ = sched_setaffinity(task, to);
+            }
+        }
+    }
 }
 
 macro_rules! scenarios {
