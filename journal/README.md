@@ -343,3 +343,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 229 [The check of deletions blamed a replica that was installing a snapshot](229-a-check-of-deletions-and-a-snapshot.md)
 - 222 [The check of deletions asked a replica what was on its disk](222-a-check-asked-the-replica-about-its-disk.md)
 - 273 [Torture ran more scenarios at once than the machine could carry](273-torture-ran-too-many-scenarios-at-once.md)
+- 274 [A test of the benchmark demanded a speed](274-a-test-of-the-benchmark-demanded-a-speed.md)

@@ -3,6 +3,10 @@
 use std::collections::HashMap;
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
+
+use edkv_cluster::Window;
+use edkv_lab::{Options, Threads};
 
 use crate::support::{EDKV, small, start};
 
@@ -69,10 +73,15 @@ fn a_flood_is_counted_apart_from_the_client_that_is_timed() {
 }
 
 /// Drivers move less often than they expire, so about half of them expire during the run.
+///
+/// A plain connection counts a refusal as a miss, so its cluster has a window that no stall of the machine fills.
 #[test]
 fn searches_are_checked_while_drivers_move_and_expire() {
-    for (flags, searches) in [("--searches 500", 400.0), ("--flat-out 2 --driver plain", 0.0)] {
-        let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --dispatch --expiry 1500ms {flags}")));
+    let window = Window { age: Duration::from_secs(60), ..Window::default() };
+    let cluster = start(Options { window, threads: Threads::Each(1), ..small() }).unwrap();
+    let plain = format!("--addr {} --flat-out 2 --driver plain", cluster.node("a0").addresses().client);
+    for (flags, searches) in [(format!("{SMALL_CLUSTER} --searches 500"), 400.0), (plain, 0.0)] {
+        let figures = figures(&bench(&format!("{GENTLE} --dispatch --expiry 1500ms {flags}")));
         assert!(figures["edkv.search_per_s"] > searches && figures["edkv.drivers_per_search"] > 0.0, "{figures:?}");
         assert_eq!((figures["edkv.wrong"], figures["edkv.misses"]), (0.0, 0.0));
     }
