@@ -342,14 +342,14 @@ fn what_scattered_members_have_freed_can_hold_larger_values() -> Result<()> {
 fn what_scattered_sorted_sets_have_freed_can_hold_larger_values() -> Result<()> {
     let cluster = start(limited(1, single()))?;
     let (mut router, value) = (Router::new(&cluster), "x".repeat(MIB));
-    let (mut connection, mut sets) = (cluster.node("a0").connect()?, 0);
+    let mut sets = 0;
     let name = |number: usize| format!("{{k}}{number:0>1000}");
-    while is_taken(connection.call(&["ZADD", &name(sets), "1", "m"])?)? {
+    while is_taken(router.call(&["ZADD", &name(sets), "1", "m"])?)? {
         sets += 1;
     }
     for first in (0..sets).step_by(8) {
         let words: Vec<_> = ["DEL".to_owned()].into_iter().chain((first + 1..first + 8).map(name)).collect();
-        is_taken(connection.call(&words.iter().map(String::as_str).collect::<Vec<_>>())?)?;
+        is_taken(router.call(&words.iter().map(String::as_str).collect::<Vec<_>>())?)?;
     }
     (0..110).try_for_each(|key| wait_until("room", || is_taken(router.call(&["SET", &key.to_string(), &value])?)))?;
     assert_bounded(&cluster)
