@@ -212,6 +212,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 247 [An old fence outranked a later recovery of an earlier generation](247-an-old-fence-outranked-a-later-recovery.md)
 - 249 [Two exceptions let an old fence through](249-two-exceptions-let-an-old-fence-through.md)
 - 272 [The old disk of a learner brought back a failed recovery](272-a-learners-old-disk-brought-back-its-recovery.md)
+- 275 [A simulated node committed a log that parts from the committed one](275-two-logs-committed-in-one-term.md)
 
 ### Hangs, and shards that stopped
 
