@@ -24,10 +24,6 @@ A replica that starts with a fence, and is no voter, holds the same roll call. T
 
 If a learner of a recovery restarts while another of the shard's nodes is down, `edkv recover` must be run again. Wherever another recovery keeps a replica out, that command needs `--prefer`, since it cannot tell which history served last.
 
-## What is left
+## What was left
 
-This fix was attacked only by reading. A learner whose fence had been lifted when its disk was copied is not doubted.
-
-The same tester lost a synced put with the old disk of a *voter* of the failed recovery, where the later recovery had the lower generation. It repeated in four runs of four. There are two causes: the roll call compares positions across
-histories, and a recovered history yields to a majority of a later generation that has no leader and counts unverified disks. No fix has been tried yet. The leads are to let another recovery's answer stop the roll call, and to yield only to a leader.
-`the_old_disk_of_a_failed_recoverys_voter_does_not_outrank_a_recovery_of_an_earlier_generation` is expected to fail.
+A learner whose fence had been lifted was [not doubted](306-a-lifted-learner-went-on.md), and [a voter's old disk](305-a-voters-old-disk-brought-back-its-recovery.md) could do the same harm. Both are fixed.

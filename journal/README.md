@@ -212,7 +212,10 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 247 [An old fence outranked a later recovery of an earlier generation](247-an-old-fence-outranked-a-later-recovery.md)
 - 249 [Two exceptions let an old fence through](249-two-exceptions-let-an-old-fence-through.md)
 - 272 [The old disk of a learner brought back a failed recovery](272-a-learners-old-disk-brought-back-its-recovery.md)
-- 275 [A simulated node committed a log that parts from the committed one](275-two-logs-committed-in-one-term.md)
+- 275 [The old disk of a recovery's source began a second log](275-two-logs-committed-in-one-term.md)
+- 305 [The old disk of a voter brought back a failed recovery](305-a-voters-old-disk-brought-back-its-recovery.md)
+- 306 [A learner went on with a recovery after its fence was lifted](306-a-lifted-learner-went-on.md)
+- 307 [`edkv recover` could choose an abandoned history of the same generation](307-two-recoveries-of-one-generation.md)
 
 ### Hangs, and shards that stopped
 

@@ -191,6 +191,9 @@ pub struct ReplicaStatus {
     pub fence_generation: u64,
     /// Whether a recovery has fenced the replica, and the new history has not reached the replica yet.
     pub fenced: bool,
+    /// The id of the history that a fenced replica waits for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fenced_for: Option<String>,
     /// Whether the replica holds a recovery's new history, which has too few voters to serve yet.
     pub recovering: bool,
     /// The term of the last log entry.

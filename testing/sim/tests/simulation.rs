@@ -83,17 +83,10 @@ fn leaders_whose_locks_are_held_keep_every_rule() {
     assert!(Count::ALL.iter().all(|&(count, _)| stats.get(count) > 0 || !must_reach(Target::HeldLocks, count)));
 }
 
-#[test]
-#[should_panic(expected = "known issue: two logs commit in one term")]
-fn a_seed_of_rewind_that_commits_two_logs_passes() {
-    let failure = sweep(Target::Rewind, 61_699_827_995_550..61_699_827_995_551, None, Until::Failure).failure;
-    let said = failure.map(|failure| failure.to_string()).unwrap_or_default();
-    assert!(!said.contains("in a log that parts from the one committed"), "known issue: two logs commit in one term");
-}
-
 /// The failures of sweeps at `6c43f4c1` and soon after. A change to the code may shift what a seed does, so each bug has a script too.
 #[test]
 fn seeds_that_once_failed_pass() {
+    pass(Target::Rewind, 61_699_827_995_550, 1);
     pass(Target::Node, 5_582, 1);
     pass(Target::Recovery, 3_021, 1);
     pass(Target::Recovery, 12_231, 1);

@@ -231,12 +231,11 @@ impl Options {
 }
 
 /// Whether the history of `new` is known to have replaced that of `old`. A later generation is not enough, because a
-/// recovery may be unaware of an earlier one whose nodes are down or have lost their disks.
+/// recovery may be unaware of an earlier one whose nodes are down or have lost their disks. Two such recoveries can even
+/// take the same generation.
 fn has_replaced(new: &ReplicaStatus, old: &ReplicaStatus) -> bool {
-    let Some(generation) = new.recovery_generation.filter(|&it| Some(it) > old.recovery_generation) else {
-        return false;
-    };
-    old.recovery_generation.is_none() || (old.fenced && old.fence_generation == generation)
+    new.recovery_generation > old.recovery_generation
+        && (old.recovery_generation.is_none() || old.fenced_for == new.history)
 }
 
 /// Whether `other` suggests that the history of `new` was cancelled, which is possible until that has its voters. A

@@ -149,7 +149,15 @@ fn empty() -> ReplicaStatus {
 }
 
 fn fenced(replica: ReplicaStatus, fence_generation: u64) -> ReplicaStatus {
-    ReplicaStatus { fenced: true, fence_generation, ..replica }
+    ReplicaStatus { fenced: true, fence_generation, fenced_for: Some(format!("{fence_generation:016x}")), ..replica }
+}
+
+/// c0's recovery failed long ago. a0 has served since, and is fenced for a recovery that never heard of c0's.
+#[test]
+fn a_fence_of_the_same_generation_does_not_show_that_a_history_was_replaced() {
+    let a0 = ReplicaStatus { fenced_for: Some("another".into()), ..fenced(verified(replica(Some(3), 6)), 7) };
+    let mut nodes = Nodes::new(&[], [("a0", a0), ("c0", replica(Some(7), 8))]);
+    assert!(matches!(nodes.source(Options::default()), Err(Problem::RivalHistories(0, _))));
 }
 
 #[test]

@@ -159,7 +159,9 @@ impl Shard {
             self.is_fence_doubted = false;
         }
         match self.awaited_history() {
-            None => !is_under_replicated || sender.history == ours,
+            None if !is_under_replicated => true,
+            // A lifted fence ends this replica's part in a recovery, even if it had joined.
+            None => sender.history == ours && (self.fence.history == ours || !self.is_recovering()),
             Some(awaited) if sender.history != Some(awaited) => false,
             Some(_) if ours.is_none() => true,
             Some(_) => {
@@ -197,8 +199,8 @@ impl Shard {
     }
 
     /// Supersedes this replica if a majority of the shard's nodes report another history that outranks this one. A
-    /// later generation alone is not enough: nodes that lose their disks forget their fences, so a dead history may
-    /// have a later generation than the serving history.
+    /// recovery's history yields only to one that has a leader. Generations do not order two recoveries, because nodes
+    /// that lose their disks forget their fences, and a majority without a leader may rest on an old disk.
     pub(super) fn on_history_info(&mut self, now: Now, from: NodeId, info: HistoryInfo) {
         if info.generation == Term(0) && self.announce_recovery(from, Some(info.history)) {
             return;
@@ -212,10 +214,11 @@ impl Shard {
         let agrees = |other: &&HistoryInfo| (other.asked_by, other.history) == (ours, info.history);
         let has_majority = self.search.answers.values().filter(agrees).count() > self.members_wanted() / 2;
         let prevails = match self.is_fenced() {
+            _ if generation > Term(0) && !info.has_leader => false,
             // Until the awaited history has its voters, only the fence lets this replica join.
             true if self.awaited_history() == Some(info.history) => info.has_leader,
             true => info.generation >= self.fence.generation,
-            false => info.generation > generation || info.has_leader || self.is_recovering(),
+            false => info.generation > generation || info.has_leader,
         };
         if has_majority && prevails {
             self.search.answers.clear();

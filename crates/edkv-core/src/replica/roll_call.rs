@@ -92,8 +92,8 @@ impl Shard {
         let own = self.replica.committed_meta().history();
         // A new history expects to meet the one that it replaces, whose log ends in an earlier term.
         let is_new = self.lacks_zones(self.replica.membership());
-        let answers = self.latest_answers();
-        let answered = answers.filter(|it| !is_new || it.committed > self.replica.last()).filter_map(|it| it.history);
+        let counts = |it: &&CommitInfo| !is_new || it.committed > self.replica.last() || self.is_rival_recovery(it);
+        let answered = self.latest_answers().filter(counts).filter_map(|it| it.history);
         let has_rival = BTreeSet::from_iter(answered.chain(own)).len() > 1;
         let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
         let is_stuck = !is_verified && (has_rival || (own.is_some() && self.have_too_many_lost_data()));
@@ -103,18 +103,32 @@ impl Shard {
     }
 
     /// Whether the nodes that have not reported a loss are fewer than a majority of the shard's replicas. No answer need
-    /// then show a later membership. Only a new history begins that way.
+    /// then show a later membership.
     fn have_too_many_lost_data(&self) -> bool {
-        let lost = self.latest_answers().filter(|it| it.has_lost_data).count();
-        lost > 0
-            && (2 * (self.holders().count() - lost) <= self.members_wanted() || self.may_predate_its_removal())
-            && !self.lacks_zones(self.replica.membership())
+        let lost = self.latest_answers().filter(|it| self.is_loss(it)).count();
+        lost > 0 && (2 * (self.holders().count() - lost) <= self.members_wanted() || self.may_predate_its_removal())
+    }
+
+    /// A new history begins among empty nodes. One that still has the history's fence has lost nothing since.
+    fn is_loss(&self, answer: &CommitInfo) -> bool {
+        answer.has_lost_data && !(self.lacks_zones(self.replica.membership()) && self.is_fenced_for_ours(answer))
+    }
+
+    fn is_fenced_for_ours(&self, answer: &CommitInfo) -> bool {
+        answer.fence.history.is_some() && answer.fence.history == self.replica.committed_meta().history()
+    }
+
+    /// Whether a node holds another recovery's history, and has not given it up for this replica's. Terms cannot show
+    /// which of the two came last.
+    fn is_rival_recovery(&self, answer: &CommitInfo) -> bool {
+        let is_other = self.replica.committed_meta().history().is_some_and(|own| answer.history != Some(own));
+        answer.is_recovered && is_other && !self.is_fenced_for_ours(answer)
     }
 
     /// Whether this replica passes for sound, and a majority of the voters from before the move have lost data. A joining
     /// node cannot stand in for them, since its data too may be from before it was removed.
     fn may_predate_its_removal(&self) -> bool {
-        let has_lost_data = |id| self.roll_call.answers.get(&id).is_some_and(|it| it.has_lost_data);
+        let has_lost_data = |id| self.roll_call.answers.get(&id).is_some_and(|it| self.is_loss(it));
         let lost = self.other_holders().filter(|&id| has_lost_data(id) && !self.is_joining(id)).count();
         !self.replica.disk_state().status.has_lost_data() && 2 * lost > self.members_wanted()
     }
@@ -125,12 +139,13 @@ impl Shard {
         self.other_holders().filter_map(|id| self.roll_call.answers.get(&id))
     }
 
-    /// The furthest answer, if every other node has answered under the present target, and enough have their data.
+    /// The furthest answer, if every other node has answered under the present target, enough have their data, and none
+    /// is of a rival recovery.
     fn committed_elsewhere(&self) -> Option<Position> {
-        if self.have_too_many_lost_data() {
+        if self.have_too_many_lost_data() || self.latest_answers().any(|it| self.is_rival_recovery(it)) {
             return None;
         }
-        // An answer of another history counts too. A new history begins in a later term than the one that it replaces.
+        // An answer of a replaced history counts too. A new history begins in a later term than the one that it replaces.
         self.other_holders()
             .try_fold(Position::default(), |furthest, id| Some(furthest.max(self.answer_of(id)?.committed)))
     }

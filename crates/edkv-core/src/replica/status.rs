@@ -33,6 +33,7 @@ impl Shard {
             recovery_generation: committed_meta.recovery_generation().map(|term| term.0),
             fence_generation: self.fence.generation.0,
             fenced: self.is_fenced(),
+            fenced_for: self.awaited_history().map(|history| format!("{:016x}", history.0)),
             recovering: self.is_recovering(),
             last_term: replica.last().term.0,
             last_index: replica.last().index.0,

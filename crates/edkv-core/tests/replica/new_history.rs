@@ -289,9 +289,13 @@ fn an_old_fence_does_not_bring_back_its_recovery_while_a_later_one_is_pending() 
 }
 
 impl Group {
-    /// Node 1 begins history 100, and is cut off as soon as node 0 `has_joined`. Node 0's disk is copied, and lost. Nodes 0
-    /// and 2 then recover in `generation`, and sync a put. At last node 0 starts on the copy, and node 1 returns.
-    fn return_to_a_failed_recovery(has_joined: impl Fn(&Replica) -> bool, generation: u64) -> Self {
+    /// Node 1 begins history 100, and is cut off as soon as node 0 `has_joined`. After `before_copy`, node 0's disk is
+    /// copied, and lost. Nodes 0 and 2 then recover in `generation`, and sync a put.
+    fn replace_a_failed_recovery(
+        has_joined: fn(&Replica) -> bool,
+        before_copy: fn(&mut Self),
+        generation: u64,
+    ) -> (Self, Recovered) {
         let mut group = Self::leaderless(&[0, 1, 2], &[]);
         group.start(0, None);
         group.stored = Some(Batch::new());
@@ -305,6 +309,7 @@ impl Group {
         });
         assert!(has_joined);
         group.cut_off.extend(0..3);
+        before_copy(&mut group);
         group.wait();
         let copy = log_with(HistoryId(0), &[], &group.stored.take().unwrap());
 
@@ -315,26 +320,118 @@ impl Group {
         group.reconnect(&[0, 2]);
         group.set(group.serving()[0], b"trip", b"paid").unwrap();
         group.wait();
-
-        group.start(0, Some(&copy));
-        assert_eq!(group.shards[0].replica().committed_meta().history(), Some(HistoryId(100)));
-        (0..3).for_each(|_| _ = group.reconnect(&[1]));
-        group
+        (group, copy)
     }
+
+    /// Node 0 starts on `copy`, and node 1 returns. The synced put must stay, and the status must ask for an operator.
+    fn return_to_the_failed_recovery(mut self, copy: &Recovered) {
+        self.start(0, Some(copy));
+        assert_eq!(self.shards[0].replica().committed_meta().history(), Some(HistoryId(100)));
+        (0..3).for_each(|_| _ = self.reconnect(&[0, 1, 2]));
+        assert_ne!(self.served_history(), Some(100), "the failed recovery serves");
+        assert_eq!(self.shards[2].store().len(), 2, "the synced put was set aside");
+        assert!(self.quorum_status().is_stuck());
+    }
+
+    fn quorum_status(&self) -> QuorumStatus {
+        let status_of = |node: usize| self.shards[node].status(self.now, |id| Some(id.0.to_string()));
+        let statuses = [0, 1, 2].map(|node| (node.to_string(), status_of(node)));
+        QuorumStatus::of(&statuses.each_ref().map(|(id, status)| (id.as_str(), status)))
+    }
+}
+
+fn has_history(replica: &Replica) -> bool {
+    replica.committed_meta().history().is_some()
+}
+
+fn has_three_voters(replica: &Replica) -> bool {
+    replica.membership().voters().count() == 3
 }
 
 #[test]
 fn the_old_disk_of_a_failed_recoverys_learner_does_not_bring_it_back() {
-    let group = Group::return_to_a_failed_recovery(|replica| replica.committed_meta().history().is_some(), 200);
-    assert_ne!(group.served_history(), Some(100));
-    assert_eq!(group.shards[2].store().len(), 2, "the synced put was set aside");
+    let (group, copy) = Group::replace_a_failed_recovery(has_history, |_| {}, 200);
+    group.return_to_the_failed_recovery(&copy);
+}
+
+/// A cancellation can reach a replica just after it has joined.
+#[test]
+fn the_old_disk_of_a_learner_whose_fence_was_lifted_does_not_bring_back_its_recovery() {
+    let (group, copy) = Group::replace_a_failed_recovery(has_history, |group| group.lift(&[0], 100), 200);
+    group.return_to_the_failed_recovery(&copy);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the failed recovery serves")]
 fn the_old_disk_of_a_failed_recoverys_voter_does_not_outrank_a_recovery_of_an_earlier_generation() {
-    let group = Group::return_to_a_failed_recovery(|replica| replica.membership().is_voter(replica.id()), 50);
-    assert_ne!(group.served_history(), Some(100), "known issue: the failed recovery serves");
+    let (group, copy) = Group::replace_a_failed_recovery(|it| it.membership().is_voter(it.id()), |_| {}, 50);
+    group.return_to_the_failed_recovery(&copy);
+}
+
+#[test]
+fn a_recovered_history_does_not_yield_to_a_later_generation_that_has_no_leader() {
+    let (group, copy) = Group::replace_a_failed_recovery(has_three_voters, |_| {}, 50);
+    group.return_to_the_failed_recovery(&copy);
+}
+
+/// Node 2 has the synced put, whether it is only fenced for the next recovery, or has begun it.
+#[test]
+fn a_pending_recovery_does_not_yield_to_a_failed_one_that_has_no_leader() {
+    for has_begun in [false, true] {
+        let (mut group, copy) = Group::replace_a_failed_recovery(has_three_voters, |_| {}, 50);
+        group.cut_off.extend(0..3);
+        group.wait();
+        group.fence(&[0, 2], 70);
+        if has_begun {
+            group.shards[2].force_new_history(group.now, Term(70)).unwrap();
+        }
+        group.wait();
+        group.return_to_the_failed_recovery(&copy);
+    }
+}
+
+/// Node 1 cannot tell this from an old disk that brings back a failed recovery against it.
+#[test]
+#[should_panic(expected = "known issue: the shard waits for an operator")]
+fn a_shard_serves_after_a_power_cut_although_one_node_returns_from_a_failed_recovery() {
+    let mut group = Group::leaderless(&[0, 1, 2], &[]);
+    group.start(0, None);
+    group.stored = Some(Batch::new());
+    group.wait();
+    group.fence(&[1], 50);
+    group.shards[1].force_new_history(group.now, Term(50)).unwrap();
+    group.fence(&[0, 2], 100);
+    group.shards[2].force_new_history(group.now, Term(100)).unwrap();
+    group.reconnect(&[0, 2]);
+    assert_eq!(group.served_history(), Some(100));
+
+    let disk = log_with(HistoryId(0), &[], &group.stored.take().unwrap());
+    group.start(0, Some(&disk));
+    group.wait();
+    (0..3).for_each(|_| _ = group.reconnect(&[1]));
+    assert_eq!(group.served_history(), Some(100), "known issue: the shard waits for an operator");
+}
+
+/// Node 0's old disk is the only voter that it knows of. The history went on, and then lost its other replicas.
+#[test]
+fn the_old_disk_of_a_recoverys_source_does_not_lead_among_empty_nodes_that_have_no_fence() {
+    let mut group = Group { stored: Some(Batch::new()), ..Group::before_the_first_tick(0) };
+    group.wait();
+    group.cut_off.extend(0..3);
+    group.set_target(&[0, 1, 2], &[]);
+    group.fence(&[0, 1, 2], 100);
+    group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+    group.wait();
+    let copy = log_with(HistoryId(0), &[0, 1, 2], &group.stored.take().unwrap());
+    group.reconnect(&[0, 1, 2]);
+    group.set(group.serving()[0], b"trip", b"paid").unwrap();
+    group.wait();
+
+    [1, 2].into_iter().for_each(|node| group.start(node, None));
+    group.start(0, Some(&copy));
+    let last = group.shards[0].replica().last();
+    (0..3).for_each(|_| group.wait());
+    assert_eq!(group.shards[0].replica().last(), last, "the old disk has begun a second log of its history");
+    assert!(group.quorum_status().is_stuck());
 }
 
 /// An empty replica has no keys to give up, but it still makes a majority with the node that began the history.

@@ -1,0 +1,31 @@
+# The old disk of a voter brought back a failed recovery
+
+2027-01-06
+
+Found by a tester who attacked [the fix for a learner's old disk](272-a-learners-old-disk-brought-back-its-recovery.md), on real processes.
+
+## How it showed
+
+A recovery of generation 7 failed just as its second node got a vote. That node's disk was copied, and then lost. The next recovery had never heard of the first, took generation 3, and served. A put was synced.
+The node rebooted on the copy, and the first recovery's source returned. With no operator, the put was gone and the status was healthy, in four runs of four.
+
+## The cause
+
+Two rules took terms to order two recoveries, which they do not.
+
+- The roll call compared the other history's position with the old disk's log, found it earlier, and let the old disk vote.
+- A replica gave up its history to a majority of a later generation, even one with no leader. The old disk made that majority. A replica of an unfinished recovery gave up its history to any majority, though it may hold the only copy of its source's synced puts.
+
+## The fix
+
+An answer from another recovery's history makes a roll call fail, unless that node is fenced for the asker's. A recovered history yields only to one that has a leader. That deletes both comparisons.
+
+## The tests
+
+These fail without the fix: `the_old_disk_of_a_failed_recoverys_voter_does_not_outrank_a_recovery_of_an_earlier_generation`, `a_recovered_history_does_not_yield_to_a_later_generation_that_has_no_leader`
+and `a_pending_recovery_does_not_yield_to_a_failed_one_that_has_no_leader`.
+
+## The cost
+
+A node that holds an abandoned recovery's history, and returns only after a power cut, no longer gives way by itself: the other history has no leader, and needs that node's vote. From the disks, this looks just like the bug.
+The status asks for an operator, who runs `edkv recover --prefer`. `a_shard_serves_after_a_power_cut_although_one_node_returns_from_a_failed_recovery` shows it, and is expected to fail.
