@@ -348,3 +348,5 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 222 [The check of deletions asked a replica what was on its disk](222-a-check-asked-the-replica-about-its-disk.md)
 - 273 [Torture ran more scenarios at once than the machine could carry](273-torture-ran-too-many-scenarios-at-once.md)
 - 274 [A test of the benchmark demanded a speed](274-a-test-of-the-benchmark-demanded-a-speed.md)
+- 276 [Tests took a slow flush for a failure](276-tests-took-a-slow-flush-for-a-failure.md)
+- 277 [The benchmark's searches failed its moves](277-the-benchmarks-searches-failed-its-moves.md)

@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
 
 use edkv_cluster::Window;
 use edkv_lab::{Options, Threads};
 
-use crate::support::{EDKV, small, start};
+use crate::support::{EDKV, small, start, unhurried};
 
 const GENTLE: &str = "--keys 2000 --puts 1000 --duration 2s --warm-up 0s --timeout 60s --connections 12";
 /// The lease is long, so that a busy machine causes no failover.
@@ -64,11 +63,14 @@ fn every_put_is_followed_to_its_change() {
     assert!(figure("change_p50_ms") >= 20.0, "a change is shown only once it has crossed zones: {figures:?}");
 }
 
+/// The flood's rate counts only what is answered within the run, so a stall lowers it. The timed client sees the stall.
 #[test]
 fn a_flood_is_counted_apart_from_the_client_that_is_timed() {
     let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --flood 5000")));
     assert!((900.0..1100.0).contains(&figures["edkv.put_per_s"]), "{figures:?}");
-    assert!((4700.0..5300.0).contains(&figures["edkv.flood_per_s"]), "{figures:?}");
+    let stall_ms = Some(figures["edkv.put_max_ms"]).filter(|&millis| millis > 100.0).unwrap_or_default();
+    let least = 4700.0 * (1.0 - stall_ms / 2000.0);
+    assert!((least..5300.0).contains(&figures["edkv.flood_per_s"]), "{figures:?}");
     assert_eq!(figures["edkv.wrong"], 0.0);
 }
 
@@ -77,14 +79,25 @@ fn a_flood_is_counted_apart_from_the_client_that_is_timed() {
 /// A plain connection counts a refusal as a miss, so its cluster has a window that no stall of the machine fills.
 #[test]
 fn searches_are_checked_while_drivers_move_and_expire() {
-    let window = Window { age: Duration::from_secs(60), ..Window::default() };
-    let cluster = start(Options { window, threads: Threads::Each(1), ..small() }).unwrap();
+    let cluster = start(Options { threads: Threads::Each(1), ..unhurried(small()) }).unwrap();
     let plain = format!("--addr {} --flat-out 2 --driver plain", cluster.node("a0").addresses().client);
     for (flags, searches) in [(format!("{SMALL_CLUSTER} --searches 500"), 400.0), (plain, 0.0)] {
         let figures = figures(&bench(&format!("{GENTLE} --dispatch --expiry 1500ms {flags}")));
         assert!(figures["edkv.search_per_s"] > searches && figures["edkv.drivers_per_search"] > 0.0, "{figures:?}");
         assert_eq!((figures["edkv.wrong"], figures["edkv.misses"]), (0.0, 0.0));
     }
+}
+
+/// The client takes `command` for a write. A search that was sent that way seemed to overtake the refused moves.
+#[test]
+fn searches_fail_no_move_that_a_full_window_has_refused() {
+    let window = Window { entries: 5, ..Window::default() };
+    let cluster = start(Options { window, threads: Threads::Each(1), ..small() }).unwrap();
+    let address = cluster.node("a0").addresses().client;
+    let flags = "--keys 200 --puts 1000 --duration 1s --warm-up 0s --timeout 60s --dispatch --searches 500";
+    let printed = bench(&format!("{flags} --addr {address}"));
+    let figures = figures(&printed);
+    assert_eq!((figures["edkv.wrong"], figures["edkv.misses"]), (0.0, 0.0), "{printed}");
 }
 
 /// The checker's geometry is its own, so Redis's answers must pass too.
@@ -115,7 +128,8 @@ fn a_sweep_draws_a_line_for_each_target() {
     let svg = directory.path().join("latency.svg");
     bench(&format!("sweep {GENTLE} {SMALL_CLUSTER} --rates 500 --svg {}", svg.display()));
     let picture = fs::read_to_string(svg).unwrap();
-    assert!(
-        picture.contains("edkv, through") && picture.contains("edkv with durable puts") && picture.contains("<circle")
-    );
+    assert!(picture.contains("edkv, through") && picture.contains("edkv with durable puts"), "{picture}");
+    // Each of two runs has a mark in each of two panels: a dot, or a cross of two strokes if it was off the scale.
+    let (dots, strokes) = (picture.matches("<circle").count(), picture.matches(r#"stroke-width="2" x1="#).count());
+    assert_eq!(dots + strokes / 2, 4, "{picture}");
 }

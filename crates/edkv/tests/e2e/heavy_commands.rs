@@ -8,7 +8,7 @@ use edkv_lab::{Cluster, Connection, Options, Threads};
 use edkv_wire::key_for_shard;
 use edkv_wire::resp::Reply;
 
-use crate::support::{Router, bulk, led_by_a0, ok, start, wait_until};
+use crate::support::{Router, bulk, led_by_a0, ok, start, unhurried, wait_until};
 
 fn key(name: &str) -> String {
     format!("{{{}}}{name}", key_for_shard(0, 6))
@@ -35,7 +35,7 @@ fn assert_too_much_work(reply: &Reply, what: &str) {
 
 #[test]
 fn commands_that_would_take_long_are_refused_and_cut_no_shard() -> Result<()> {
-    let cluster = start(led_by_a0())?;
+    let cluster = start(unhurried(led_by_a0()))?;
     let (mut router, hash, kept) = (Router::new(&cluster), key("hash"), key("kept"));
     let marks = router.mark_all()?;
     fill_hash(&cluster, &hash, 140_000)?;
@@ -139,7 +139,7 @@ fn pipelines_of_heavy_commands_let_every_shard_go_on() -> Result<()> {
 #[test]
 fn a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each() -> Result<()> {
     const CROWD: usize = 100;
-    let cluster = start(Options { threads: Threads::Each(1), ..led_by_a0() })?;
+    let cluster = start(Options { threads: Threads::Each(1), ..unhurried(led_by_a0()) })?;
     let (node, hash, counter) = (cluster.node("a0"), key("hash"), key("counter"));
     let mut client = node.connect()?;
     client.call(&["HSET", &hash, &"a".repeat(60_000), "1"])?;
@@ -165,7 +165,7 @@ fn a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each() -> Resul
 #[test]
 fn a_heavy_command_overtakes_the_crowd_of_another_shard() -> Result<()> {
     const CROWD: usize = 100;
-    let cluster = start(Options { threads: Threads::Each(1), ..led_by_a0() })?;
+    let cluster = start(Options { threads: Threads::Each(1), ..unhurried(led_by_a0()) })?;
     let (node, counter) = (cluster.node("a0"), key("counter"));
     let (crowded, quiet) = (key("hash"), key_for_shard(1, 6));
     let mut client = node.connect()?;

@@ -7,7 +7,9 @@ use edkv_lab::{Cluster, Connection, Options, wait_for};
 use edkv_wire::Receipt;
 use edkv_wire::resp::Reply;
 
-use crate::support::{Records, Router, is_refusal, losing, ok, ready_to_lose, receipt, small, start, wait_until};
+use crate::support::{
+    Records, Router, is_refusal, losing, ok, ready_to_lose, receipt, small, start, unhurried, wait_until,
+};
 
 fn names(reply: &Reply) -> Result<Vec<String>> {
     let names = reply.as_array().and_then(|keys| keys.iter().map(|key| Some(key.as_str()?.to_owned())).collect());
@@ -50,7 +52,7 @@ fn keys_of(records: &Records) -> BTreeSet<String> {
 
 #[test]
 fn between_them_the_nodes_list_every_key_once() -> Result<()> {
-    let (cluster, records) = (start(small())?, Records::small(0..3000));
+    let (cluster, records) = (start(unhurried(small()))?, Records::small(0..3000));
     let mut router = Router::new(&cluster);
     router.save(&records)?;
     router.call(&["HSET", "trip", "fare", "12"])?;

@@ -24,7 +24,7 @@ mod recipe;
 
 use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -34,7 +34,7 @@ use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
 
-use crate::support::{Process, ROOT, Records, Router, address, is_refusal, led_by_a0, losing, small, start};
+use crate::support::{Process, ROOT, Records, Router, address, is_refusal, led_by_a0, losing, small, start, unhurried};
 
 type Connect = fn(&Cluster) -> Result<Puppet>;
 
@@ -296,7 +296,7 @@ fn libraries_leave_a_leader_that_has_frozen() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn every_library_finds_the_keys_of_every_node() -> Result<()> {
-    let cluster = start(small())?;
+    let cluster = start(unhurried(small()))?;
     Router::new(&cluster).save(&Records::small(0..100))?;
     LIBRARIES.into_iter().try_for_each(|(name, connect)| {
         let mut puppet = connect(&cluster)?;
@@ -311,7 +311,7 @@ fn every_library_finds_the_keys_of_every_node() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn no_recipe_repeats_a_read_that_cannot_succeed() -> Result<()> {
-    let cluster = start(small())?;
+    let cluster = start(unhurried(small()))?;
     LIBRARIES.into_iter().try_for_each(|(name, connect)| {
         let mut puppet = connect(&cluster)?;
         puppet.expect(&format!("count {name}"), "1")?;
@@ -414,7 +414,8 @@ fn try_out(connect: impl Fn(&Cluster) -> Result<Puppet>) -> Result<()> {
     })
 }
 
-/// The leader of every shard restarts while the library writes. The application sees no error, and loses nothing.
+/// The leader of every shard restarts while the library writes. Unless a disk stalls, the application sees no error.
+/// It loses nothing.
 fn hand_over(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     assert_eq!([puppet.ask("count trips")?, puppet.ask("count trips")?], ["1", "2"]);
     let mark = puppet.ask("ED.MARK driver:0")?;
@@ -422,7 +423,7 @@ fn hand_over(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     thread::scope(|scope| {
         let restart = scope.spawn(|| cluster.node("a0").restart().and_then(|()| cluster.wait_ready()));
         while !restart.is_finished() {
-            puppet.expect(&format!("set driver:{} {puts}", puts % 20), "OK")?;
+            put_in_a_handover(puppet, &format!("set driver:{} {puts}", puts % 20))?;
             puts += 1;
         }
         restart.join().expect("it returns its errors")
@@ -433,6 +434,23 @@ fn hand_over(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     let synced = puppet.ask(&format!("ED.SYNC driver:0 {mark}"))?;
     ensure!(!synced.starts_with("error"), "a handover cuts nothing, but the sync got {synced}");
     puppet.expect("count trips", "3")
+}
+
+/// A handover waits for flushes, and a node blocks a command for only 200 ms. So a slow flush can cause a refusal, which
+/// not every library retries. No refusal may come sooner, and the handover must not wait for the lease to run out.
+fn put_in_a_handover(puppet: &mut Puppet, order: &str) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let sent = Instant::now();
+        let said = puppet.ask(order)?;
+        if said == "OK" {
+            return Ok(());
+        }
+        let is_refused = said.contains("TRYAGAIN") || said.contains("CLUSTERDOWN");
+        let was_blocked = sent.elapsed() >= Duration::from_millis(200);
+        let is_in_time = began.elapsed() < losing().timing.lease * 3 / 4;
+        ensure!(is_refused && was_blocked && is_in_time, "`{order}` got {said:?} after {:?}", sent.elapsed());
+    }
 }
 
 /// The leader dies after billing has read a fare that only the leader held. That fare must never be charged.

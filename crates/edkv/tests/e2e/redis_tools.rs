@@ -1,13 +1,13 @@
 //! The tools that ship with Redis: `redis-cli`, `redis-benchmark`, and Redis's own tests.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Options};
 
 use crate::dev::Site;
-use crate::support::{Router, bulk, single, small, start};
+use crate::support::{Router, bulk, single, small, start, unhurried};
 
 const COMMANDS_MD: &str = include_str!("../../../../docs/guide/commands.md");
 const UNITS: [&str; 7] = ["type/string", "type/incr", "type/hash", "type/zset", "geo", "expire", "multi"];
@@ -54,7 +54,7 @@ fn redis_cli_follows_keys_to_their_leaders_with_a_password_over_tls() -> Result<
 #[ignore = "cargo xtask compat"]
 fn redis_benchmark_spreads_its_load_over_the_leaders() -> Result<()> {
     for leader_zones in [vec![], vec!["a".to_owned(), "b".to_owned()]] {
-        let cluster = start(Options { leader_zones, ..small() })?;
+        let cluster = start(Options { leader_zones, ..unhurried(small()) })?;
         let args = ["--cluster", "-t", "set,get,incr,hset,mset", "-n", "3000", "-c", "6", "-r", "100", "--csv"];
         let report = run(tool("redis-benchmark", &cluster).args(args))?;
         assert_eq!(report.lines().filter(|line| line.starts_with('"')).count(), 1 + 5, "{report}");
@@ -70,20 +70,28 @@ fn redis_benchmark_spreads_its_load_over_the_leaders() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn redis_s_own_tests_pass_except_for_those_that_the_manual_explains() -> Result<()> {
-    let (mut passed, mut failed) = (0, BTreeSet::new());
+    let (mut passed, mut failed) = (0, BTreeMap::new());
     for unit in UNITS {
         let report = run_unit(unit)?;
         passed += report.lines().filter(|line| line.starts_with("[ok]: ")).count();
-        let name = |line: &str| Some(line.strip_prefix("[err]: ")?.rsplit_once(" in tests/")?.0.to_owned());
-        failed.extend(report.lines().filter_map(name));
+        failed.extend(failures(&report));
     }
     let table = COMMANDS_MD.split_once("## Redis's own tests").unwrap_or_default().1;
     let rows = table.lines().filter_map(|row| row.strip_prefix("| \"")?.split_once("\" | "));
     let explained: BTreeSet<String> = rows.flat_map(|(names, _)| names.split("\", \"")).map(str::to_owned).collect();
-    let surprises: Vec<_> = failed.symmetric_difference(&explained).collect();
+    let names: BTreeSet<String> = failed.keys().cloned().collect();
+    let with_reason = |name| (name, failed.get(name).map_or("it did not fail", String::as_str));
+    let surprises: Vec<_> = names.symmetric_difference(&explained).map(with_reason).collect();
     assert!(surprises.is_empty(), "docs/guide/commands.md is wrong about {surprises:#?}");
     assert!(table.contains(&format!("{passed} of {REDIS_PASSES}")), "{passed} passed");
     Ok(())
+}
+
+/// The name of each test that failed, and the reason, which is on the next line.
+fn failures(report: &str) -> impl Iterator<Item = (String, String)> {
+    report.lines().zip(report.lines().skip(1)).filter_map(|(line, reason)| {
+        Some((line.strip_prefix("[err]: ")?.rsplit_once(" in tests/")?.0.to_owned(), reason.to_owned()))
+    })
 }
 
 fn run_unit(unit: &str) -> Result<String> {

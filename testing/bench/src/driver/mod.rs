@@ -12,6 +12,7 @@ mod pool;
 use std::borrow::Cow;
 use std::time::Instant;
 
+use edkv_client::ReadCommands;
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use serde::{Deserialize, Serialize};
@@ -136,6 +137,15 @@ impl Driver {
                 let args = [&[name.as_bytes(), key.as_bytes()], rest].concat();
                 outcome_of(|done| plain.command(shard, &args, done)).await
             }
+        }
+    }
+
+    /// Like [`command`](Self::command), for one that only reads. The client would take that for a write, and once it
+    /// was answered, would fail the earlier writes to `key` that had been refused.
+    pub(crate) async fn query(&self, name: &str, key: &str, shard: u16, rest: &[&[u8]]) -> Result<Reply, Miss> {
+        match self {
+            Self::Client(client) => Ok(client.writers.query(name, key, rest).await?.value),
+            Self::Plain(_) => self.command(name, key, shard, rest).await,
         }
     }
 

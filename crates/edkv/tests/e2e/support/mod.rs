@@ -35,9 +35,16 @@ pub(crate) fn led_by_a0() -> Options {
     Options { leader_zones: vec!["a".to_owned()], ..small() }
 }
 
-/// A single node, with no peer to rebuild it or to take over.
+/// A single node, with no peer to rebuild it or to take over. Only a slow flush could make its window old, so it is
+/// [`unhurried`].
 pub(crate) fn single() -> Options {
-    Options { replicas: 1, ..small() }
+    unhurried(Options { replicas: 1, ..small() })
+}
+
+/// Gives the window an age that no stall of the machine reaches. This is for a test that is not about the window, and
+/// whose client does not send a refused write again: with the usual age, one flush of half a second would fail it.
+pub(crate) fn unhurried(options: Options) -> Options {
+    Options { window: Window { age: Duration::from_secs(600), ..options.window }, ..options }
 }
 
 /// Starts a cluster, and waits until it is ready.

@@ -147,7 +147,7 @@ impl City {
         let ([longitude, latitude], radius) = (from.degrees(), self.radius);
         let line = format!("FROMLONLAT {longitude} {latitude} BYRADIUS {radius} m ASC COUNT {NEAREST} WITHDIST");
         let (args, sent) = (line.split(' ').map(str::as_bytes).collect::<Vec<_>>(), self.now());
-        let reply = generator.driver.command("GEOSEARCH", CITY_KEY, rider.shard, &args).await?;
+        let reply = generator.driver.query("GEOSEARCH", CITY_KEY, rider.shard, &args).await?;
         let answered = self.now();
         let found = reply.as_array().and_then(|rows| rows.iter().map(driver_and_distance).collect());
         self.searches.lock().push(Search { from, sent, answered, found });
