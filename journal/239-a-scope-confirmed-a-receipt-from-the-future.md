@@ -10,3 +10,19 @@ A scope syncs each shard from a receipt of its lowest epoch, so no node saw the 
 A made-up index in an epoch that has ended whole is still not noticed, unless the sync starts from it.
 
 The tests are the scenarios "an adopted receipt of an epoch that has not begun fails every sync" and "an adopted receipt beyond the end of the log fails the sync". Nothing more is sent.
+
+## An epoch that has ended
+
+2027-01-06. Found by the author of the fix above, and shown on real processes.
+
+A sync's reply says where the present epoch stands, but not where the earlier ones ended. So a made-up index in one of those was confirmed.
+
+Both clients now keep the highest adopted receipt of each epoch. After a successful sync they send `ED.FATE` for each one whose epoch has ended, unless the sync began from it, or from a later index of its epoch.
+The shard counts as synced only when all are durable. After an error the scope is unchanged, so every later sync asks again.
+
+There was a second hole, found by reading. A higher receipt that was adopted during a sync took the place of the made-up one, which that sync then did not check. A sync now copies the receipts when it begins.
+
+The tests are `a_scope_rejects_a_made_up_receipt_of_an_epoch_that_ended_whole`, and the scenarios "the shard is asked about the highest adopted receipt of each epoch that has ended" and
+"a receipt that is adopted during a sync does not hide a made-up one". The scenario "a receipt that comes during a sync is synced next, from as far as that sync got" now expects two such queries as well.
+
+The cost is one more round trip, for a scope that has adopted several receipts of a shard, or one besides its own, across a change of leader. Other syncs send nothing more.

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from ._call import Argument, Call
 from ._commands import WriteCommands, unchanged, write
 from ._errors import Lost, Rejected, Unavailable
-from ._scope_state import InFlight, ScopeState
+from ._scope_state import InFlight, ScopeState, ShardPlan
 from ._types import Answer, Data, Receipt
 
 if TYPE_CHECKING:
@@ -70,24 +70,41 @@ class AsyncScope(WriteCommands):
             if failed:
                 # Not `Unavailable`, which tells the caller to sync again: no sync can apply the failed write.
                 raise Rejected(f"a write or mark that this sync waited for failed: {failed}") from failed
-            origins, planned_at = [start.receipt for start in self._state.starts.values()], self._state.now
-        if origins and time.monotonic() >= began + self._client._timeout:
+            plan, planned_at = self._state.plan(), self._state.now
+        if plan and time.monotonic() >= began + self._client._timeout:
             raise Unavailable("an earlier call of this scope took all the time, and nothing was synced")
-        syncs = {origin: self._client._sync_call(origin) for origin in origins}
+        syncs = {part: self._client._sync_call(part.origin) for part in plan}
         await self._client._router.run(list(syncs.values()), began)
         with self._lock:
-            for origin, sync in syncs.items():
-                if isinstance(sync.outcome, Receipt):
-                    self._state.synced(origin, planned_at, sync.outcome)
-                elif isinstance(sync.outcome, Lost):
-                    self._state.cut(origin, sync.outcome.losses[0])
+            for part, sync in syncs.items():
+                if isinstance(sync.outcome, Lost):
+                    self._state.cut(part.origin, sync.outcome.losses[0])
+        succeeded = {part: sync.outcome for part, sync in syncs.items() if isinstance(sync.outcome, Receipt)}
+        fates = await self._confirm(succeeded, planned_at, began)
         await self._judge_operations_after_cuts(began)
         with self._lock:
             # Check the state again: another sync may have found a loss in the meantime.
             self._state.check_health()
             for sync in syncs.values():
                 sync.result()
+            for fate in fates:
+                fate.result()
             self._state.forget_through(planned_at)
+
+    async def _confirm(self, succeeded: dict[ShardPlan, Receipt], planned_at: int, began: float) -> list[Call[bool]]:
+        """Records each shard's successful sync, once the shard has vouched for the adopted receipts that the sync left
+        unproven. Returns those queries.
+        """
+        fates = {it: self._client._fate_call(it) for part, last in succeeded.items() for it in part.unproven(last)}
+        await self._client._router.run(list(fates.values()), began)
+        with self._lock:
+            for fate in fates.values():
+                if isinstance(fate.outcome, Lost):
+                    self._state.note_loss(fate.outcome.losses[0])
+            for part, following in succeeded.items():
+                if all(fates[receipt].outcome is True for receipt in part.unproven(following)):
+                    self._state.synced(part, planned_at, following)
+        return list(fates.values())
 
     async def _wait_for_operations(self) -> BaseException | None:
         """Waits for the operations that are in flight now. Returns the error of a write or mark among them that

@@ -24,8 +24,23 @@ class Start:
     touched_at: int = 0
     marked: bool = False
     """The scope cannot see the work done on a marked shard, so every later sync includes that shard."""
-    adopted: tuple[Receipt, int] | None = None
-    """The highest adopted receipt, and when it came. No node sees it unless it is also `receipt`."""
+    adopted: dict[int, Receipt] = field(default_factory=dict)
+    """The highest adopted receipt of each epoch, until a sync has shown that it was issued."""
+
+
+@dataclass(frozen=True)
+class ShardPlan:
+    """What one sync of the scope covers on one shard."""
+
+    origin: Receipt
+    adopted: tuple[Receipt, ...]
+
+    def unproven(self, following: Receipt) -> list[Receipt]:
+        """The adopted receipts that may be made up, although the sync has returned `following`. It does not say where
+        the earlier epochs ended.
+        """
+        ended = (receipt for receipt in self.adopted if receipt.epoch < following.epoch)
+        return [receipt for receipt in ended if receipt.epoch != self.origin.epoch or receipt.index > self.origin.index]
 
 
 def _is_beyond(receipt: Receipt, other: Receipt) -> bool:
@@ -76,8 +91,8 @@ class ScopeState:
 
     def note(self, key: bytes | None, receipt: Receipt) -> None:
         start = self._lower_start(receipt)
-        if key is None and (start.adopted is None or _is_beyond(receipt, start.adopted[0])):
-            start.adopted = receipt, self.now
+        if key is None and _is_beyond(receipt, start.adopted.setdefault(receipt.epoch, receipt)):
+            start.adopted[receipt.epoch] = receipt
         if len(self._operations) == MAX_OPERATIONS:
             self._truncated_at, _ = self._operations.popleft()
         self._operations.append((self.now, Operation(key, receipt)))
@@ -110,14 +125,20 @@ class ScopeState:
         if self._poisoned:
             raise type(self._poisoned)(*self._poisoned.args)
 
-    def synced(self, origin: Receipt, planned_at: int, following: Receipt) -> None:
-        """Records that a sync from `origin` succeeded and returned `following`."""
+    def plan(self) -> list[ShardPlan]:
+        return [ShardPlan(start.receipt, tuple(start.adopted.values())) for start in self.starts.values()]
+
+    def synced(self, part: ShardPlan, planned_at: int, following: Receipt) -> None:
+        """Records that a sync succeeded and returned `following`, and that its unproven receipts are durable."""
+        origin = part.origin
         start = self.starts.get(origin.shard)
-        if start and start.adopted and start.adopted[1] <= planned_at and _is_beyond(start.adopted[0], following):
-            return self.poison(Rejected(f"the shard's history never issued the receipt {start.adopted[0]}"))
+        for adopted in part.adopted:
+            if _is_beyond(adopted, following):
+                return self.poison(Rejected(f"the shard's history never issued the receipt {adopted}"))
         self._judge(lambda moment, receipt: True if receipt.shard == origin.shard and moment <= planned_at else None)
         if start is None:
             return
+        start.adopted = {epoch: receipt for epoch, receipt in start.adopted.items() if receipt not in part.adopted}
         if start.touched_at <= planned_at and not start.marked:
             del self.starts[origin.shard]
         elif start.receipt.history == following.history and origin.epoch <= start.receipt.epoch < following.epoch:

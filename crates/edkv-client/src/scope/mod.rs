@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use edkv_wire::Receipt;
 use tokio::sync::watch;
 
-use self::state::ScopeState;
+use self::state::{Moment, ScopeState, ShardPlan};
 use crate::answer::Convert;
 use crate::call::{Access, Outcome, Request, Shape, error_of};
 use crate::commands::{self, Command, ReadCommands, WriteCommands};
@@ -139,23 +139,49 @@ impl Scope {
         };
         let ended = changes.wait_for(|state| state.has_ended_all_before(begun));
         let plan = ended.await.expect("the scope holds the sender").plan(&earlier)?;
-        if let Some(first) = plan.starts.first().filter(|_| Instant::now() >= self.client.deadline(called_at)) {
-            return Err(Error::Unavailable { shard: first.shard, cause: Cause::BehindEarlierCall });
+        if let Some(first) = plan.shards.first().filter(|_| Instant::now() >= self.client.deadline(called_at)) {
+            return Err(Error::Unavailable { shard: first.from.shard, cause: Cause::BehindEarlierCall });
         }
 
-        let syncs: Vec<_> = plan.starts.iter().map(|&from| (from, self.client.sync_since(from, called_at))).collect();
-        let mut result = Ok(());
-        for (from, sync) in syncs {
+        let syncs: Vec<_> =
+            plan.shards.iter().map(|part| (part, self.client.sync_since(part.from, called_at))).collect();
+        let (mut result, mut confirmations) = (Ok(()), Vec::new());
+        for (part, sync) in syncs {
             match sync.await {
-                Ok(next) => self.state.send_modify(|state| state.synced(from, plan.made_at, next.receipt)),
-                Err(Error::Lost(lost)) => self.state.send_modify(|state| state.cut(from, lost.losses[0])),
+                Ok(next) => confirmations.push(self.confirm(part, plan.made_at, next.receipt, called_at)),
+                Err(Error::Lost(lost)) => self.state.send_modify(|state| state.cut(part.from, lost.losses[0])),
                 Err(error) => result = result.and(Err(error)),
             }
+        }
+        for confirmation in confirmations {
+            result = result.and(confirmation.await);
         }
         self.judge_operations_after_cuts(called_at).await;
         // Check the state again: another task's sync may have found a loss in the meantime.
         self.state.borrow().health()?;
         result.inspect(|()| self.state.send_modify(|state| state.forget_through(plan.made_at)))
+    }
+
+    /// Records a shard's successful sync, once the shard has vouched for the adopted receipts that the sync left
+    /// unproven. The queries start at once.
+    fn confirm(
+        &self,
+        part: &ShardPlan,
+        made_at: Moment,
+        next: Receipt,
+        began: Instant,
+    ) -> impl Future<Output = Result<(), Error>> {
+        let fates: Vec<_> = part.unproven(next).map(|receipt| self.client.fate_since(receipt, began)).collect();
+        async move {
+            for fate in fates {
+                if let Fate::Lost(loss) = fate.await?.value {
+                    self.state.send_modify(|state| state.note_loss(loss));
+                    return Ok(());
+                }
+            }
+            self.state.send_modify(|state| state.synced(part, made_at, next));
+            Ok(())
+        }
     }
 
     /// Asks for the fate of each undecided operation. A sync reports only the first cut, and nothing on later epochs.

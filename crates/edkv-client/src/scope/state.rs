@@ -14,7 +14,7 @@ use crate::{Error, Lost, Operation};
 const MAX_OPERATIONS: usize = 1024;
 
 /// A logical time, which orders the scope's events.
-type Moment = u64;
+pub(super) type Moment = u64;
 
 /// Set if a write or mark fails. Every sync that waits for the operation holds a clone.
 pub(super) type Failure = Arc<OnceLock<Error>>;
@@ -45,13 +45,29 @@ struct Start {
     touched_at: Moment,
     /// The scope cannot see the work done on a marked shard, so every later sync includes that shard.
     marked: bool,
-    /// The highest adopted receipt, and when it came. No node sees it unless it is also `receipt`.
-    adopted: Option<(Receipt, Moment)>,
+    /// The highest adopted receipt of each epoch, until a sync has shown that it was issued.
+    adopted: BTreeMap<u64, Receipt>,
 }
 
-/// The receipts that one sync of the scope starts from, one for each shard.
+/// One shard's part of a [`Plan`].
+pub(super) struct ShardPlan {
+    /// The receipt that the sync starts from.
+    pub(super) from: Receipt,
+    adopted: Vec<Receipt>,
+}
+
+impl ShardPlan {
+    /// The adopted receipts that may be made up, although the sync has returned `next`. It does not say where the
+    /// earlier epochs ended.
+    pub(super) fn unproven(&self, next: Receipt) -> impl Iterator<Item = Receipt> {
+        let is_proven = |it: &Receipt| it.epoch == self.from.epoch && it.index <= self.from.index;
+        self.adopted.iter().copied().filter(move |it| it.epoch < next.epoch && !is_proven(it))
+    }
+}
+
+/// What one sync of the scope covers.
 pub(super) struct Plan {
-    pub(super) starts: Vec<Receipt>,
+    pub(super) shards: Vec<ShardPlan>,
     /// The sync covers the receipts recorded up to this time.
     pub(super) made_at: Moment,
 }
@@ -81,10 +97,9 @@ impl ScopeState {
 
     pub(super) fn note(&mut self, key: Option<Vec<u8>>, receipt: Receipt) {
         self.lower_start(receipt, false);
-        if let Some(start) = self.starts.get_mut(&receipt.shard).filter(|_| key.is_none())
-            && start.adopted.is_none_or(|(highest, _)| receipt > highest)
-        {
-            start.adopted = Some((receipt, self.now));
+        if let Some(start) = self.starts.get_mut(&receipt.shard).filter(|_| key.is_none()) {
+            let highest = start.adopted.entry(receipt.epoch).or_insert(receipt);
+            *highest = receipt.max(*highest);
         }
         if self.operations.len() == MAX_OPERATIONS {
             self.truncated_at = self.operations.pop_front().map(|(moment, _)| moment);
@@ -98,7 +113,8 @@ impl ScopeState {
 
     fn lower_start(&mut self, receipt: Receipt, marked: bool) {
         self.now += 1;
-        let start = self.starts.entry(receipt.shard).or_insert(Start { receipt, touched_at: 0, marked, adopted: None });
+        let first = Start { receipt, touched_at: 0, marked, adopted: BTreeMap::new() };
+        let start = self.starts.entry(receipt.shard).or_insert(first);
         (start.touched_at, start.marked) = (self.now, start.marked || marked);
         if receipt.history != start.receipt.history {
             let words = format!("receipts {} and {receipt} cannot both be of this cluster", start.receipt);
@@ -147,17 +163,19 @@ impl ScopeState {
         if let Some((shard, _)) = self.unseen_failures.iter().find(|(_, count)| **count > 0) {
             return Err(Error::rejected(format!("a write or mark of shard {shard} failed, and nobody has awaited it")));
         }
-        Ok(Plan { starts: self.starts.values().map(|start| start.receipt).collect(), made_at: self.now })
+        let part =
+            |start: &Start| ShardPlan { from: start.receipt, adopted: start.adopted.values().copied().collect() };
+        Ok(Plan { shards: self.starts.values().map(part).collect(), made_at: self.now })
     }
 
-    /// Records that a sync, planned at `made_at` and started `from` a receipt, succeeded and returned `next`.
-    pub(super) fn synced(&mut self, from: Receipt, made_at: Moment, next: Receipt) {
-        let adopted = self.starts.get(&from.shard).and_then(|start| start.adopted);
-        if let Some((receipt, _)) = adopted.filter(|&(receipt, moment)| moment <= made_at && receipt > next) {
+    /// Records that a sync, planned at `made_at`, succeeded and returned `next`, and that its unproven receipts are durable.
+    pub(super) fn synced(&mut self, &ShardPlan { from, ref adopted }: &ShardPlan, made_at: Moment, next: Receipt) {
+        if let Some(receipt) = adopted.iter().find(|&&receipt| receipt > next) {
             return self.poison(Error::rejected(format!("the shard's history never issued the receipt {receipt}")));
         }
         self.judge(|moment, receipt| (receipt.shard == from.shard && moment <= made_at).then_some(true));
         let Some(start) = self.starts.get_mut(&from.shard) else { return };
+        start.adopted.retain(|_, receipt| !adopted.contains(receipt));
         if start.touched_at <= made_at && !start.marked {
             self.starts.remove(&from.shard);
         } else if start.receipt.history == next.history && (from.epoch..next.epoch).contains(&start.receipt.epoch) {

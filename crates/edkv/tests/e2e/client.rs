@@ -170,7 +170,6 @@ async fn a_scope_reports_a_real_loss_and_what_survived_it() -> Result<()> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the scope confirms it")]
 async fn a_scope_rejects_a_made_up_receipt_of_an_epoch_that_ended_whole() {
     let is_confirmed = async {
         let cluster = start(edkv_lab::Options { shards: 1, ..led_by_a0() })?;
@@ -184,7 +183,7 @@ async fn a_scope_rejects_a_made_up_receipt_of_an_epoch_that_ended_whole() {
         scope.adopt(Receipt { index: real.index + 1_000_000, ..real });
         anyhow::Ok(scope.sync().await.is_ok())
     };
-    assert!(!is_confirmed.await.unwrap(), "known issue: the scope confirms it");
+    assert!(!is_confirmed.await.unwrap(), "the scope confirms it");
 }
 
 #[tokio::test]
