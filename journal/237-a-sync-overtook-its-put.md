@@ -34,3 +34,20 @@ The node's first version counted such a sync under `rejected_calls`, although ev
 
 While a window is full, a read that shares a connection and a batch with a refused write is refused too. redis-py takes one more round trip for each new connection and each refusal, and its recipe needs nodes of this build.
 ioredis takes a round trip for each refused command, and may report `TRYAGAIN`. Without the recipes, a long pipeline can still be reordered. So can ioredis's calls that are neither awaited nor in a pipeline, as with Redis Cluster.
+
+## Calls that are not awaited
+
+2027-01-06. Found by a tester of the clients, on real processes.
+
+With the recipe, an ioredis `SET` that was not awaited got `TRYAGAIN`, and the next `GET` gave the old value. ioredis sends each refused call again by itself, whatever has run since. One pipeline could overtake another in the same way.
+
+The recipe now lets a call, a pipeline or a transaction wait for the earlier ones on its slots. If one of those stays refused, or gets no answer, it fails and is not sent. `quit` waits for them all.
+
+To send the waiting calls one by one would hold a busy key to one call for each round trip. So the calls that wait for a slot go as one pipeline, whose order the recipe already keeps.
+ioredis's own `enableAutoPipelining` was not tried. By reading, its queues are named after a slot's nodes, so a call after a `MOVED` would pass those in the old queue.
+
+The tests are `ioredis_keeps_calls_in_order_that_are_not_awaited` and `ioredis_keeps_calls_pipelines_and_transactions_in_order_through_a_full_window`.
+
+The cost: a call on a busy slot takes up to one more round trip. Pipelines, transactions, and calls with a callback or several keys take a round trip each if they share a slot. `call` therefore no longer makes a pipeline, and names its key itself:
+with pipelines, 200 durable reads of one key at once took 2 s, where they had taken 56 ms. They now take 50 ms.
+A call that times out fails those that wait behind it. A command that is sent straight to a node, as `FLUSHALL` is, does not wait for them.

@@ -42,6 +42,25 @@ async function race(key, value) {
   return redis.get(key);
 }
 
+async function flood(key, count) {
+  const ways = [
+    () => redis.incr(key),
+    () => redis.incr(key),
+    () => new Promise((resolve, reject) => redis.incr(key, (error, value) => (error ? reject(error) : resolve(value)))),
+    async () => (await redis.pipeline().incr(key).exec())[0][1],
+    async () => (await redis.multi().incr(key).exec())[0][1],
+    async () => (await redis.pipeline().multi().incr(key).exec().exec())[2][1][0],
+  ];
+  const calls = [];
+  for (let number = 0; number < count; number++) {
+    calls.push(ways[number % ways.length]().catch(() => undefined));
+    await new Promise((resolve) => setTimeout(resolve, 10));
+  }
+  const counts = (await Promise.all(calls)).filter(Boolean);
+  if (counts.some((it, at) => it <= counts[at - 1])) return `reordered ${counts}`;
+  return `in order ${counts.length}`;
+}
+
 function dropRecipe() {
   redis = new Cluster([{ host, port }]).on("error", console.error);
   return "OK";
@@ -72,6 +91,7 @@ async function obey(order, key, ...rest) {
   if (order === "burst") return burst(key, ...rest);
   if (order === "save") return save(key, ...rest);
   if (order === "race") return race(key, ...rest);
+  if (order === "flood") return flood(key, ...rest);
   if (order === "stock") return dropRecipe();
   if (order === "watch") return watch(key);
   if (order === "swap") return swap(key, ...rest);

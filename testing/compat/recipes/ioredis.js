@@ -6,6 +6,7 @@ import { Cluster, Command, ReplyError } from "ioredis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
 const REFUSAL = /^(TRYAGAIN|CLUSTERDOWN|MOVED) /;
+const slotOf = (command) => command.getSlot() ?? null;
 
 export async function connect(host, port, { password, caFile, keyPrefix } = {}) {
   const tls = caFile && { ca: readFileSync(caFile) };
@@ -14,6 +15,7 @@ export async function connect(host, port, { password, caFile, keyPrefix } = {}) 
   const redis = new Cluster([{ host, port }], { redisOptions, keyPrefix, slotsRefreshInterval: 2000 });
   guardWatches(redis);
   keepPipelinesInOrder(redis);
+  keepCallsInOrder(redis);
   return redis.on("error", console.error);
 }
 
@@ -61,7 +63,6 @@ function guardWatches(redis) {
 function keepPipelinesInOrder(redis) {
   const send = redis.sendCommand.bind(redis);
   const sent = new WeakMap(); // Each pipelined command's batch, and its first reply.
-  const slotOf = (command) => command.getSlot() ?? null;
 
   function giveUp(command) {
     const { error } = command.redirection;
@@ -116,13 +117,90 @@ function keepPipelinesInOrder(redis) {
   };
 }
 
+// ioredis sends a refused call again after later ones have run. So a call or a pipeline waits for the earlier ones on its
+// slots, and fails if one of those stays unserved. The calls that wait for one slot go together, as a pipeline.
+function keepCallsInOrder(redis) {
+  const [send, pipeline, quit] = [redis.sendCommand, redis.pipeline, redis.quit].map((it) => it.bind(redis));
+  const latest = new Map(); // Each busy slot's last turn.
+  const begun = new WeakSet(); // The commands that pass freely when ioredis sends them again.
+  const isUnserved = (error) => error && (!(error instanceof ReplyError) || REFUSAL.test(error.message));
+  const errorsOfPipeline = (replies) => (replies ?? []).map(([error]) => error);
+
+  // Calls `run`, which sends `commands`, after the earlier turns of their slots. Until then, calls may join `group`.
+  function takeTurn(commands, run, errorsOf, group) {
+    const slots = [...new Set(commands.map(slotOf))].filter((slot) => slot !== null);
+    const earlier = slots.map((slot) => latest.get(slot)?.unserved).filter(Boolean);
+    const turn = { group };
+    function runIfServed(errors) {
+      turn.group = undefined;
+      const cause = errors.find(Boolean);
+      if (!cause) return run();
+      const error = new Error("An earlier call on this slot failed, so this one was not sent.", { cause });
+      for (const command of commands) {
+        command.promise.catch(() => {});
+        command.reject(error);
+      }
+      throw error;
+    }
+    function end(errors) {
+      for (const slot of slots) if (latest.get(slot) === turn) latest.delete(slot);
+      return errors.find(isUnserved);
+    }
+    const result = earlier.length > 0 ? Promise.all(earlier).then(runIfServed) : run();
+    turn.unserved = result.then((value) => end(errorsOf(value)), (error) => end([error]));
+    for (const slot of slots) latest.set(slot, turn);
+    return result.then((value) => value); // A failure that the caller ignores is still an unhandled rejection.
+  }
+
+  redis.sendCommand = (command, stream, batch) => {
+    const isNew = !batch && !begun.has(command);
+    begun.add(command);
+    if (!isNew || slotOf(command) === null) return send(command, stream, batch);
+    const last = latest.get(slotOf(command));
+    // A pipeline would call a callback for each attempt, and would fail as a whole for keys of several slots.
+    if (!last || command.callback || command.getKeys().length > 1) {
+      const reply = takeTurn([command], () => send(command), () => []);
+      if (command.callback) reply.catch(() => {});
+      return reply;
+    }
+    const group = (last.group ?? pipeline()).sendCommand(command);
+    const at = group.length - 1;
+    group.replies ??= takeTurn(group._queue, () => group.exec(), errorsOfPipeline, group);
+    return group.replies.then((replies) => (replies[at][0] ? Promise.reject(replies[at][0]) : replies[at][1]));
+  };
+
+  for (const name of ["pipeline", "multi"]) {
+    const make = redis[name].bind(redis);
+    redis[name] = (...args) => {
+      const made = make(...args);
+      const exec = made.exec;
+      made.exec = (...rest) => {
+        // In a pipeline, this may only end a transaction.
+        if (name === "pipeline" && made._transactions > 0) return exec.apply(made, rest);
+        made.exec = exec;
+        return alsoTo(rest[0], takeTurn(made._queue, () => made.exec(), errorsOfPipeline));
+      };
+      return made;
+    };
+  }
+
+  redis.quit = (callback) => {
+    const waiting = [...latest.values()].map((turn) => turn.unserved);
+    return alsoTo(callback, Promise.all(waiting).then(() => quit()));
+  };
+}
+
+function alsoTo(callback, promise) {
+  if (callback) promise.then((value) => callback(null, value), callback);
+  return promise;
+}
+
 // Sends an `ED.` command. ioredis cannot tell where the key is in one, so it would add no prefix and pick a node at
-// random. In a pipeline, it follows the commands that it does know.
+// random.
 export async function call(redis, command, key, ...rest) {
   const fullKey = Buffer.concat([Buffer.from(redis.options.keyPrefix ?? ""), Buffer.from(key)]);
-  const [, [error, reply]] = await redis.pipeline().exists(key).call(command, fullKey, ...rest).exec();
-  if (error) throw error;
-  return reply;
+  const request = new Command(command, [fullKey, ...rest], { replyEncoding: "utf8" });
+  return redis.sendCommand(Object.assign(request, { keys: [fullKey] }));
 }
 
 // Returns the result of `read` once no failover can erase it. `read` may use any keys in the slot of `key`.

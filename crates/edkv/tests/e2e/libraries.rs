@@ -12,6 +12,7 @@
 //! | `burst key count` | redis-py and ioredis: sets the key to 1, 2, ... and gets it in one long pipeline, gets it again, and gives both values |
 //! | `save key count` | ioredis only: sets the key to 1, 2, ... durably in one pipeline, and gets it |
 //! | `race key value` | ioredis only: sets the key without awaiting that, and gets it |
+//! | `flood key count` | ioredis only: adds 1 again and again, in calls, pipelines and transactions that it does not await, and says whether they ran in order, and how many succeeded |
 //! | `stock` | redis-py and ioredis: goes on without the recipe's `connect` |
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
 //! | `bill key other` | redis-py only: the same, with an `MGET` of both keys |
@@ -209,7 +210,6 @@ fn redis_py_keeps_a_pipeline_in_order_without_its_recipe() {
 
 #[test]
 #[ignore = "cargo xtask compat"]
-#[should_panic(expected = "known issue: the get overtakes the put")]
 fn ioredis_keeps_calls_in_order_that_are_not_awaited() {
     let said = || -> Result<String> {
         let cluster = start(Options { shards: 1, window: Window { entries: 20, ..losing().window }, ..losing() })?;
@@ -219,7 +219,25 @@ fn ioredis_keeps_calls_in_order_that_are_not_awaited() {
         while !is_refusal(&filler.call(&["SET", "other", "1"])?) {}
         puppet.ask("race fare new")
     };
-    assert!(said().unwrap() != "old", "known issue: the get overtakes the put");
+    assert!(said().unwrap() != "old", "the get overtakes the put");
+}
+
+/// On a busy machine the stalls may miss a bug, but cannot fail wrongly.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn ioredis_keeps_calls_pipelines_and_transactions_in_order_through_a_full_window() -> Result<()> {
+    let cluster = start(Options { shards: 1, window: Window { entries: 20, ..losing().window }, ..losing() })?;
+    let mut puppet = Puppet::ioredis(&cluster)?;
+    for stall in [600, 750, 900] {
+        wait_for("every call to succeed", || puppet.expect("flood trips 10", "in order 10"))?;
+        cluster.change_network(|network| network.isolate(&["a0"]));
+        writeln!(puppet.orders, "flood trips 150")?;
+        thread::sleep(Duration::from_millis(stall));
+        cluster.heal();
+        let said = puppet.hear()?;
+        ensure!(said.starts_with("in order"), "ioredis said {said:?} after {stall} ms");
+    }
+    Ok(())
 }
 
 fn move_lead(cluster: &Cluster, zone: &str) -> Result<()> {
