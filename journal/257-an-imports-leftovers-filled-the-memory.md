@@ -28,3 +28,16 @@ Each pass scans edkv's shards once more. An import that begins can take a runnin
 
 `--delete` still deletes after the copy, so edkv needs room for the old keys and the new: `keys_that_an_import_is_to_delete_leave_it_room`. We did not change that order, which keeps an import that
 fails while it copies from deleting anything.
+
+## Keys that `--delete` is to delete
+
+2027-01-06. Found by a tester of the operator's tools, on real processes.
+
+That order stays, for as long as edkv has room. If a write gets `OOM` or `DISKFULL`, a pass with `--delete` now deletes the keys that the source lacks, and leaves the copying to the next pass. If there was nothing to
+delete, the import fails as before.
+
+These are the very deletes that a whole import would make, with the same check of the source before each batch. No key that the source has is deleted. So wherever the import stops, running it again gives the same result.
+
+The tests are `keys_that_an_import_is_to_delete_leave_it_room` and `an_import_that_does_not_fit_even_after_its_deletes_fails_and_keeps_what_the_source_has`.
+
+The cost: an import with `--delete` that cannot fit has made its deletes when it fails. It takes one more pass.

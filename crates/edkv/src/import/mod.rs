@@ -164,6 +164,7 @@ async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Sum
         eprintln!("Pass {}: {}", summary.passes, describe(&findings));
         for (shard, findings) in findings {
             summary.written += findings.written;
+            summary.extra += findings.deleted_for_room;
             if findings.is_final() {
                 unfinished.remove(&shard);
                 summary.verified += findings.verified;

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use super::pipeline::Pipeline;
 use super::source::{Master, Source};
-use super::target::{TEMPORARY_KEYS, Target, looks_temporary};
+use super::target::{NoRoom, TEMPORARY_KEYS, Target, looks_temporary};
 use super::value::{Server, Type, Value, check_size, integer};
 use super::{Fault, MAX_CLOCK_SKEW_MS, Policy, unix_ms};
 
@@ -30,6 +30,8 @@ pub(super) struct Findings {
     needs_verifying: bool,
     /// Keys that only edkv had. They have been deleted if the policy says so.
     pub(super) extra: u64,
+    /// Keys that only edkv had, and that were deleted to make room for the next pass.
+    pub(super) deleted_for_room: u64,
     /// The keys that were not taken or not verified, with the reasons.
     pub(super) skipped: BTreeMap<Vec<u8>, String>,
     /// If set, the other findings are incomplete or may not be durable.
@@ -70,7 +72,13 @@ impl Pass<'_> {
             self.record_fault(shard, &[], self.delete_temporary_keys(shard).await)?;
         }
         for master in &self.source.masters {
-            self.copy_master(master, progress).await?;
+            match self.copy_master(master, progress).await {
+                Err(error) if self.policy.delete && error.is::<NoRoom>() => {
+                    self.make_room(&shards, error).await?;
+                    break;
+                }
+                copied => copied?,
+            }
         }
         // Opening checks that no master has changed during the scans.
         let masters = self.source.open_all().await?;
@@ -84,6 +92,21 @@ impl Pass<'_> {
             self.record_fault(shard, &[], synced.map_err(Fault::from))?;
         }
         Ok(self.shards.into_inner())
+    }
+
+    /// Deletes the keys that the source lacks, and leaves the copying to another pass. Only a lack of room is a reason to
+    /// delete before everything is copied. Fails with `no_room` if there was nothing to delete.
+    async fn make_room(&self, shards: &[u32], no_room: anyhow::Error) -> Result<()> {
+        let (masters, mut may_have_room) = (self.source.open_all().await?, false);
+        for &shard in shards {
+            let is_swept = self.record_fault(shard, &[], self.sweep(shard, &masters).await)?.is_some();
+            self.findings(shard, |findings| {
+                findings.deleted_for_room = std::mem::take(&mut findings.extra);
+                may_have_room |= !is_swept || findings.deleted_for_room > 0;
+                findings.interruption.get_or_insert_with(|| "edkv was full, so the deletes came first".to_owned());
+            });
+        }
+        if may_have_room { Ok(()) } else { Err(no_room) }
     }
 
     async fn copy_master(&self, master: &Master, progress: &ProgressBar) -> Result<()> {

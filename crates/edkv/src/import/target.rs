@@ -3,6 +3,8 @@
 //! A string takes one `SET`. A collection may take many commands, and a failover could lose one in the middle. So a
 //! collection is built under a *temporary key* in the same slot, synced, and then renamed.
 
+use std::fmt;
+
 use anyhow::anyhow;
 use edkv_client::{Client, Error, Reply};
 use edkv_wire::{SLOTS, slot};
@@ -24,6 +26,16 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 /// Whether [`TEMPORARY_KEYS`] might match `key`, so that an import would delete the key.
 pub(super) fn looks_temporary(key: &[u8]) -> bool {
     key.starts_with(b"{") && key.windows(TEMPORARY_MARK.len()).any(|part| part == TEMPORARY_MARK.as_bytes())
+}
+
+/// edkv has no memory or disk for a write.
+#[derive(Debug)]
+pub(super) struct NoRoom(Error);
+
+impl fmt::Display for NoRoom {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "edkv answered \"{}\"", self.0)
+    }
 }
 
 pub(super) struct Target {
@@ -124,7 +136,10 @@ impl From<Error> for Fault {
     fn from(error: Error) -> Self {
         match error {
             Error::Unavailable { .. } | Error::Unknown { .. } | Error::Lost(_) => Self::Interrupted(error.to_string()),
-            // Every size has been checked, so the cause is one that other keys would meet too, such as full memory.
+            Error::Rejected(ref reply) if ["OOM ", "DISKFULL "].iter().any(|it| reply.to_string().starts_with(it)) => {
+                Self::Fatal(anyhow!(NoRoom(error)))
+            }
+            // Every size has been checked, so the cause is one that other keys would meet too.
             _ => Self::Fatal(anyhow!("edkv answered \"{error}\"")),
         }
     }

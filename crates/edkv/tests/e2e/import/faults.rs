@@ -82,10 +82,9 @@ fn abandoned_temporary_keys_leave_the_next_import_room() -> Result<()> {
 
 #[test]
 #[ignore = "cargo xtask compat"]
-#[should_panic(expected = "known issue: the import copies before it deletes")]
 fn keys_that_an_import_is_to_delete_leave_it_room() {
     let fits = fits_after_filling("gone:", &["--replace", "--delete"]).unwrap();
-    assert!(fits, "known issue: the import copies before it deletes");
+    assert!(fits, "the import copies before it deletes");
 }
 
 #[test]
@@ -380,6 +379,19 @@ fn full_memory_stops_the_import_until_there_is_room() -> Result<()> {
     assert!(cluster.tool(&["config", "set", "max_memory", "1GiB"])?.output()?.status.success());
     wait_until("the new limit", || Ok(cluster.node("a0").status()?.max_memory_bytes > 128 << 20))?;
     Import::start(&cluster, &redis, &["--rate", "1GB"])?.expect(0)?.says("1500 keys are verified");
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn an_import_that_does_not_fit_even_after_its_deletes_fails_and_keeps_what_the_source_has() -> Result<()> {
+    let cluster = start(Options { max_memory: Some(128 << 20), ..single() })?;
+    let redis = Redis::single(&cluster, REDIS, &[])?;
+    (0..1500).try_for_each(|n| redis.call(&["SET", &n.to_string(), &"x".repeat(100_000)]).map(drop))?;
+    let mut router = Router::new(&cluster);
+    ["7", "gone"].iter().try_for_each(|key| router.call(&["SET", key, "old"]).map(drop))?;
+    Import::start(&cluster, &redis, &["--delete", "--rate", "1GB"])?.expect(1)?.says("OOM");
+    assert_eq!([router.call(&["EXISTS", "7"])?, router.call(&["EXISTS", "gone"])?], [Reply::Int(1), Reply::Int(0)]);
     Ok(())
 }
 
