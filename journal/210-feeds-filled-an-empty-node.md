@@ -55,10 +55,19 @@ and a full node with a new, empty replica would cut the whole shard's feed to a 
 
 ## A file system whose size falls for a while
 
-2027-01-06. Found by a tester of the fixes, on real processes. Still open.
+2027-01-06. Found by a tester of the fixes, on real processes.
 
 ZFS is said to give a dataset's own use plus the pool's free space as its size. So a pool that is full for a second still makes every replica drop its feed, and consumers get `STALE`. We had no ZFS, and made a tmpfs smaller.
 
 We tried the largest size that the process has seen. That kept the changes. But a node whose disk really shrinks then stays at `DISKFULL` with no keys until it restarts, and
 `a_node_with_no_keys_takes_puts_although_its_feeds_are_set_larger_than_its_disk` failed. The two cases look the same to the node, apart from how long they last, so we took the change back.
 The test is `a_disk_whose_size_falls_for_a_while_costs_the_feed_no_change`.
+
+The cases do differ in what they cost. While a quorum has room, one small disk refuses no put, and there is time to wait. So a node now goes by the largest size of the last 5 to 10 minutes.
+It takes the present size at once only if it is full, and a shard that it leads refuses puts because no quorum has room.
+
+That test now passes, and has moved to the slow tier, since it watches for a minute. `a_follower_whose_pool_is_full_for_a_while_costs_the_feed_no_change` fills the disk too.
+`a_smaller_size_counts_once_it_has_lasted_for_a_whole_period` covers the wait.
+
+The cost: a follower whose disk has really shrunk can stay full for up to 10 minutes longer, and if its shard needs it, puts are refused meanwhile. A node with no peers, or a leader whose quorum is full too,
+still drops changes for a short fall. It cannot know that the fall is short, and the keys come first. A node that starts during a fall knows no other size.

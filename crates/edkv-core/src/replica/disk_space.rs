@@ -162,6 +162,11 @@ impl Shard {
         self.replica.membership().is_majority(|member| has_room(member.id))
     }
 
+    /// Whether this replica serves, and refuses puts because no quorum has disk space.
+    pub fn lacks_disk_for_puts(&self, now: Now) -> bool {
+        self.is_serving(now) && !self.has_quorum_with_room(now) && self.growth_on_disk(now).is_some()
+    }
+
     /// Whether this replica should hand over to one that has room.
     pub(super) fn should_leave_short_disk(&self, now: Now) -> bool {
         self.disk_limits.is_short && self.replica.leading().is_some() && self.has_quorum_with_room(now)

@@ -11,6 +11,7 @@ use edkv_log::{Log, Space};
 use edkv_wire::status::DiskStatus;
 
 use super::Storage;
+use crate::clock;
 
 /// The interval between reviews while the log is being written or reclaimed, and the interval otherwise.
 const BUSY_REVIEW_EVERY: Duration = Duration::from_millis(20);
@@ -21,6 +22,30 @@ const IDLE_BYTES: u64 = 1 << 20;
 /// The disk counts as full until every review has found space for this long. Otherwise a disk at its limit would flap
 /// with every write, and with every file that is counted twice while being deleted.
 const FULL_FOR: Duration = Duration::from_secs(1);
+/// A file system's size counts for the feeds for one to two of these periods after it has fallen.
+const SIZE_KEPT_FOR: Duration = Duration::from_secs(300);
+
+/// The largest size that the file system has had of late. ZFS, for one, reports a smaller size while its pool is full.
+struct RecentSize {
+    /// The largest of the last period, and of this one.
+    bytes: [u64; 2],
+    period_began: Instant,
+}
+
+impl RecentSize {
+    fn new(bytes: u64, now: Instant) -> Self {
+        Self { bytes: [bytes; 2], period_began: now }
+    }
+
+    /// Notes the present size, and returns the largest.
+    fn note(&mut self, bytes: u64, now: Instant) -> u64 {
+        if now - self.period_began >= SIZE_KEPT_FOR {
+            *self = Self { bytes: [self.bytes[1], 0], period_began: now };
+        }
+        self.bytes[1] = self.bytes[1].max(bytes);
+        self.bytes[0].max(self.bytes[1])
+    }
+}
 
 pub(super) struct SpaceMonitor {
     storage: Storage,
@@ -33,6 +58,7 @@ pub(super) struct SpaceMonitor {
     bytes_since_review: u64,
     /// When a review last found the disk full.
     full_at: Option<Instant>,
+    recent_size: RecentSize,
 }
 
 impl SpaceMonitor {
@@ -50,6 +76,7 @@ impl SpaceMonitor {
             bytes_since_busy: 0,
             bytes_since_review: 0,
             full_at: None,
+            recent_size: RecentSize::new(0, now),
         }
     }
 
@@ -96,7 +123,23 @@ impl SpaceMonitor {
         Ok(Some(self.space.checkpoints_due.clone()))
     }
 
+    /// The size of the file system that the feeds go by. Changes that were dropped never come back, so a smaller size
+    /// counts only once it has lasted, or when a shard that this node leads refuses puts for lack of disk.
+    fn size_for_feeds(&mut self) -> u64 {
+        let (bytes, Storage { disk, replicas, .. }) = (self.space.file_system_bytes, &self.storage);
+        let refuses = |group| replicas.try_with_shard(group, |it| it.lacks_disk_for_puts(clock::now())) == Some(true);
+        let has_fallen = bytes < self.recent_size.note(bytes, self.reviewed_at);
+        if has_fallen && disk.is_short.load(Relaxed) && (0..disk.sizes.len() as u32).any(refuses) {
+            self.recent_size = RecentSize::new(bytes, self.reviewed_at);
+        }
+        self.recent_size.note(bytes, self.reviewed_at)
+    }
+
     fn publish(&mut self) {
+        // A disk holds at least a quarter of its size in data, if no other program uses it. Feeds get half of that.
+        // Other programs and quotas must not count: changes that were dropped for a passing shortage never come back.
+        let for_feeds = self.size_for_feeds() / 8;
+        self.storage.replicas.set_disk_for_feeds(for_feeds);
         let (disk, Space { total_bytes, free_bytes, used_bytes, reserved_bytes, growth_bytes, .. }) =
             (self.storage.disk, &self.space);
         if self.space.is_full {
@@ -111,9 +154,6 @@ impl SpaceMonitor {
             is_full: self.full_at.is_some_and(|at| self.reviewed_at - at < FULL_FOR),
         };
         *disk.status.lock() = status;
-        // A disk holds at least a quarter of its size in data, if no other program uses it. Feeds get half of that.
-        // Other programs and quotas must not count: changes that were dropped for a passing shortage never come back.
-        self.storage.replicas.set_disk_for_feeds(self.space.file_system_bytes / 8);
         let replicas = disk.sizes.iter().filter(|size| size.lock().is_some()).count() as u64;
         disk.window.store(self.space.in_flight_bytes / replicas.max(1), Relaxed);
         let Space { is_stuck, passing_bytes, left_bytes, .. } = self.space;
@@ -136,5 +176,19 @@ impl SpaceMonitor {
                 tracing::info!(free_bytes, used_bytes, "the disk has room again");
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_smaller_size_counts_once_it_has_lasted_for_a_whole_period() {
+        let start = Instant::now();
+        let mut size = RecentSize::new(0, start);
+        let sizes = [100, 10, 90, 10, 10, 10, 20];
+        let counted: Vec<_> = (0..).zip(sizes).map(|(n, it)| size.note(it, start + SIZE_KEPT_FOR * n / 2)).collect();
+        assert_eq!(counted, [100, 100, 100, 100, 90, 90, 20]);
     }
 }

@@ -8,7 +8,9 @@ use edkv_wire::{ErrorReply, FeedId, key_for_shard};
 
 use crate::backups::edkv;
 use crate::recovery::start_listening;
-use crate::support::{Records, Router, bulk, holds_within, is_refusal, losing, ok, single, small, start, wait_until};
+use crate::support::{
+    Records, Router, bulk, holds_within, is_refusal, led_by_a0, losing, ok, single, small, start, wait_until,
+};
 
 /// One shard with the feed on.
 fn with_feed(keep: u64, options: Options) -> Options {
@@ -115,9 +117,27 @@ fn a_disk_that_another_program_fills_costs_the_feed_no_change() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_follower_whose_pool_is_full_for_a_while_costs_the_feed_no_change() -> Result<()> {
+    let cluster = start(with_feed(64 << 20, led_by_a0()))?;
+    let (consumer, node) = (Consumer::at_end(&cluster)?, cluster.node("c0"));
+    let mut router = Router::new(&cluster);
+    (0..100).try_for_each(|_| router.call(&["SET", "trip", &"x".repeat(100_000)]).map(drop))?;
+    let kept = consumer.clone().catch_up(&cluster)?;
+
+    node.set_disk_size(node.disk_bytes()?, 0)?;
+    wait_until("the disk to be full", || Ok(node.status()?.disk.is_full))?;
+    // On a busy machine this wait may miss a bug, but cannot fail wrongly.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    node.set_disk_size(64 << 30, 0)?;
+    cluster.wait_ready()?;
+    assert!(consumer.clone().catch_up(&cluster)? == kept);
+    Ok(())
+}
+
 /// ZFS reports a dataset's own use plus the pool's free space as its size.
 #[test]
-#[should_panic(expected = "known issue: a full pool costs the feed its changes")]
+#[ignore = "cargo xtask slow"]
 fn a_disk_whose_size_falls_for_a_while_costs_the_feed_no_change() {
     let is_kept = || -> Result<bool> {
         let cluster = start(with_feed(64 << 20, small()))?;
@@ -128,7 +148,7 @@ fn a_disk_whose_size_falls_for_a_while_costs_the_feed_no_change() {
         let first = ["XREAD", "COUNT", "1", "STREAMS", &consumer.name, &consumer.id.to_string()];
         Ok(!holds_within(60, || Ok(is_stale(&router.call(&first)?))))
     };
-    assert!(is_kept().unwrap(), "known issue: a full pool costs the feed its changes");
+    assert!(is_kept().unwrap(), "a full pool costs the feed its changes");
 }
 
 #[test]
