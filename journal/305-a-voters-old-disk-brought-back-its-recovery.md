@@ -29,3 +29,9 @@ and `a_pending_recovery_does_not_yield_to_a_failed_one_that_has_no_leader`.
 
 A node that holds an abandoned recovery's history, and returns only after a power cut, no longer gives way by itself: the other history has no leader, and needs that node's vote. From the disks, this looks just like the bug.
 The status asks for an operator, who runs `edkv recover --prefer`. `a_shard_serves_after_a_power_cut_although_one_node_returns_from_a_failed_recovery` shows it, and is expected to fail.
+
+## The simulator's operator
+
+After the fix, 13 of 20,000 seeds of `recovery` ended in that state, and failed the rule that a recovery finishes by itself. No system can keep that rule there and be safe. Take a node that was wiped between two recoveries, and has rebooted:
+its disk is the same as an old copy from a failed recovery. So the simulator's operator now recovers a shard in which one replica holds a recovery's history, and a majority holds another but lacks a verified majority.
+It does so only if the status says that the shard is stuck. The shard must still end with one history, and every other rule is unchanged.

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ed_raft::{HistoryId, Index, NodeId, Position, Term};
+use edkv_core::recovery::QuorumStatus;
 use edkv_core::replica::{Now, Shard};
 use edkv_wire::status::ReplicaStatus;
 
@@ -75,12 +76,33 @@ impl World<Node> {
         self.require_progress(0, "end with one history", is_done);
     }
 
-    /// Whether the shard needs the operator. A recovery whose history has begun must finish by itself.
+    /// Whether the shard needs the operator. A recovery whose history has begun must finish by itself, unless it meets
+    /// a rival.
     fn needs_operator(&mut self) -> bool {
         let all = self.describe(self.scenario.machines());
         let has_begun = |generation| all.iter().any(|it| it.recovery_generation == Some(generation) && !it.fenced);
         all.iter().all(|it| it.history.is_none())
             || all.iter().any(|it| it.suspects_data_loss || (it.fenced && !has_begun(it.fence_generation)))
+            || self.has_undecidable_rivals()
+    }
+
+    /// Whether one replica holds a recovery's history, and a majority that needs its vote holds another. If one of that
+    /// majority may be an old disk, either history could be the later. The status must say that the shard is stuck.
+    fn has_undecidable_rivals(&mut self) -> bool {
+        let machines = self.scenario.machines();
+        let all = self.describe(machines.clone());
+        let names = Vec::from_iter(machines.map(|id| format!("#{}", id.0)));
+        let outvotes = |other: &ReplicaStatus| {
+            let holders = all.iter().filter(|it| it.history == other.history);
+            let is_majority = |count: usize| 2 * count > names.len();
+            is_majority(holders.clone().count()) && !is_majority(holders.filter(|it| it.verified).count())
+        };
+        let has_rival = |it: &ReplicaStatus| {
+            all.iter().any(|other| other.history.is_some() && other.history != it.history && outvotes(other))
+        };
+        all.len() == names.len()
+            && all.iter().any(|it| it.recovery_generation.is_some() && has_rival(it))
+            && QuorumStatus::of(&Vec::from_iter(names.iter().map(String::as_str).zip(&all))).is_stuck()
     }
 
     fn describe(&mut self, machines: impl Iterator<Item = NodeId>) -> Vec<ReplicaStatus> {
