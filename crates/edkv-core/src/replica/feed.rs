@@ -10,7 +10,7 @@ use ed_raft::{Index, Refusal, Time};
 use edkv_store::{FeedChanges, FeedSetting, Stale, Transaction};
 use edkv_wire::FeedId;
 
-use super::{Now, Shard};
+use super::{Now, Shard, Shortage};
 
 /// A shard counts as followed for this long after a consumer's read.
 const FOLLOWED_FOR: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ pub enum FeedError {
 #[derive(Default)]
 pub(super) struct FeedState {
     /// The setting in this node's placement.
-    wanted: FeedSetting,
+    pub(super) wanted: FeedSetting,
     /// The log entry of the last setting or shrinking that this replica proposed in its current term.
     pub(super) proposed: Index,
     followed_until: Time,
@@ -99,8 +99,10 @@ impl Shard {
         // The last leader's consumers may not have found this one yet.
         let is_new = now.time - *self.feed.serving_since.get_or_insert(now.time) < FOLLOWED_FOR;
         let (feed, lease) = (self.store.feed(), self.replica.config().lease);
-        let reported = self.shortages(now).filter_map(|(_, it, age)| it.crowded_feed.filter(|_| age <= lease));
-        let Some(part) = reported.chain(self.budget.crowded_feed).min().filter(|&part| feed.exceeds(part)) else {
+        let current = self.shortages(now).filter(|(_, it, age)| *age <= lease && !self.is_outdated(it.version));
+        let own = self.budget.crowded_feed.filter(|_| !self.is_outdated(self.feed.wanted.version));
+        let parts = current.filter_map(|(_, it, _)| it.crowded_feed).chain(own);
+        let Some(part) = parts.min().filter(|&part| feed.exceeds(part)) else {
             self.feed.crowded_since = None;
             return;
         };
@@ -122,9 +124,10 @@ impl Shard {
     /// On a leader, logs the setting, or as much as every member has room for, if that differs from the committed one. A
     /// leader that has just restarted may have an old placement, which must not switch the feed off.
     pub(super) fn log_feed_setting(&mut self, now: Now) {
-        let most = self.shortages(now).filter_map(|(_, shortage, _)| shortage.feed).fold(self.budget.feed, u64::min);
-        let wanted = FeedSetting { keep: self.feed.wanted.keep.min(most.max(1)), ..self.feed.wanted };
         let current = self.store.feed().setting();
+        let room_of = |it: Shortage| Some(it.feed?.max(if self.is_outdated(it.version) { current.keep } else { 0 }));
+        let most = self.shortages(now).filter_map(|(_, it, _)| room_of(it)).fold(self.budget.feed, u64::min);
+        let wanted = FeedSetting { keep: self.feed.wanted.keep.min(most.max(1)), ..self.feed.wanted };
         let is_pending = self.feed.proposed > self.replica.committed_meta().last().index;
         if wanted.keep == current.keep || wanted.version < current.version || is_pending || self.writable(now).is_err()
         {
@@ -132,5 +135,11 @@ impl Shard {
         }
         let logged = self.execute(now, &mut Default::default(), |transaction, _| transaction.set_feed(wanted));
         self.feed.proposed = logged.map_or(Index(0), |receipt| Index(receipt.index));
+    }
+
+    /// Whether a placement of `version` has been replaced. Its `max_memory` may have been raised since, so no change is
+    /// dropped for its sake.
+    fn is_outdated(&self, version: u64) -> bool {
+        version < self.feed.wanted.version.max(self.store.feed().setting().version)
     }
 }

@@ -30,6 +30,8 @@ pub struct Shortage {
     pub disk_window: Option<u64>,
     /// The node has just started, and its links, threads and disk are busy catching up replicas.
     pub is_catching_up: bool,
+    /// The version of the placement whose settings gave these limits. The replica sets this.
+    pub version: u64,
 }
 
 /// The state of the node that sent a message.
@@ -155,7 +157,8 @@ impl Shard {
     pub fn set_shortage(&mut self, shortage: Shortage) {
         let DiskLimits { is_short, room, window, .. } = self.disk_limits;
         let disk_window = (window < self.replica.config().window.bytes).then_some(window);
-        self.reports.shortage = Shortage { disk: shortage.disk.or(is_short.then_some(room)), disk_window, ..shortage };
+        let (disk, version) = (shortage.disk.or(is_short.then_some(room)), self.feed.wanted.version);
+        self.reports.shortage = Shortage { disk, disk_window, version, ..shortage };
         self.reports.data_bytes = self.data_bytes();
     }
 

@@ -310,6 +310,29 @@ fn a_feed_keeps_no_more_than_a_follower_has_room_for() {
     assert!(group.shards[..3].iter().all(|shard| (500_000..700_000).contains(&shard.usage().feed)));
 }
 
+/// Node 2 was down while `max_memory` was raised.
+#[test]
+fn a_follower_with_an_outdated_placement_costs_the_feed_no_change() {
+    for shortage in [
+        Shortage { feed: Some(500_000), ..Shortage::default() },
+        Shortage { crowded_feed: Some(500_000), ..Shortage::default() },
+    ] {
+        let mut group = Group::with_feed(8 << 20);
+        let raised = edkv_store::FeedSetting { keep: 8 << 20, version: 2 };
+        group.shards[..2].iter_mut().for_each(|shard| shard.configure_feed(raised));
+        (0..30).for_each(|_| group.set(0, b"k", &LARGE).unwrap());
+        group.shards[2].set_shortage(shortage);
+        (0..3).for_each(|_| group.wait());
+        assert!(group.shards[..3].iter().all(|shard| shard.usage().feed > 3_000_000), "{shortage:?}");
+
+        // The same limit counts once it comes from the present placement.
+        group.shards[2].configure_feed(raised);
+        group.shards[2].set_shortage(shortage);
+        (0..3).for_each(|_| group.wait());
+        assert!(group.shards[..3].iter().all(|shard| shard.usage().feed < 700_000), "{shortage:?}");
+    }
+}
+
 #[test]
 fn a_crowded_node_drops_a_large_change_once_a_consumer_has_had_time_to_read_it() {
     let mut group = Group::with_feed(1000);
