@@ -54,7 +54,7 @@ pub use commands::{COMMANDS, Spec, fits_arity, lookup};
 pub use effect::{DecodeError, Effect, MAX_EFFECT_BYTES, split_chunk, strings_in, validate, version_of};
 pub use feed::{Feed, FeedChange, FeedChanges, FeedSetting, Stale};
 pub use garbage::Garbage;
-pub use scan::{CURSOR_BITS, Scan};
+pub use scan::{CURSOR_BITS, POSITION_BITS, Scan};
 pub use snapshot::Snapshot;
 pub use store::{CommitError, Store};
 pub use table::Relocation;

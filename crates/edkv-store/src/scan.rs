@@ -15,12 +15,17 @@ use crate::work::{ELEMENT, TooMuchWork, Work};
 /// Every cursor of [`Store::scan`](crate::Store::scan) fits in this many bits.
 pub const CURSOR_BITS: u32 = NAME_BITS + POSITION_BITS;
 const NAME_BITS: u32 = 20;
-const POSITION_BITS: u32 = 20;
+/// A cursor's low bits, below the name of its order.
+pub const POSITION_BITS: u32 = 20;
 /// `COUNT` is only a hint. A step also ends early if its keys take much [`Work`].
 const MAX_COUNT: usize = 1000;
 /// A step ends once its reply is this long, so that writing the reply cannot exceed the work that the step has left.
 const MAX_STEP_BYTES: usize = 1 << 20;
 const MAX_PATTERN_BYTES: usize = 1024;
+
+pub(crate) fn is_of_order(cursor: u64, order_name: u64) -> bool {
+    cursor >> POSITION_BITS == order_name % (1 << NAME_BITS)
+}
 
 /// The options of a scan.
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +97,7 @@ impl<'a> Scan<'a> {
     ) -> Result<u64, TooMuchWork> {
         let position = |slot: &Slot| slot.hash.get() >> (u64::BITS - POSITION_BITS);
         let name = order_name % (1 << NAME_BITS);
-        let start = if cursor >> POSITION_BITS == name { cursor % (1 << POSITION_BITS) } else { 0 };
+        let start = if is_of_order(cursor, order_name) { cursor % (1 << POSITION_BITS) } else { 0 };
 
         let in_order = table.leaves_from(start << (u64::BITS - POSITION_BITS)).flat_map(|leaf| {
             let mut slots: Vec<_> = leaf.slots().filter(|slot| position(slot) >= start).collect();

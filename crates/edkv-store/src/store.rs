@@ -311,6 +311,11 @@ impl Store {
         scan.step(table, *order_name, cursor, work, |record| record.key().len(), |record| found(record.key()))
     }
 
+    /// Whether a scan would go on from `cursor`, and not begin again.
+    pub fn resumes(&self, cursor: u64) -> bool {
+        crate::scan::is_of_order(cursor, self.keyspace.order_name)
+    }
+
     /// Names the order in which this store scans. Cursors hold the name's low 20 bits, so those must differ between any
     /// two stores that one scan may visit. Until this is called the name is random, and differs only by luck.
     pub fn name_order(&mut self, name: u64) {

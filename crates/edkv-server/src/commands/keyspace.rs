@@ -6,7 +6,7 @@
 
 use ed_raft::Refusal;
 use edkv_core::replica::{Now, Shard};
-use edkv_store::{CURSOR_BITS, Scan, TooMuchWork};
+use edkv_store::{CURSOR_BITS, POSITION_BITS, Scan, TooMuchWork};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, slot, slots_of};
 
@@ -80,26 +80,31 @@ impl Session {
 
     /// `SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]`
     ///
-    /// The cursor's low bits are the store's cursor within one shard. The high bits hold that shard's position in this
-    /// node's list of shards, and a hash of the list. The scan fails if the list changes, because a shard that changed
-    /// leaders might be scanned on neither node.
+    /// The cursor's low bits are the store's cursor within one shard, and the high bits are that shard's place in this
+    /// node's list of shards. The scan fails if the list changes, because a shard that changed leaders might be scanned
+    /// on neither node. To tell, a hash of the list is mixed into the name of the shard's order. It gets no bits of its
+    /// own, because some libraries keep a cursor in a double.
     pub(super) fn scan(&mut self, args: Args) -> Result<(), Stop> {
         let ((cursor, scan), shards) = (cursor_and_options(&args[1..])?, self.shards_mastered());
-        let places = u64::from(self.cluster.shards);
         let bytes: Vec<u8> = shards.iter().flat_map(|shard| shard.to_le_bytes()).collect();
-        let digest = u64::from(crc32fast::hash(&bytes)) % ((1 << (u64::BITS - CURSOR_BITS)) / places);
-        let (upper, mut within) = (cursor >> CURSOR_BITS, cursor % (1 << CURSOR_BITS));
-        if cursor != 0 && upper / places != digest {
-            return Err(bad_input("a shard has changed leaders during this scan; start it again on every node"));
+        let digest = (u64::from(crc32fast::hash(&bytes)) << POSITION_BITS) % (1 << CURSOR_BITS);
+        let mut within = if cursor == 0 { 0 } else { (cursor % (1 << CURSOR_BITS)) ^ digest };
+        let changed = || bad_input("a shard has changed leaders during this scan; start it again on every node");
+        let (mut place, mut found) = (cursor >> CURSOR_BITS, Found::for_reply_to(self.out()));
+        if cursor != 0 && place >= shards.len() as u64 {
+            return Err(changed());
         }
 
-        let (mut place, mut found) = (upper % places, Found::for_reply_to(self.out()));
         // One step may cover several small shards, so that scanning a few keys takes one call.
         let (mut looked_at, mut work) = (0, self.work());
         while let Some(&shard) = shards.get(place as usize) {
-            let (next, size) = self.on_mastered(shard, false, |shard, now| {
-                Ok((shard.scan(now, within, &scan, &mut work, |key| found.add(key))?.0, shard.count(now)?))
+            let (next, size, has_resumed) = self.on_mastered(shard, false, |shard, now| {
+                let next = shard.scan(now, within, &scan, &mut work, |key| found.add(key))?.0;
+                Ok((next, shard.count(now)?, shard.store().resumes(within)))
             })?;
+            if within != 0 && !has_resumed {
+                return Err(changed());
+            }
             within = next.map_err(|_| self.out_of_work())?;
             looked_at += size;
             place += u64::from(within == 0);
@@ -108,7 +113,7 @@ impl Session {
             }
         }
         let is_over = place as usize >= shards.len();
-        found.write(Some(if is_over { 0 } else { (digest * places + place) << CURSOR_BITS | within }), self.out());
+        found.write(Some(if is_over { 0 } else { place << CURSOR_BITS | (within ^ digest) }), self.out());
         Ok(())
     }
 

@@ -75,6 +75,19 @@ fn between_them_the_nodes_list_every_key_once() -> Result<()> {
     Ok(())
 }
 
+/// node-redis 4 keeps the cursor in a double, and phpredis in a signed integer.
+#[test]
+fn a_scan_finds_every_key_although_the_client_keeps_its_cursor_in_a_double() -> Result<()> {
+    let (cluster, records) = (start(small())?, Records::small(0..3000));
+    Router::new(&cluster).save(&records)?;
+    let step = |node: &mut Connection, cursor: &str| {
+        ensure!(format!("{:.0}", cursor.parse::<f64>()?) == cursor, "a double rounds the cursor {cursor}");
+        node.call(&["SCAN", cursor])
+    };
+    assert_eq!(gather(&cluster, |node| scan(|cursor| step(node, cursor)))?, Vec::from_iter(keys_of(&records)));
+    Ok(())
+}
+
 #[test]
 fn a_node_that_cannot_serve_a_shard_gives_an_error_and_not_a_smaller_answer() -> Result<()> {
     let cluster = start(small())?;
