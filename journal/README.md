@@ -216,6 +216,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 305 [The old disk of a voter brought back a failed recovery](305-a-voters-old-disk-brought-back-its-recovery.md)
 - 306 [A learner went on with a recovery after its fence was lifted](306-a-lifted-learner-went-on.md)
 - 307 [`edkv recover` could choose an abandoned history of the same generation](307-two-recoveries-of-one-generation.md)
+- 325 [A `SCAN` cursor did not fit in a double](325-a-cursor-did-not-fit-a-double.md)
 
 ### Hangs, and shards that stopped
 
@@ -320,6 +321,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 255 [A new `move_rate` did not reach a copy that was under way](255-a-new-move-rate-missed-running-copies.md)
 - 258 [No alert fired when every node waited to join](258-no-alert-when-every-node-waits.md)
 - 259 [`edkv node replace` reported success for a node that never ran](259-a-node-that-never-ran-was-done.md)
+- 308 [A node with an outdated `max_memory` cut the feed](308-an-outdated-limit-cut-the-feed.md)
+- 309 [A leader lost puts when its standard error blocked](309-a-blocked-log-stopped-a-leader.md)
 
 ### Limits, and whether they can be lifted
 

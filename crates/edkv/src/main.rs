@@ -12,6 +12,7 @@ mod import;
 mod init;
 mod inspect;
 mod keys;
+mod log_writer;
 mod memory_holder;
 mod node;
 mod process_one;

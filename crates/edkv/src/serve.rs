@@ -12,6 +12,7 @@ use edkv_server::Origin;
 use rustix::process::geteuid;
 use tracing_subscriber::EnvFilter;
 
+use crate::log_writer::{self, LogWriter};
 use crate::secrets::{PeerFlags, SecurityFlags};
 
 #[derive(clap::Args)]
@@ -76,9 +77,10 @@ pub(crate) struct WatchdogArgs {
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
+    let allocator = crate::allocator::tune();
+    let _log_writer = log_writer::start()?;
     let filter = EnvFilter::try_from_env("EDKV_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
-    // A message that cannot be written, as on a full disk, is dropped. To report that failure would panic.
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(|| LogWriter);
     log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
 
     // A panic means that an invariant is broken, so abort: no thread may answer a request after that.
@@ -88,7 +90,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
         std::process::abort();
     }));
 
-    let allocator = crate::allocator::tune();
     let watchdog = (!args.no_watchdog).then(|| watchdog_for(&args));
     if let Some(Err(error)) = watchdog.is_some().then(crate::memory_holder::start) {
         tracing::warn!("no memory holder, so a crash here would be reported only once the memory is freed: {error}");

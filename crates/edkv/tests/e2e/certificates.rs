@@ -38,8 +38,8 @@ fn clients_are_shown_a_new_certificate_and_open_connections_stay() -> Result<()>
     install(&other.issue_until(&host, 2100)?, &authority(&cluster)?.files(&host))?;
     wait_for_metric(node, "expiry_timestamp_seconds", "client", YEAR_2100)?;
     assert_eq!(ping()?, open.call(&["PING"])?);
-    assert!(node.connect().is_err() && node.log().contains("loaded a new client certificate"));
-    Ok(())
+    assert!(node.connect().is_err());
+    wait_until("a0 to log it", || Ok(node.log().contains("loaded a new client certificate")))
 }
 
 #[test]

@@ -189,8 +189,7 @@ fn the_slow_log_is_bounded_and_holds_no_password() -> Result<()> {
 
     assert_eq!(pipeline(&mut admin, &["CONFIG SET slowlog-log-slower-than -1", "SLOWLOG RESET"])?, [ok(), ok()]);
     assert_eq!(call(&mut client, "SLOWLOG LEN")?, Reply::Int(0));
-    assert!(cluster.node("a0").log().contains("ran SLOWLOG RESET"));
-    Ok(())
+    wait_until("the audit line", || Ok(cluster.node("a0").log().contains("ran SLOWLOG RESET")))
 }
 
 #[test]

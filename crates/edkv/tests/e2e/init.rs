@@ -86,8 +86,7 @@ fn only_an_administrator_can_claim_a_node() -> Result<()> {
     assert!(edkv(&cluster, &["init", "--password-file", text(&secrets.password_file)], 1)?.contains("NOPERM"));
     assert!(!node.data_dir().exists());
     cluster.init(&[])?;
-    assert!(node.log().contains("ran ED.INIT: this node is sealed"));
-    Ok(())
+    wait_until("the audit line", || Ok(node.log().contains("ran ED.INIT: this node is sealed")))
 }
 
 #[test]

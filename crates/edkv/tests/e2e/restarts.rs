@@ -1,6 +1,9 @@
 //! What survives when nodes go and come back, and where leadership ends up.
 
 use std::fs::File;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::thread;
 
 use anyhow::Result;
@@ -213,6 +216,23 @@ fn sighup_does_not_kill_a_node() -> Result<()> {
     kill_process(pid, Signal::HUP)?;
     assert_eq!(node.connect()?.call(&["SET", "k", "v"])?, ok());
     node.stop()
+}
+
+/// As when standard error is on a disk that hangs. A leader that waited for it would stop replicating.
+#[test]
+fn a_node_serves_and_stops_although_its_log_messages_block() -> Result<()> {
+    let cluster = start(single())?;
+    cluster.node("a0").stop()?;
+    let (_unread, mut log) = UnixStream::pair()?;
+    log.set_nonblocking(true)?;
+    while log.write(b"full").is_ok() {}
+    log.set_nonblocking(false)?;
+    let mut process = Process(serve(&cluster).stderr(OwnedFd::from(log)).spawn()?);
+    edkv_lab::wait_until("the node to serve", || Ok(cluster.node("a0").connect()?.call(&["SET", "k", "v"])? == ok()))?;
+    kill_process(Pid::from_child(&process.0), Signal::TERM)?;
+    edkv_lab::wait_until("the node to exit", || Ok(process.0.try_wait()?.is_some()))?;
+    assert!(process.0.wait()?.success());
+    Ok(())
 }
 
 #[test]
