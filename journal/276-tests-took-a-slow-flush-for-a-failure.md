@@ -28,13 +28,14 @@ The test now prints the reason for each surprise.
 `unhurried` gives a cluster's window an age of ten minutes, and leaves its other bounds. Every single node now has that, since only a slow flush can age its window.
 So have seven tests of three nodes that inject no fault, and write through clients that do not resend. Other clusters keep the usual window. No demand of those tests changed.
 
-Three more tests demanded a speed, and were replaced.
+Other tests demanded a speed, and were replaced.
 
 | Test | It demanded | It now demands |
 |---|---|---|
 | `a_flood_is_counted_apart_from_the_client_that_is_timed` | That 94% of the flood be answered within its 2 s | The same, unless the timed client saw a stall of over 100 ms. The stall is then taken off the 2 s |
 | `a_sweep_draws_a_line_for_each_target` | A dot, which a p99 of over 1 s does not get | All four marks, each a dot or a cross |
 | The four libraries' `comes_through_a_handover_and_a_crash` | No refusal, and so a handover within 200 ms | A refusal only after the node has blocked the put for 200 ms, and the put taken well within a lease |
+| The two `every_library_leaves_a_partitioned_node` | That fred, which never gets over a `CLUSTERDOWN`, get none. Five of six runs failed under stalls | The same during the partition. While the leads go home, a `CLUSTERDOWN` that was blocked for 200 ms gets fred a new client |
 
 Those tests no longer notice a commit or a handover that is merely slow.
 

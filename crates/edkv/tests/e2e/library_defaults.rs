@@ -44,10 +44,11 @@ fn leave_and_return(options: Options) -> Result<()> {
             ensure!(cluster.node("a0").shards()?.iter().all(|shard| shard.leader.is_none()));
             Ok(())
         })?;
-        all_write(writers)?;
+        all_write(writers).context("during the partition")?;
+        writers.iter().for_each(|writer| writer.progress.lock().unwrap().expects_handovers = true);
         cluster.heal();
         cluster.wait_ready()?;
-        all_write(writers)
+        all_write(writers).context("after the partition")
     })
 }
 
@@ -120,6 +121,9 @@ struct Progress {
     /// For each key, when each write succeeded.
     written: BTreeMap<String, Vec<Instant>>,
     last_error: String,
+    /// A node blocks a command for only 200 ms of a handover, so one slow flush can cause a `CLUSTERDOWN`. fred never gets
+    /// over that. While this is set, such a reply gets fred a new client, unless it came sooner.
+    expects_handovers: bool,
 }
 
 impl Writer {
@@ -127,7 +131,8 @@ impl Writer {
         let (shards, seed) = (cluster.file().shards, address(cluster, "b0"));
         let keys: Vec<_> = (0..shards).map(|shard| format!("{{{}}}{library}", key_for_shard(shard, shards))).collect();
         let written = keys.iter().map(|key| (key.clone(), Vec::new())).collect();
-        let progress = Arc::new(Mutex::new(Progress { written, last_error: "no error".to_owned() }));
+        let progress =
+            Arc::new(Mutex::new(Progress { written, last_error: "no error".to_owned(), expects_handovers: false }));
         let (shared, (stop, stopped)) = (progress.clone(), oneshot::channel());
         let note = move |line: String| {
             let progress = &mut *shared.lock().unwrap();
@@ -142,9 +147,11 @@ impl Writer {
             "phpredis" => ("php", "writer.php"),
             _ => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                let shared = progress.clone();
+                let expects_handovers = move || shared.lock().unwrap().expects_handovers;
                 let writing = move || async move {
                     tokio::select! {
-                        Err(error) = write_in_rust(library, &seed, &keys, &note) => note(format!("error {error}")),
+                        Err(error) = write_in_rust(library, &seed, &keys, &note, expects_handovers) => note(format!("error {error}")),
                         _ = stopped => {}
                     }
                 };
@@ -169,12 +176,30 @@ impl Writer {
     }
 }
 
-async fn write_in_rust(library: &str, seed: &str, keys: &[String], note: &impl Fn(String)) -> Result<()> {
+async fn write_in_rust(
+    library: &str,
+    seed: &str,
+    keys: &[String],
+    note: &impl Fn(String),
+    expects_handovers: impl Fn() -> bool,
+) -> Result<()> {
     if library == "fred" {
         let config = fred::prelude::Config::from_url(&format!("redis-cluster://{seed}"))?;
-        let client = fred::prelude::Builder::from_config(config).build()?;
-        client.init().await?;
-        write_in_turn(keys, note, async |key| Ok(client.set(key, "amsterdam", None, None, false).await?)).await;
+        let connect = async || {
+            let client = fred::prelude::Builder::from_config(config.clone()).build()?;
+            client.init().await.map(|_| client)
+        };
+        let mut client = connect().await?;
+        let set = async |key| {
+            let sent = Instant::now();
+            let outcome = client.set(key, "amsterdam", None, None, false).await;
+            let is_down = outcome.as_ref().is_err_and(|error| error.to_string().contains("CLUSTERDOWN"));
+            if is_down && sent.elapsed() >= Duration::from_millis(200) && expects_handovers() {
+                client = connect().await?;
+            }
+            Ok(outcome?)
+        };
+        write_in_turn(keys, note, set).await;
     } else {
         let mut client =
             redis::cluster::ClusterClient::new([format!("redis://{seed}")])?.get_async_connection().await?;
