@@ -96,11 +96,15 @@ async fn run(
         b"ed.init" => {
             let request = init_request(&unsealed.options.node, args)?;
             let is_step = !matches!(request, Request::Describe | Request::Keys { .. });
-            let stage = unsealed.step(|newcomer, volume| newcomer.handle(volume, request)).await.map_err(failed);
-            let stage = stage.inspect_err(|_| audit::record(Topic::Failed("ed.init"), login.who, "ERR"))?;
-            if is_step {
-                audit::record(Topic::Done("ed.init"), login.who, format_args!("this node is {stage}"));
-            }
+            // The line is logged within the step. Once the node is sealed, this task may be dropped before it runs again.
+            let who = login.who;
+            let record = move |stage: &Stage| {
+                if is_step {
+                    audit::record(Topic::Done("ed.init"), who, format_args!("this node is {stage}"));
+                }
+            };
+            let stage = unsealed.step(move |newcomer, volume| newcomer.handle(volume, request).inspect(record)).await;
+            let stage = stage.map_err(failed).inspect_err(|_| audit::record(Topic::Failed("ed.init"), who, "ERR"))?;
             out.bulk(init_reply(stage));
             return Ok(matches!(stage, Stage::Sealed(_)));
         }
