@@ -37,3 +37,13 @@ One more version of the placement, sent in full. No format changed.
 ## Later
 
 [228](228-which-recovery-was-abandoned.md) says why the exit stays.
+
+## Two recoveries with the same middle bits
+
+2027-01-06
+
+The simulator met that pair in seed 7000827 of `relapse`, one of 3,000. The meta group was recovered twice in generation 4, with every disk that knew of the first recovery lost between, and both ids ended in `eb4`. Two placements then had one version.
+If a node of the first had returned, it could have kept the wrong placement.
+
+Two recoveries that know nothing of each other can differ only by chance, so no fix ends this. More random bits would make it rarer, but a version has none to spare: fewer bits for the generation or the count would overflow in plain use.
+`two_recoveries_of_one_generation_never_share_a_version` is expected to fail.

@@ -288,3 +288,12 @@ fn a_node_that_a_move_was_turned_away_from_stays_joining_until_the_move_ends() {
     assert_eq!((&placed.joining[..], &placed.leaving[..]), (&[1, 0][..], &[1][..]));
     assert!(reversed.outcome().group(group).joining.is_empty());
 }
+
+/// The ids are those of two histories in seed 7000827 of the simulator's `relapse`.
+#[test]
+#[should_panic(expected = "known issue: two recoveries share their versions")]
+fn two_recoveries_of_one_generation_never_share_a_version() {
+    let first = Placement::initial(&cluster(4, 3, &[1, 1, 1], &[]));
+    let [one, other] = [0x1ce9_0df1_3c2e_3eb4, 0x9b49_d85a_376d_8eb4].map(|id| first.recovered_in(4, id).unwrap());
+    assert_ne!(one.version, other.version, "known issue: two recoveries share their versions");
+}
