@@ -35,8 +35,8 @@ impl Shard {
             self.apply(work);
         }
         self.is_making_room &= leading.is_some() && !self.replica.is_all_committed();
-        self.update_paused();
         self.review_clocks();
+        self.update_paused();
     }
 
     /// Whether every committed entry is applied, and only the current term's speculative writes remain.

@@ -194,8 +194,8 @@ impl Shard {
 
     pub(super) fn update_paused(&mut self) {
         let closing = self.is_closing().then_some(Refusal::HandingOver);
-        self.paused =
-            closing.or_else(|| (self.is_under_replicated() || !self.is_store_current()).then_some(Refusal::Settling));
+        let is_settling = || self.is_under_replicated() || !self.is_store_current() || self.awaits_first_clocks();
+        self.paused = closing.or_else(|| is_settling().then_some(Refusal::Settling));
     }
 
     fn is_closing(&self) -> bool {

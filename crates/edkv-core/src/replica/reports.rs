@@ -85,6 +85,8 @@ pub(super) struct Reports {
     stepped_at: Option<Time>,
     /// The longest lease that this replica may be serving under. A lease outlasts a change to a shorter setting.
     pub(super) longest_lease: Duration,
+    /// Since when this replica has been leading.
+    pub(super) leading_since: Option<Time>,
     /// At most one for each member.
     heard: Vec<Heard>,
     pub(super) majority_clock: MajorityClock,
@@ -99,6 +101,7 @@ impl Reports {
             latest: now,
             stepped_at: None,
             longest_lease: Duration::ZERO,
+            leading_since: None,
             heard: Vec::new(),
             majority_clock: MajorityClock::OWN,
         }
@@ -118,6 +121,7 @@ impl Reports {
 
     pub(super) fn note_lease(&mut self, lease: Duration, is_leading: bool) {
         self.longest_lease = if is_leading { self.longest_lease.max(lease) } else { lease };
+        self.leading_since = is_leading.then(|| self.leading_since.unwrap_or(self.latest.time));
     }
 
     /// The last measurement of a member's wall clock, with an allowance for drift.

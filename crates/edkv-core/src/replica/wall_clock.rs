@@ -24,6 +24,9 @@ use super::{Now, Shard};
 /// How long after a report was due its sender's clock still has a vote, unless a lease ends first.
 const SILENCE: Duration = Duration::from_secs(1);
 
+/// A new leader does not wait for more clocks to narrow a range that is no wider than this.
+const HARMLESS_DOUBT_MS: u64 = 100;
+
 /// A range that contains the true Unix time, unless a majority of the clocks are wrong. The ends are usually equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WallTime {
@@ -205,6 +208,17 @@ impl Shard {
             leader => self.reports.clock_of(leader)?.bounds.read(now),
         };
         Some(now.unix_ms.wrapping_sub(time) as i64)
+    }
+
+    /// Whether a new leader has heard clocks that disagree, and a voter that it has not heard yet may soon settle that.
+    /// A deadline that it set now would stay late for good.
+    pub(super) fn awaits_first_clocks(&self) -> bool {
+        let (now, patience) = (self.reports.latest, self.replica.config().lease.min(SILENCE));
+        let is_unheard = |id| id != self.replica.id() && self.reports.clock_of(id).is_none();
+        let is_in_doubt = |time: WallTime| time.latest_ms.saturating_sub(time.earliest_ms) > HARMLESS_DOUBT_MS;
+        self.reports.leading_since.is_some_and(|since| now.time - since < patience)
+            && self.replica.membership().voters().any(|voter| is_unheard(voter.id))
+            && is_in_doubt(self.wall_time(now))
     }
 
     /// A command may be the first thing to run after a pause, in which clocks have lost their votes, or after this

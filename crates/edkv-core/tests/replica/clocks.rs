@@ -420,6 +420,32 @@ fn a_wrong_clock_delays_no_expiry_while_a_replica_is_down() {
     assert_eq!(group.call(0, "EXISTS key"), "0", "known issue: the key outlives its deadline");
 }
 
+/// Node 2 is only further away, so its first report comes after the new leader could have begun to serve.
+#[test]
+fn a_new_leader_with_a_wrong_clock_waits_for_a_late_voter_before_it_sets_a_deadline() {
+    let mut group = Group::new();
+    group.skews.insert(1, TWO_HOURS);
+    group.wait();
+    group.cut_off.insert(2);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    assert!((0..20_000).any(|_| {
+        group.tick();
+        group.shards[1].replica().leading().is_some()
+    }));
+    let serves = (0..40).any(|_| {
+        group.tick();
+        group.serving() == [1]
+    });
+    if !serves {
+        group.cut_off.clear();
+        group.pass(Duration::from_millis(100));
+    }
+    group.call(1, "SET claim 1 PX 400");
+    group.cut_off.clear();
+    group.pass(Duration::from_secs(1));
+    assert_eq!(group.call(1, "EXISTS claim"), "0");
+}
+
 /// Node 1 leads under a long lease, and has never heard node 2.
 fn with_one_voter_never_heard() -> Group {
     let mut group = Group::new();
