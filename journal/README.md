@@ -218,6 +218,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 307 [`edkv recover` could choose an abandoned history of the same generation](307-two-recoveries-of-one-generation.md)
 - 325 [A `SCAN` cursor did not fit in a double](325-a-cursor-did-not-fit-a-double.md)
 - 326 [A new leader set deadlines before it had heard the third clock](326-a-new-leader-had-heard-two-clocks.md)
+- 310 [The commands mixed two clusters](310-the-commands-mixed-two-clusters.md)
 
 ### Hangs, and shards that stopped
 

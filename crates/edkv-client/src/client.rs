@@ -168,6 +168,12 @@ impl Client {
         self.0.shard_keys.len() as u32
     }
 
+    /// The id of the cluster whose seed answered first, and so gave the number of shards and the first list of nodes.
+    /// `None` if that seed does not know `ED.ID`.
+    pub fn seed_cluster_id(&self) -> Option<u64> {
+        self.0.router.lock().map().described_by
+    }
+
     /// The shard that holds `key`.
     pub fn shard_of(&self, key: impl AsRef<[u8]>) -> u32 {
         shard_of(slot(key.as_ref()), self.shard_count())

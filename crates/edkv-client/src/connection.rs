@@ -37,6 +37,10 @@ impl Ticket {
     }
 }
 
+fn parse_cluster_id(reply: &Reply) -> Option<u64> {
+    u64::from_str_radix(reply.as_str()?, 16).ok()
+}
+
 impl Connection {
     /// Dials `address`, a `host:port`, and authenticates.
     pub async fn open(address: &str, credentials: &Credentials) -> io::Result<Self> {
@@ -99,6 +103,11 @@ impl Connection {
         self.ask(&["ED.STATUS"], |reply| serde_json::from_slice(reply.as_bytes()?).ok()).await
     }
 
+    /// The id of the node's cluster. `None` if the node is in no cluster yet, or does not know `ED.ID`.
+    pub async fn cluster_id(&mut self) -> io::Result<Option<u64>> {
+        Ok(parse_cluster_id(&self.call(&["ED.ID"]).await?))
+    }
+
     /// Tells the node to refuse commands instead of blocking them, so that one stalled shard never stalls the
     /// connection. Returns the id of the node's cluster and the connection's ticket, unless the node is too old to give
     /// them.
@@ -109,9 +118,7 @@ impl Connection {
         encode_request(&mut requests, &["ED.TICKET"]);
         match &self.pipeline(&requests, 3).await?[..] {
             [Reply::Error(error), ..] => Err(io::Error::other(format!("ED.HOLD was answered with \"{error}\""))),
-            replies => {
-                Ok((replies[1].as_str().and_then(|id| u64::from_str_radix(id, 16).ok()), Ticket::parse(&replies[2])))
-            }
+            replies => Ok((parse_cluster_id(&replies[1]), Ticket::parse(&replies[2]))),
         }
     }
 

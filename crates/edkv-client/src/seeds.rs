@@ -43,5 +43,8 @@ async fn first_success(
 async fn fetch_map(seed: String, route: String, credentials: Credentials) -> io::Result<Map> {
     let mut connection = Connection::open_by(&seed, &route, &credentials).await?;
     let (nodes, shards) = (connection.nodes().await?, connection.shards().await?);
-    Map::new(nodes, shards).ok_or_else(|| io::Error::other("it described a cluster that cannot exist"))
+    let mut map =
+        Map::new(nodes, shards).ok_or_else(|| io::Error::other("it described a cluster that cannot exist"))?;
+    map.described_by = connection.cluster_id().await?;
+    Ok(map)
 }

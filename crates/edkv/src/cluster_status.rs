@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edkv_client::{Client, NodeInfo};
+use edkv_cluster::ClusterId;
 use edkv_core::recovery::{QuorumStatus, is_pending};
 use edkv_wire::status::{DiskStatus, NodeStatus, RepairStatus, ReplicaStatus};
 use serde::Serialize;
@@ -96,16 +97,14 @@ impl ClusterStatus {
             }
         };
         let asking: JoinSet<_> = nodes.into_iter().enumerate().map(ask).collect();
-        Self::of(BTreeMap::from_iter(asking.join_all().await).into_values().collect(), client.shard_count())
+        let mut nodes: Vec<_> = BTreeMap::from_iter(asking.join_all().await).into_values().collect();
+        // The number of shards is that of the seed's cluster, so the replicas must be too.
+        let ours = client.seed_cluster_id().map(|id| ClusterId(id).to_string());
+        nodes.iter_mut().for_each(|node| node.disregard_unless_of(ours.as_deref()));
+        Self::of(nodes, client.shard_count())
     }
 
-    pub(crate) fn of(mut nodes: Vec<Node>, shards: u32) -> Self {
-        let mut counts = BTreeMap::<String, usize>::new();
-        let ids = nodes.iter().filter_map(|node| node.status.as_ref()?.cluster_id.clone());
-        ids.for_each(|id| *counts.entry(id).or_default() += 1);
-        if let Some((commonest, _)) = counts.into_iter().max_by_key(|&(_, count)| count) {
-            nodes.iter_mut().for_each(|node| node.disregard_unless_of(&commonest));
-        }
+    pub(crate) fn of(nodes: Vec<Node>, shards: u32) -> Self {
         let mut holders = vec![Vec::new(); shards as usize + 1];
         for (place, node) in nodes.iter().enumerate() {
             for replica in node.groups().filter(|replica| replica.shard <= shards) {
@@ -313,11 +312,11 @@ impl Node {
     }
 
     /// Discards the status if it came from a different node, or from a cluster other than `cluster_id`.
-    fn disregard_unless_of(&mut self, cluster_id: &str) {
-        self.impostor = self.status.as_ref().and_then(|status| match status.cluster_id.as_deref() {
-            Some(other) if other != cluster_id => Some(format!(
+    fn disregard_unless_of(&mut self, cluster_id: Option<&str>) {
+        self.impostor = self.status.as_ref().and_then(|status| match status.cluster_id.as_deref().zip(cluster_id) {
+            Some((other, cluster_id)) if other != cluster_id => Some(format!(
                 "runs a node of another cluster, whose id is {other} and not {cluster_id}. They exchange nothing. This \
-                 report follows the id that most nodes have, so first check which cluster is the one in use. Then give \
+                 report follows most of the nodes in --addr, so first check which cluster is the one in use. Then give \
                  each node of the other its own data directory back, or move that one away to have the node rebuilt."
             )),
             _ => (status.node != self.info.id).then(|| format!("runs node {}. Check the addresses.", status.node)),

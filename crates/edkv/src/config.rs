@@ -35,7 +35,7 @@ pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
         Some(Command::Set { name, value, remote }) => (Some((name, value)), remote),
         None => (None, remote),
     };
-    remote.run(async |client| {
+    remote.operate(async |client| {
         let mut cluster = PlacementClient::new(client, remote.timeout);
         let settings = match change {
             Some((name, value)) => {

@@ -33,7 +33,7 @@ struct Shard {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    args.remote.run(async |client| {
+    args.remote.observe(async |client| {
         let cluster_status = ClusterStatus::take(&client, args.remote.timeout).await;
         let (nodes, cluster, problems) = (&cluster_status.nodes, cluster_status.cluster(), cluster_status.problems());
         let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &cluster_status)).collect();

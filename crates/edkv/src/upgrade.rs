@@ -53,8 +53,8 @@ pub(crate) struct Upgrade<'a> {
 
 pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
     match command {
-        Some(Command::Finalize { remote }) => remote.run(async |client| finalize(client, remote.timeout).await),
-        None => remote.run(async |client| {
+        Some(Command::Finalize { remote }) => remote.operate(async |client| finalize(client, remote.timeout).await),
+        None => remote.observe(async |client| {
             let cluster_status = ClusterStatus::take(&client, remote.timeout).await;
             let upgrade = Upgrade::of(&cluster_status);
             Ok(upgrade.report(format!("{}\n\n{}", upgrade.summary(), upgrade.table())))

@@ -22,6 +22,8 @@ pub(crate) struct Map {
     /// Whether a reply has named an unknown node since the node list was last fetched.
     pub(super) lacks_a_node: bool,
     pub(super) served: Served,
+    /// The id of the cluster whose seed gave the first lists, if the seed knows `ED.ID`.
+    pub(crate) described_by: Option<u64>,
 }
 
 #[derive(Clone)]

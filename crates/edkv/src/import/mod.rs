@@ -116,7 +116,7 @@ struct Summary {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    args.remote.run(async |client| {
+    args.remote.operate(async |client| {
         let prepared = prepare(&args, &client).await;
         let source = prepared.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), "Nothing changed."))?;
         let advice = "The import is incomplete. Remove the cause, and run the same command again.";

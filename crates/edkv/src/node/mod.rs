@@ -134,7 +134,7 @@ impl Watch {
 
     /// Submits the operation that `op` returns, if any, and reports on the moves.
     fn carry_out(&self, op: impl FnOnce(&Client) -> Result<Option<AdminOp>, Failure>) -> anyhow::Result<ExitCode> {
-        self.remote.run(async |client| {
+        self.remote.operate(async |client| {
             let op = op(&client)?;
             let mut cluster = PlacementClient::new(client, self.remote.timeout);
             if let Some(AdminOp::Add(new) | AdminOp::Replace { new, .. }) = &op {

@@ -1,22 +1,23 @@
 //! Reading and changing the placement through any node that answers. No single node is relied on, since that node may
-//! be the one being removed.
+//! be the one being removed. A node of another cluster counts as silent.
 
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
 use edkv_client::{Client, Connection, Error, ShardInfo};
-use edkv_cluster::{AdminOp, NodeEntry, Placement};
+use edkv_cluster::{AdminOp, ClusterId, NodeEntry, Placement};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster_status::ClusterStatus;
+use crate::remote::clusters::is_ours;
 use crate::remote::{Exit, Failure};
 
-/// A node that takes longer than this to answer is skipped.
-const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that takes longer than this to answer is skipped. An attempt takes up to six round trips.
+const NODE_TIMEOUT: Duration = Duration::from_millis(1200);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The minimum number of attempts to fetch the placement, even past the deadline. One silent node could use up the
 /// whole time limit.
@@ -168,7 +169,14 @@ impl PlacementClient {
         address: &str,
         question: impl AsyncFnOnce(&mut Connection) -> io::Result<T>,
     ) -> io::Result<T> {
-        timeout(NODE_TIMEOUT, async { question(&mut self.client.connection_to(address).await?).await }).await?
+        let asking = async {
+            let mut node = self.client.connection_to(address).await?;
+            match node.cluster_id().await? {
+                Some(id) if !is_ours(&self.client, ClusterId(id)) => Err(io::Error::other("it is of another cluster")),
+                _ => question(&mut node).await,
+            }
+        };
+        timeout(NODE_TIMEOUT, asking).await?
     }
 }
 

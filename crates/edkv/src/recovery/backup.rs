@@ -51,7 +51,7 @@ struct Backup<'a> {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    args.remote.run(async |client| Ok(back_up(&args, client).await?))
+    args.remote.operate(async |client| Ok(back_up(&args, client).await?))
 }
 
 async fn back_up(args: &Args, client: Client) -> Result<Report> {

@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 
 use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
 use crate::node::placement;
+use crate::remote::clusters::Clusters;
 use crate::remote::{Exit, Failure, Remote, Report, line};
 use crate::text::{group_names, shard_range, table};
 
@@ -108,7 +109,7 @@ struct Shell<'a> {
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let (files, needed) = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
-    args.remote.run(async |client| {
+    args.remote.operate(async |client| {
         let placement =
             placement::latest(&client, &args.remote.addr, args.remote.timeout).await.context("no node answers")?;
         let meta_group = placement.meta_group_number();
@@ -132,6 +133,9 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         let ruled_out = args.rule_out.iter().cloned().collect();
         let options = Options { shards, source, prefer: args.prefer.clone(), ruled_out };
         let given = identify(&client, &args.remote.addr, &placement).await;
+        if !args.cancel {
+            check_no_other_cluster(&client, &placement, &given, &args.rule_out).await?;
+        }
         let shell = Shell { args: &args, client, files, began: Instant::now(), connections: BTreeMap::new(), given };
         let command = Command::new(shell, placement, options, args.remote.timeout, args.wait);
         let outcome = match args.cancel {
@@ -140,6 +144,22 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         };
         outcome.map_err(|failure| explain(&failure, meta_group))
     })
+}
+
+/// Refuses while a node of another cluster runs at a member's address. That may be the cluster in use, and `--addr` the
+/// stray. A recovery would then make the stray a quorum, and give it the empty nodes of the cluster in use.
+async fn check_no_other_cluster(
+    client: &Client,
+    placement: &Placement,
+    given: &BTreeMap<String, String>,
+    ruled_out: &[String],
+) -> Result<(), Failure> {
+    let members = placement.nodes.iter().filter(|node| !ruled_out.contains(&node.id));
+    let addresses: Vec<_> = members.map(|node| given.get(&node.id).unwrap_or(&node.client).clone()).collect();
+    Clusters::at(client, &addresses, NODE_TIMEOUT).await.check_single(
+        "Check which cluster is in use, stop the nodes of the other, and run this again. If another cluster has taken \
+         a member's address for good, name that member with `--rule-out`.",
+    )
 }
 
 /// Finds the id of the node at each of `addresses` that is not in `placement`. Skips nodes of other clusters.

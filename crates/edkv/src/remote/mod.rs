@@ -1,5 +1,6 @@
 //! The flags, output and exit codes shared by the subcommands that talk to a running cluster.
 
+pub(crate) mod clusters;
 mod failure;
 
 use std::process::ExitCode;
@@ -8,9 +9,13 @@ use std::time::Duration;
 use edkv_client::{Client, Options};
 use serde_json::Value;
 
+use self::clusters::Clusters;
 pub(crate) use self::failure::{Failure, describe_cut};
 use crate::secrets::CredentialFlags;
 use crate::text::print;
+
+/// How long a silent address in `--addr` delays a command that asks them all for their cluster.
+const SEED_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Shown at the end of `--help`.
 pub(crate) const EXIT_CODES: &str = "\
@@ -70,12 +75,37 @@ impl Remote {
     /// Connects, runs `work`, and prints the report.
     pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result = runtime.block_on(async {
-            let options =
-                Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
-            work(Client::connect_with(&self.addr, options).await?).await
-        });
-        conclude(result, self.json)
+        conclude(runtime.block_on(async { work(self.connect(&self.addr).await?).await }), self.json)
+    }
+
+    /// Like [`Self::run`], for a command that changes or copies a whole cluster. Refuses if `--addr` names several.
+    pub(crate) fn operate(
+        &self,
+        work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
+    ) -> anyhow::Result<ExitCode> {
+        self.run(async |client| {
+            Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.check_single(
+                "Stop the nodes of the cluster that is not in use, or leave them out of --addr. `edkv status` shows more.",
+            )?;
+            work(client).await
+        })
+    }
+
+    /// Like [`Self::run`], for a command that shows a cluster's nodes. If `--addr` names several clusters, it shows the
+    /// one that most of the addresses are of.
+    pub(crate) fn observe(
+        &self,
+        work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
+    ) -> anyhow::Result<ExitCode> {
+        self.run(async |client| match Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.commonest() {
+            Some((id, seeds)) if client.seed_cluster_id() != Some(id) => work(self.connect(seeds).await?).await,
+            _ => work(client).await,
+        })
+    }
+
+    async fn connect(&self, seeds: &[String]) -> Result<Client, Failure> {
+        let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
+        Ok(Client::connect_with(seeds, options).await?)
     }
 }
 

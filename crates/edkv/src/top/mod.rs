@@ -33,7 +33,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     ensure!(io::stdout().is_terminal(), "`edkv top` needs a terminal; for a script, use `edkv status --json`");
-    args.remote.run(async |client| {
+    args.remote.observe(async |client| {
         // The screen has its own thread, so that key presses are handled while a node is slow to answer.
         let (publisher, updates) = mpsc::sync_channel(1);
         let screen = tokio::task::spawn_blocking(move || ratatui::run(|terminal| show(terminal, &updates)));

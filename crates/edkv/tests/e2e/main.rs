@@ -53,6 +53,7 @@ mod routing;
 mod settings;
 mod sick_leaders;
 mod stalls;
+mod strays;
 mod support;
 mod transactions;
 mod upgrades;

@@ -1,0 +1,59 @@
+//! Which cluster a command is about.
+//!
+//! A node that comes back on a disk of an earlier cluster answers like any other, with its own placement and number of
+//! shards. So a command takes its cluster from `--addr`, and believes no node of another.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use edkv_client::Client;
+use edkv_cluster::ClusterId;
+use edkv_wire::date_of_cluster;
+use futures_util::{StreamExt, stream};
+
+use super::{Exit, Failure};
+use crate::cluster_status::MAX_ASKING;
+
+/// The most addresses that are named for one cluster.
+const MAX_NAMED: usize = 5;
+
+/// For each cluster's id, the addresses at which a node of that cluster answers. It includes the client's own cluster.
+pub(crate) struct Clusters(BTreeMap<u64, Vec<String>>);
+
+impl Clusters {
+    pub(crate) async fn at(client: &Client, addresses: &[String], time_limit: Duration) -> Self {
+        let ask = async |address: &String| {
+            let asking = async { client.connection_to(address).await?.cluster_id().await };
+            Some((tokio::time::timeout(time_limit, asking).await.ok()?.ok()??, address.clone()))
+        };
+        let answers: Vec<_> = stream::iter(addresses).map(ask).buffer_unordered(MAX_ASKING).collect().await;
+        let mut clusters = BTreeMap::from_iter(client.seed_cluster_id().map(|id| (id, Vec::new())));
+        answers.into_iter().flatten().for_each(|(id, address)| clusters.entry(id).or_default().push(address));
+        Self(clusters)
+    }
+
+    /// Fails if there are several. No count or date shows which one the operator means.
+    pub(crate) fn check_single(&self, next: &str) -> Result<(), Failure> {
+        if self.0.len() <= 1 {
+            return Ok(());
+        }
+        let describe = |(&id, addresses): (&u64, &Vec<String>)| match addresses.len().min(MAX_NAMED) {
+            0 => format!("{} at --addr", ClusterId(id)),
+            named => format!("{} at {}", ClusterId(id), addresses[..named].join(", ")),
+        };
+        let clusters: Vec<_> = self.0.iter().map(describe).collect();
+        let why = format!("nodes of different clusters answer, so nothing changed: {}", clusters.join("; "));
+        Err(Failure::new(Exit::BadInput, &why, next))
+    }
+
+    /// The id and the addresses of the cluster that has the most addresses, or in a tie, of the latest.
+    pub(super) fn commonest(&self) -> Option<(u64, &[String])> {
+        let (&id, addresses) = self.0.iter().max_by_key(|&(&id, addresses)| (addresses.len(), date_of_cluster(id)))?;
+        Some((id, addresses))
+    }
+}
+
+/// Whether a node of the cluster `id` is of the cluster that `client` connected to.
+pub(crate) fn is_ours(client: &Client, id: ClusterId) -> bool {
+    client.seed_cluster_id().is_none_or(|ours| ours == id.0)
+}

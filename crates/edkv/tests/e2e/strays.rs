@@ -1,0 +1,73 @@
+//! One node comes back on a disk of an earlier cluster. No command takes its word for the cluster in use.
+
+use anyhow::Result;
+use edkv_cluster::AdminOp;
+use edkv_lab::{Cluster, wait_for};
+
+use crate::identity::delete_member_files;
+use crate::init::{edkv, is_empty, start_empty};
+use crate::recovery::start_listening;
+use crate::support::{Records, Router, address, small, start};
+
+/// A cluster whose `c0` runs on the disk of an earlier cluster, which has the higher version of the placement.
+fn with_a_stray() -> Result<Cluster> {
+    let cluster = start(small())?;
+    let c0 = cluster.node("c0");
+    (3..13).try_for_each(|pace| cluster.admin(&AdminOp::Pace(pace)))?;
+    cluster.admin(&AdminOp::Set { name: "move_rate".to_owned(), value: "7MiB".to_owned() })?;
+    cluster.wait_ready()?;
+    cluster.stop_all()?;
+    c0.save_disk()?;
+    start_empty(&cluster)?;
+    delete_member_files(&cluster)?;
+    cluster.init(&[])?;
+    Router::new(&cluster).save(&Records::small(0..100))?;
+    c0.stop()?;
+    c0.restore_disk()?;
+    c0.start()?;
+    wait_for("the stray to run", || c0.placement())?;
+    Ok(cluster)
+}
+
+fn seeds(cluster: &Cluster, nodes: &[&str]) -> String {
+    format!("--addr={}", Vec::from_iter(nodes.iter().map(|node| address(cluster, node))).join(","))
+}
+
+#[test]
+fn a_command_reads_and_changes_only_the_placement_of_its_seeds_cluster() -> Result<()> {
+    let cluster = with_a_stray()?;
+    let a0 = seeds(&cluster, &["a0"]);
+    edkv(&cluster, &["node", "pace", "1", "--timeout=60s", &a0], 0)?;
+    let settings = edkv(&cluster, &["config", "--timeout=60s", &a0], 0)?;
+    assert!(settings.contains("move_rate") && !settings.contains("7MiB"), "{settings}");
+    Ok(())
+}
+
+#[test]
+fn a_backup_never_takes_one_clusters_shards_from_anothers_nodes() -> Result<()> {
+    let cluster = with_a_stray()?;
+    edkv(&cluster, &["backup", "mixed", "--timeout=2s", &seeds(&cluster, &["c0"])], 1)?;
+    // A node that is slow to say its id is left out, and the command then goes by one cluster alone.
+    let refusal = wait_for("a refusal", || edkv(&cluster, &["config", &seeds(&cluster, &["c0", "a0"])], 2))?;
+    assert!(refusal.contains("different clusters"), "{refusal}");
+    edkv(&cluster, &["backup", "whole", "--timeout=60s", &seeds(&cluster, &["a0", "b0"])], 0).map(drop)
+}
+
+#[test]
+fn a_recovery_does_not_give_an_empty_node_to_the_earlier_cluster() -> Result<()> {
+    let cluster = with_a_stray()?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    b0.kill();
+    b0.wipe_disk()?;
+    b0.delete_marker()?;
+    start_listening(&[b0])?;
+    for nodes in [&["a0"][..], &["c0"], &["a0", "b0", "c0"]] {
+        // Nobody confirms, so a run that takes a slow node for a silent one changes nothing.
+        let refusal = wait_for("a refusal", || edkv(&cluster, &["recover", &seeds(&cluster, nodes)], 2))?;
+        assert!(refusal.contains("different clusters") && is_empty(&b0.data_dir()), "{refusal}");
+    }
+    c0.stop()?;
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    assert_eq!(wait_for("b0 to join", || b0.placement())?.cluster_id, a0.placement()?.cluster_id);
+    Ok(())
+}
