@@ -11,8 +11,8 @@ use crate::against_valkey::is_compared_with_valkey;
 use crate::leader::{Leader, split};
 use crate::reference::Reference;
 
-/// Commands whose reply holds a random choice, a size in memory, or a remaining lifetime.
-const NOT_COMPARABLE: [&str; 4] = ["hrandfield", "memory", "ttl", "pttl"];
+/// Commands that Redis lacks, or whose reply holds a random choice, a size in memory, or a remaining lifetime.
+const NOT_COMPARABLE: [&str; 5] = ["ed.zexpires", "hrandfield", "memory", "ttl", "pttl"];
 const KEYS: &str = "a b c";
 const FIELDS: &str = "f g h";
 const NUMBERS: &str = "0 1 2 7 -1 -3 -20 x 01 +1";

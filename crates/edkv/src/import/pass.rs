@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use super::pipeline::Pipeline;
 use super::source::{Master, Source};
 use super::target::{NoRoom, TEMPORARY_KEYS, Target, looks_temporary};
-use super::value::{Server, Type, Value, check_size, integer};
+use super::value::{Collection, Server, Type, Value, check_size, integer};
 use super::{Fault, MAX_CLOCK_SKEW_MS, Policy, unix_ms};
 
 /// The most bytes of values that are being copied at a time. A larger collection is copied alone.
@@ -143,6 +143,10 @@ impl Pass<'_> {
         from.check_no_field_expires(key, &value).await?;
 
         let is_equal = match Type::of(self.target, key).await? {
+            // No source has members that expire. Asked before the read, since the last such member may expire meanwhile.
+            Some(Type::Collection(Collection::SortedSet)) if self.target.has_expiring_members(key).await? => {
+                Some(false)
+            }
             Some(same) if same == of_type => {
                 Value::read(self.target, key, same).await?.map(|old| old.matches(&value, from.expiry_tolerance_ms()))
             }

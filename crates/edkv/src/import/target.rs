@@ -111,6 +111,10 @@ impl Target {
         Err(Fault::Interrupted("a collection was incomplete".to_owned()))
     }
 
+    pub(super) async fn has_expiring_members(&self, key: &[u8]) -> Result<bool, Fault> {
+        Ok(integer(&self.call("ED.ZEXPIRES", key, &[]).await?)? != 0)
+    }
+
     pub(super) async fn delete(&self, keys: &[Vec<u8>]) -> Result<(), Fault> {
         try_join_all(keys.iter().map(|key| self.call("DEL", key, &[]))).await.map(drop)
     }

@@ -10,7 +10,7 @@ use crate::commands::arguments::{keyword, random_count};
 use crate::commands::arithmetic::NOT_A_FLOAT;
 use crate::commands::expiry::TimeFormat;
 use crate::commands::{Call, Error, Result, bulk_or_nil};
-use crate::record::Record;
+use crate::record::{NEVER, Record};
 use crate::scan::Scan;
 use crate::work::{self, ELEMENT};
 
@@ -192,6 +192,13 @@ pub(super) fn zrandmember(mut call: Call) -> Result {
         return Ok(());
     }
     Listing::new(with_scores, call.out).write(&mut call, wanted, picks)
+}
+
+/// `ED.ZEXPIRES key`: whether any member has its own expiry. No Redis command shows that, and `edkv import` must know.
+pub(super) fn zexpires(call: Call) -> Result {
+    let (earliest, _) = peek(call.transaction, call.args[0])?.expiries();
+    call.out.int(i64::from(earliest != NEVER));
+    Ok(())
 }
 
 pub(super) fn zscan(call: Call) -> Result {

@@ -296,6 +296,22 @@ fn the_rate_limits_hold() -> Result<()> {
     Ok(())
 }
 
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_sorted_set_whose_members_expire_only_in_edkv_is_not_verified() -> Result<()> {
+    let cluster = start(single())?;
+    let (redis, mut router) = (Redis::single(&cluster, REDIS, &[])?, Router::new(&cluster));
+    redis.call(&["ZADD", "drivers", "1", "ann", "2", "bob"])?;
+    router.call(&["ZADD", "drivers", "1", "ann"])?;
+    router.call(&["ED.ZADD", "drivers", "PX", "6000000", "DURABLE", "2", "bob"])?;
+    Import::start(&cluster, &redis, &[])?.expect(1)?.names(&[("", "another value or expiry")]);
+    Import::start(&cluster, &redis, &["--replace"])?.expect(0)?;
+    for key in ["drivers", "missing"] {
+        assert_eq!(router.call(&["ED.ZEXPIRES", key])?, Reply::Int(0));
+    }
+    redis.check_copied(&cluster, &[])
+}
+
 /// No Redis command shows the expiry of a sorted set's member, so the copy would keep the member for ever.
 #[test]
 fn edkv_is_refused_as_a_source() -> Result<()> {
