@@ -219,6 +219,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 325 [A `SCAN` cursor did not fit in a double](325-a-cursor-did-not-fit-a-double.md)
 - 326 [A new leader set deadlines before it had heard the third clock](326-a-new-leader-had-heard-two-clocks.md)
 - 310 [The commands mixed two clusters](310-the-commands-mixed-two-clusters.md)
+- 311 [A delayed admin operation landed after the next one](311-a-delayed-operation-landed-after-the-next.md)
+- 313 [A removal that was undone said "Done"](313-a-removal-that-was-undone-said-done.md)
 
 ### Hangs, and shards that stopped
 

@@ -53,7 +53,8 @@ impl Session {
         let op: AdminOp =
             serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad operation: {error}")))?;
         self.audit(serde_json::to_string(&op).expect("an operation is plain data"));
-        match rebalance::submit_admin_op(&self.context.host, &op) {
+        let host = &self.context.host;
+        match self.unless_superseded(|| rebalance::submit_admin_op(host, &op)) {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),
             Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),

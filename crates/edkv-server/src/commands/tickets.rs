@@ -4,10 +4,13 @@
 //! - If the later write comes to this node, the client first revokes the old connection's ticket.
 //! - If it goes to another node, the old write could only land after it in a term that began here since. So a
 //!   connection with a ticket is refused once in each such term. Only a client that is still there sends the write again.
+//!
+//! An admin operation must not land after a later one from anybody, since the next command is another process, which
+//! has no ticket to revoke. So it is also refused if an operation that began after its ticket has come to this node.
 
 use std::collections::BTreeMap;
 
-use ed_raft::{HistoryId, Term};
+use ed_raft::{HistoryId, Refusal, Term, Time};
 use edkv_core::replica::Shard;
 
 use super::{Args, Session, Stop, bad_input};
@@ -15,7 +18,11 @@ use crate::clock;
 use crate::observe::clients::Client;
 
 /// For each shard, the last term of this node's lead that a connection's client is known to have lived into.
-pub(super) struct KnownLeads(BTreeMap<u32, Lead>);
+pub(super) struct KnownLeads {
+    leads: BTreeMap<u32, Lead>,
+    /// When the ticket was issued. The client was still there after that.
+    issued_at: Time,
+}
 
 type Lead = (Option<HistoryId>, Term);
 
@@ -27,11 +34,11 @@ impl KnownLeads {
     /// Whether a write must be refused, since its client may have given it up. Call this under the shard's lock, so that
     /// a write which follows the revocation cannot run between the check and this write.
     pub(super) fn may_be_given_up(&mut self, client: &Client, number: u32, shard: &Shard) -> bool {
-        client.is_killed() || lead_of(shard).is_some_and(|lead| self.0.insert(number, lead) != Some(lead))
+        client.is_killed() || lead_of(shard).is_some_and(|lead| self.leads.insert(number, lead) != Some(lead))
     }
 
     pub(super) fn memory(&self) -> usize {
-        2 * self.0.len() * size_of::<(u32, Lead)>()
+        2 * self.leads.len() * size_of::<(u32, Lead)>()
     }
 }
 
@@ -39,13 +46,31 @@ impl Session {
     /// `ED.TICKET`: a name for this node, and a secret name for this connection.
     pub(super) fn issue_ticket(&mut self, _: Args) -> Result<(), Stop> {
         let lead = |number| Some((number, self.replicas.with_shard(number, |shard| lead_of(shard))??));
-        self.known_leads = Some(KnownLeads((0..self.cluster.shards).filter_map(lead).collect()));
+        let leads = (0..=self.cluster.meta_group_number()).filter_map(lead).collect();
+        self.known_leads = Some(KnownLeads { leads, issued_at: clock::now().time });
         let issuer = format!("{}-{}", self.cluster.placement().cluster_id, self.cluster.me.number);
         let ticket = format!("{}-{}", self.client.id, self.client.secret.get_or_init(clock::entropy));
         self.out().array(2);
         self.out().bulk(issuer);
         self.out().bulk(ticket);
         Ok(())
+    }
+
+    /// Runs `submit`, unless this connection's admin operation may have been given up and then superseded. A client
+    /// that is still there takes a new ticket, and sends the operation again.
+    pub(super) fn unless_superseded<T>(&mut self, submit: impl FnOnce() -> Result<T, Refusal>) -> Result<T, Refusal> {
+        // Held throughout, so that no later operation can run between the check and this one.
+        let mut latest = self.cluster.latest_admin_op.lock();
+        let began = Some(self.known_leads.as_ref().map_or_else(|| clock::now().time, |known| known.issued_at));
+        let meta_group = self.cluster.meta_group_number();
+        let is_new_lead = self.known_leads.as_mut().and_then(|known| {
+            self.replicas.with_shard(meta_group, |shard| known.may_be_given_up(&self.client, meta_group, shard))
+        });
+        if began < *latest || is_new_lead == Some(true) {
+            return Err(Refusal::Settling);
+        }
+        *latest = began;
+        submit()
     }
 
     /// `ED.REVOKE ticket`: closes the ticket's connection, if it is still open. It runs no write after this reply.

@@ -46,6 +46,8 @@ pub(crate) struct Cluster {
     pub(crate) broken_links: Mutex<BTreeMap<usize, Vec<NodeId>>>,
     /// The padded health probes of all threads.
     pub(crate) paddings: Mutex<Paddings>,
+    /// When the latest of the admin operations that have come to this node began (`commands/tickets.rs`).
+    pub(crate) latest_admin_op: Mutex<Option<ed_raft::Time>>,
     /// Notified when the node learns that it has been removed from the cluster.
     pub(crate) removed: Notify,
     /// Set, to an explanation, when the node meets something that only a newer build can read. The node then exits.
@@ -81,6 +83,7 @@ impl Cluster {
             closed_peers: Mutex::default(),
             broken_links: Mutex::default(),
             paddings: Mutex::default(),
+            latest_admin_op: Mutex::default(),
             removed: Notify::new(),
             unreadable: watch::Sender::new(None),
             memory,

@@ -60,7 +60,12 @@ impl PlacementClient {
         let (op, deadline) = (serde_json::to_string(op).expect("it is plain data"), self.deadline());
         let mut is_pending = false;
         while Instant::now() < deadline {
-            let reply = self.ask(async |node| node.call(&["ED.PLACE", &op]).await).await;
+            // With a ticket, an attempt that the network delays cannot land after a later operation.
+            let attempt = async |node: &mut Connection| {
+                node.call(&["ED.TICKET"]).await?;
+                node.call(&["ED.PLACE", &op]).await
+            };
+            let reply = self.ask(attempt).await;
             is_pending = matches!(reply, Ok(Reply::Simple(_)));
             match reply {
                 Ok(Reply::Int(version)) => {

@@ -45,6 +45,11 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
     let (added, mut was_dead) = (newcomer, None);
     loop {
         let (placement, shards) = cluster.fetch().await?;
+        if let Some(why) = op.filter(|_| wait).and_then(|op| undone(&placement, op)) {
+            bar.finish_and_clear();
+            let why = format!("a later operation has undone this one: {why}");
+            return Err(Failure::new(Exit::Failed, &why, "`edkv node progress` shows the moves that are left."));
+        }
         let dead = added.filter(|new| placement.node_named(&new.id).is_some_and(|it| it.state == NodeState::Dead));
         // A node that was dead already is only being given new addresses, and is started afterwards.
         let was_dead = *was_dead.get_or_insert(dead.is_some());
@@ -97,6 +102,28 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         bar.set_position((most - progress.moves_left) as u64);
         bar.set_message(summary);
         tokio::time::sleep(POLL_EVERY).await;
+    }
+}
+
+/// What has become of `op`, which was in force, if the placement no longer heads for its goal. Its moves then end too.
+fn undone(placement: &Placement, op: &AdminOp) -> Option<String> {
+    let state = |id: &String| placement.node_named(id).map(|node| node.state);
+    let stays =
+        |id| state(id).is_some_and(|it| it != NodeState::Removing).then(|| format!("{id} is not being removed"));
+    let leaves = |id| state(id).is_none_or(|it| it == NodeState::Removing).then(|| format!("{id} is to be removed"));
+    let is_drained = |id| state(id).is_none_or(|it| matches!(it, NodeState::Draining | NodeState::Removing));
+    match op {
+        AdminOp::Remove(id) => stays(id),
+        AdminOp::Replace { old, new } => stays(old).or_else(|| leaves(&new.id)),
+        // Adding a node again changes only its addresses, even while it is being removed.
+        AdminOp::Add(new) => state(&new.id).is_none().then(|| format!("{} has been removed", new.id)),
+        AdminOp::Drain(id) => (!is_drained(id)).then(|| format!("{id} is not being drained")),
+        AdminOp::Undrain(id) => is_drained(id).then(|| format!("{id} is not active")),
+        AdminOp::Home { shards, zone } => {
+            let elsewhere = shards.iter().find(|&&shard| placement.group(shard).home_zone != *zone);
+            elsewhere.map(|shard| format!("shard {shard} has another home"))
+        }
+        AdminOp::Announce(_) | AdminOp::Pace(_) | AdminOp::Set { .. } | AdminOp::Finalize { .. } => None,
     }
 }
 

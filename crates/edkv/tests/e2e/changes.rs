@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -232,7 +233,9 @@ fn an_operation_that_times_out_says_whether_the_meta_group_has_a_leader() -> Res
     let timing = Timing { lease: Duration::from_secs(10), ..small().timing };
     let cluster = start(Options { shards: 1, timing, ..losing() })?;
     let leads = |node: &&Node| node.status().is_ok_and(|it| it.meta_group.is_some_and(|replica| replica.serving));
-    let leader = wait_for("a leader", || cluster.nodes().iter().find(leads).context("there is none"))?;
+    let leader = cluster.placement().home_node(cluster.placement().meta_group_number());
+    let leader = cluster.node(&leader.id);
+    wait_until("the home to lead", || Ok(leads(&leader)))?;
     let times_out_with = |why: &str| {
         let Output { status, stderr, .. } = cluster.tool(&["node", "pace", "3", "--timeout", "1s"])?.output()?;
         let printed = String::from_utf8(stderr)?;
@@ -267,6 +270,64 @@ fn a_removal_is_not_done_while_the_node_keeps_its_replicas() -> Result<()> {
         assert!(status.code() == Some(5) && printed.contains("a0 has not been removed"), "{status}: {printed}");
     }
     succeed(&cluster, "node undrain a0").map(drop)
+}
+
+#[test]
+fn a_waiting_command_fails_if_its_operation_is_undone() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, ..small() })?;
+    cluster.admin(&AdminOp::Pace(0))?;
+    for verb in ["remove", "drain"] {
+        let mut command = cluster.tool(&["node", verb, "a0", "--timeout=60s"])?;
+        let mut waiting = Process(command.stderr(Stdio::piped()).spawn()?);
+        // The first line is printed once the operation is in force.
+        let mut lines = BufReader::new(waiting.0.stderr.take().context("no pipe")?).lines();
+        ensure!(lines.next().context("no line")??.contains("Paused"));
+        cluster.admin(&AdminOp::Undrain("a0".to_owned()))?;
+        assert_eq!(waiting.wait_for_exit()?.code(), Some(1));
+        assert!(lines.any(|line| line.is_ok_and(|line| line.contains("undone"))));
+    }
+    Ok(())
+}
+
+/// Whether `node` refuses an operation on a connection that took its ticket before `meanwhile` ran.
+fn refuses_a_late_operation(node: &Node, meanwhile: impl FnOnce() -> Result<()>) -> Result<bool> {
+    let mut late = node.connect()?;
+    late.call(&["ED.TICKET"])?;
+    meanwhile()?;
+    Ok(is_refusal(&late.call(&["ED.PLACE", &serde_json::to_string(&AdminOp::Drain("a0".to_owned()))?])?))
+}
+
+#[test]
+fn a_delayed_operation_does_not_land_after_the_one_that_cancels_it() -> Result<()> {
+    let cluster = start(single())?;
+    assert!(refuses_a_late_operation(cluster.node("a0"), || succeed(&cluster, "node undrain a0").map(drop))?);
+    Ok(())
+}
+
+#[test]
+fn a_delayed_operation_does_not_land_in_a_later_term() -> Result<()> {
+    let cluster = start(small())?;
+    let leads = |node: &&Node| node.status().is_ok_and(|it| it.meta_group.is_some_and(|it| it.serving));
+    let leader = wait_for("a leader", || cluster.nodes().iter().find(leads).context("there is none"))?;
+    let lose_and_regain_the_lead = || {
+        leader.pause();
+        let others = || cluster.nodes().iter().filter(|node| node.id() != leader.id());
+        let elected = wait_until("another leader", || Ok(others().any(|node| leads(&node))));
+        leader.resume();
+        elected.and_then(|()| wait_until("the lead to return", || Ok(leads(&leader))))
+    };
+    assert!(refuses_a_late_operation(leader, lose_and_regain_the_lead)?);
+    Ok(())
+}
+
+#[test]
+fn operations_that_are_given_at_once_all_succeed() -> Result<()> {
+    let cluster = start(small())?;
+    thread::scope(|scope| {
+        let cluster = &cluster;
+        let give = |shard| scope.spawn(move || succeed(cluster, &format!("home c --shards {shard} --no-wait")));
+        Vec::from_iter((0..6).map(give)).into_iter().try_for_each(|it| it.join().expect("no panic").map(drop))
+    })
 }
 
 #[test]
