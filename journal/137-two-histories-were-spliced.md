@@ -43,3 +43,16 @@ At first that hid one loss. If the node died between a flush and the marker's up
 that has a record beyond the marker, even a vote. The test is `a_disk_that_is_put_back_has_lost_a_flush_that_the_marker_learned_of_only_by_a_restart`.
 
 From such a start until the next reboot, each flush reads its batches once more, and the marker is up to 3 KiB longer. That was not measured.
+
+## A warning of a loss that had not happened
+
+2027-01-06. Found by a review of the tests, when the one above changed its form.
+
+If the old copy had stored nothing but terms and votes, the right disk still warned of lost data, and set its files aside. The loss spared every shard, so it changed nothing else.
+
+Such a start now gives no warning, and repairs nothing. If any shard has stored more, it is as before.
+
+We first recorded no loss at all, as after a reboot. The simulator demands one of every directory that lacks a flush which its marker saw, and failed at seed 158 of `node`. That rule is worth keeping. So the directory
+still notes a loss, which spares every shard, and the replicas see just what they saw before.
+
+The test is `the_right_disk_reports_no_loss_after_an_idle_start_on_an_old_copy`. It had asked that no loss be noted. It now asks for what shows: no warning, no file set aside, and no shard damaged. There is no cost.
