@@ -58,3 +58,7 @@ expected to fail. `a_scan_begins_again_in_a_new_history` shows the usual case.
 
 No choice of name ends this. A restored cluster knows nothing of the epochs that came after its backup, and a recovered shard nothing of those on its lost replicas, so neither can avoid their names except by
 chance. `SCAN`'s cursor has no bit to spare. What would end it is one order for all replicas, kept in snapshots and backups. That changes three formats, and a seed that got out could never be replaced. It was not built.
+
+2027-01-06. We also weighed whether a leader could refuse every cursor that it has not given out itself. It would have to remember up to 2^20 positions for each shard, and the bug would only be rarer.
+Two leaders that know nothing of each other can give out the same number, and each must go on from it for its own client. The same number then has to mean the same place, which is the one order for all.
+A better mix of the history's bits would pass the test, and leave the chance at one in 2^20. Neither was built.

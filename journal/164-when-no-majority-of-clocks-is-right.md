@@ -22,3 +22,18 @@ cannot decide. Any choice is early in one run or late in the other. Late loses n
 ## The test
 
 `a_majority_of_wrong_clocks_expires_nothing_early` and `a_wrong_clock_delays_no_expiry_while_a_replica_is_down`, in `edkv-core`, are expected to fail. Nothing was changed.
+
+## An attempt at punctual expiry with a replica down
+
+2027-01-06
+
+We let the leader remember when a majority last agreed with its clock. While two clocks differed, keys expired by that time, carried forward on the monotonic clock, less the largest allowed drift.
+`a_wrong_clock_delays_no_expiry_while_a_replica_is_down` then passed. Two more runs show why it was taken out:
+
+| The run | Now | With the attempt |
+|---|---|---|
+| One clock falls two hours behind, and another replica is down. After 160 s, a key gets `EX 3` | It lives for over a minute | It lives for 14 s, since the allowance for drift keeps growing |
+| The leader's clock and another are two hours ahead. That other node is stopped. A key gets a `PXAT` that is an hour away | It lives | It is erased at once |
+
+So the attempt is still late, and it erases keys in a state where they are safe today. `a_leader_that_knows_only_two_clocks_which_differ_expires_nothing_early` failed too.
+[The earlier argument](135-a-silent-clock-kept-its-vote.md#the-fix) holds. And a leader that has just restarted has no such memory: it has two clocks, and nothing to choose by.

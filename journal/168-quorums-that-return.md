@@ -62,3 +62,16 @@ client by the operator. That is a new feature. Naming the cluster in the member 
 `a_second_machine_with_a_frozen_nodes_id_does_not_take_its_place`,
 `a_node_that_a_recovery_has_never_heard_of_keeps_no_old_history_alive` and
 `a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address` are expected to fail.
+
+## Why a second machine keeps a node's place
+
+2027-01-06
+
+Take two runs. In the first, `c0` hangs, and the operator [starts it at new addresses](../docs/operations/changing-the-cluster.md#changing-a-nodes-addresses) on a new machine. Later the old machine wakes.
+In the second, `c0` hangs, somebody starts a machine with its id by mistake, and later `c0` wakes. Every node has the same files and gets the same messages in both. The new machine must take the place and keep it
+in the first, and must not in the second. So no rule of the nodes is right in both. We weighed three, and built none:
+
+- Refuse while the old address still accepts connections. A frozen process does, so the test would pass. A paused or unreachable machine does not, so the bug would stay. And a hung node could no longer be moved.
+  `the_placement_comes_to_rest_when_a_node_returns_beside_its_copy` makes the very same steps, and needs the copy to take the address.
+- Give the place back to the first machine when it returns. In the first run, a machine that was left behind would then push out the one that has since stored synced puts. That costs the shard a copy, which keeping the place does not.
+- Let a new address wait for `edkv node add`. That is the missing fact from outside. But [the list of promises](../testing/promises/PROMISES.md) says that editing the file changes addresses, and when all of them change at once, no meta group could take the command.

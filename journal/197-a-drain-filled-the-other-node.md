@@ -38,3 +38,15 @@ And moves from a full node to one that never started could not be undone, since 
 A command that moves replicas first asks every node, which takes 2 s if one is frozen. A dead node cannot be removed until its replicas fit elsewhere. The first moves to
 a node that has not started yet are not checked. Nor is the room that a very large shard [takes from the keys' share](../docs/operations/sizing.md) of a node that had none so large.
 Nor are moves that begin before gossip has brought any sizes, as after a restart of every node. A move that has begun is not taken back for lack of room: `edkv node undrain` cancels it.
+
+## An attempt at taking a move back
+
+2027-01-06
+
+We let the planner turn back an unfinished move whose new node had too little capacity, if the old node was active and had room. A node that was added and proved too small then got nothing. But one that replaced another still got
+two shards, since a move cannot go back to a node that is being drained. `a_new_node_that_turns_out_to_have_no_room_is_given_nothing` still failed too: its moves end before the planner looks.
+
+It was taken out. The planner cannot know whether a shard has already made its move, and a move that is turned back late is one step of a known way to lose synced puts. Today only an operator or a repair takes that step.
+A disk that is full for a moment also lowers a node's capacity, and would turn back a long copy.
+
+A better way may be to begin no move to a node that has never reported a capacity. That was not tried. It changes what `edkv node add` and `replace` do before the new node has started.

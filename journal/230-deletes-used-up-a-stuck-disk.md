@@ -20,3 +20,14 @@ No disk can take every delete. It could refuse the deletes that free little, onc
 ## The test
 
 `keys_that_are_deleted_one_by_one_leave_a_stuck_disk_room_for_flushall` is expected to fail.
+
+## An attempt
+
+2027-01-06
+
+We built the rising price. In the last 1 MiB of a stuck disk, a delete had to free as large a part of its shard as it took of the room that was left. The test above then passed, and so did the other tests of a replica's disk space. It was taken out for two reasons:
+
+- With 2 MiB of data and 100 kB of room, the delete of one small key got `DISKFULL`. It is served today, and the promise says that it is.
+- The room still ran out. With 200 bytes reported, 64 keys of 32 bytes expired, and all were logged. So expiries do use up the room, which had only been read from the code. To hold them back too, a get of an expired key would have to wait, and the promise says that a full disk serves gets.
+
+Each delete that is served takes some of a log that is never freed, and there can be more keys than bytes. So some delete must fail, and a rule can only choose which.
