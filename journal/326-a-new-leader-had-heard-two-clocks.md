@@ -14,12 +14,14 @@ A new leader serves once the nearer follower has answered. With two clocks that 
 
 ## The fix
 
-If the clocks that a new leader has heard disagree by over 100 ms, and it has not heard some voter yet, it goes on settling. It waits for up to a lease, and a second at most.
+While a new leader's range for the time is over 100 ms wide, and some voter's clock is unheard or has just jumped, it goes on settling. It waits for up to a lease, and a second at most.
+
+A first fix waited only until every voter had been heard, and the tester's case still left a few keys. A leader reports the majority's time, so a wrong clock seems to jump when its node steps down, and has no vote until the others have reported twice.
 
 ## The test
 
-`a_new_leader_with_a_wrong_clock_waits_for_a_late_voter_before_it_sets_a_deadline` fails without the fix.
+`a_new_leader_beside_a_wrong_clock_waits_for_a_late_voter_before_it_sets_a_deadline` fails without the fix.
 
 ## The cost
 
-With a wrong clock and a missing replica, an election takes up to a lease longer. With right clocks nothing waits.
+With a wrong clock and a replica that was already missing, an election takes up to a lease longer. With right clocks nothing waits.

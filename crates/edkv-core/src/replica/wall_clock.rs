@@ -210,15 +210,18 @@ impl Shard {
         Some(now.unix_ms.wrapping_sub(time) as i64)
     }
 
-    /// Whether a new leader has heard clocks that disagree, and a voter that it has not heard yet may soon settle that.
-    /// A deadline that it set now would stay late for good.
+    /// Whether a new leader cannot tell which clock is wrong, and a late voter's reports may soon settle that. A deadline
+    /// that it set now would stay late for good.
     pub(super) fn awaits_first_clocks(&self) -> bool {
         let (now, patience) = (self.reports.latest, self.replica.config().lease.min(SILENCE));
-        let is_unheard = |id| id != self.replica.id() && self.reports.clock_of(id).is_none();
-        let is_in_doubt = |time: WallTime| time.latest_ms.saturating_sub(time.earliest_ms) > HARMLESS_DOUBT_MS;
-        self.reports.leading_since.is_some_and(|since| now.time - since < patience)
-            && self.replica.membership().voters().any(|voter| is_unheard(voter.id))
-            && is_in_doubt(self.wall_time(now))
+        let MajorityClock { earliest, latest, .. } = self.reports.majority_clock;
+        let is_recent = |time: Option<Time>| time.is_some_and(|time| now.time - time < patience);
+        // The last leader reported the majority's time, so its own wrong clock seems to have just been set.
+        let is_awaited =
+            |id| id != self.replica.id() && self.reports.clock_of(id).is_none_or(|it| is_recent(it.stepped_at));
+        is_recent(self.reports.leading_since)
+            && self.replica.membership().voters().any(|voter| is_awaited(voter.id))
+            && latest.read(now).saturating_sub(earliest.read(now)) > HARMLESS_DOUBT_MS
     }
 
     /// A command may be the first thing to run after a pause, in which clocks have lost their votes, or after this

@@ -420,30 +420,39 @@ fn a_wrong_clock_delays_no_expiry_while_a_replica_is_down() {
     assert_eq!(group.call(0, "EXISTS key"), "0", "known issue: the key outlives its deadline");
 }
 
-/// Node 2 is only further away, so its first report comes after the new leader could have begun to serve.
+/// Node 2 is only further away, so its first report comes after the new leader could have begun to serve. A wrong clock
+/// on the old leader also seems to jump then, since a leader reports the majority's time.
 #[test]
-fn a_new_leader_with_a_wrong_clock_waits_for_a_late_voter_before_it_sets_a_deadline() {
-    let mut group = Group::new();
-    group.skews.insert(1, TWO_HOURS);
-    group.wait();
-    group.cut_off.insert(2);
-    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
-    assert!((0..20_000).any(|_| {
-        group.tick();
-        group.shards[1].replica().leading().is_some()
-    }));
-    let serves = (0..40).any(|_| {
-        group.tick();
-        group.serving() == [1]
-    });
-    if !serves {
+fn a_new_leader_beside_a_wrong_clock_waits_for_a_late_voter_before_it_sets_a_deadline() {
+    for wrong in [0, 1] {
+        let mut group = Group::new();
+        group.skews.insert(wrong, TWO_HOURS);
+        group.wait();
+        group.cut_off.insert(2);
+        group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+        group.undelivered = Some(Vec::new());
+        let (mut delayed, mut claims) = (Vec::new(), 0);
+        for ms in 0..20_000 {
+            let sent = group.undelivered.replace(Vec::new()).unwrap();
+            delayed.extend(sent.into_iter().map(|message| (ms + 10, message)));
+            for (_, (from, to, message)) in delayed.extract_if(.., |(due, _)| *due <= ms) {
+                let now = group.clocks_of(to.0);
+                group.shards[to.0 as usize].receive(now, from, message);
+            }
+            group.tick();
+            if group.serving() == [1] {
+                group.call(1, &format!("SET claim:{ms} 1 PX 400"));
+                claims += 1;
+            }
+            if claims == 100 {
+                break;
+            }
+        }
+        assert_eq!(claims, 100);
         group.cut_off.clear();
-        group.pass(Duration::from_millis(100));
+        group.pass(Duration::from_secs(2));
+        assert_eq!(group.shards[1].count(group.now), Ok(0), "node {wrong}'s clock is wrong");
     }
-    group.call(1, "SET claim 1 PX 400");
-    group.cut_off.clear();
-    group.pass(Duration::from_secs(1));
-    assert_eq!(group.call(1, "EXISTS claim"), "0");
 }
 
 /// Node 1 leads under a long lease, and has never heard node 2.

@@ -19,6 +19,8 @@ pub(crate) struct Group {
     pub(crate) limits: Vec<Limits>,
     pub(crate) now: Now,
     pub(crate) cut_off: BTreeSet<u32>,
+    /// Collects the messages to and from those nodes, each with its sender and receiver.
+    pub(crate) undelivered: Option<Vec<(NodeId, NodeId, PeerMessage)>>,
     /// The largest entry that a node's links deliver, on the nodes where that is limited.
     pub(crate) largest_entries: BTreeMap<u32, u64>,
     /// If set, `GcAck` messages are kept here instead of being delivered.
@@ -68,6 +70,7 @@ impl Group {
             cut_off: BTreeSet::new(),
             largest_entries: BTreeMap::new(),
             held: None,
+            undelivered: None,
             skews: BTreeMap::new(),
             rate: None,
             slow_disks: BTreeMap::new(),
@@ -163,7 +166,9 @@ impl Group {
         for (to, peer_message) in peer_messages {
             let now = self.clocks_of(to.0);
             match &mut self.held {
-                _ if self.cut_off.contains(&node) || self.cut_off.contains(&to.0) => {}
+                _ if self.cut_off.contains(&node) || self.cut_off.contains(&to.0) => {
+                    self.undelivered.iter_mut().for_each(|it| it.push((NodeId(node), to, peer_message.clone())));
+                }
                 _ if self.largest_entries.get(&node).is_some_and(|&most| largest_entry(&peer_message) > most) => {}
                 Some(held) if matches!(peer_message, PeerMessage::GcAck(_)) => held.push(peer_message),
                 _ => self.shards[to.0 as usize].receive(now, NodeId(node), peer_message),
