@@ -1,7 +1,7 @@
 //! RESP in both directions, whole and in pieces, well-formed and hostile.
 
 use edkv_wire::ErrorReply;
-use edkv_wire::resp::{Limits, Protocol, ProtocolError, Reply, RequestParser, Writer, encode_request};
+use edkv_wire::resp::{Limits, Protocol, ProtocolError, Reply, RequestParser, Skipped, Writer, encode_request};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -45,6 +45,66 @@ fn bad_requests_are_refused_before_they_are_buffered() {
         assert_eq!(words(input), Err(error), "{input:?}");
     }
     assert_eq!(words("*1\r\n$53\r\n"), Ok(None), "this one just fits");
+}
+
+/// The requests in `stream` if it arrives in packets, with `skipped` for each that is too large.
+fn requests_or_skips(stream: &str, packet: usize) -> Result<Vec<String>, ProtocolError> {
+    let (mut parser, mut buffer, mut seen) = (RequestParser::new(SMALL), Vec::new(), Vec::new());
+    let mut skipped = None::<Skipped>;
+    for packet in stream.as_bytes().chunks(packet) {
+        buffer.extend_from_slice(packet);
+        let mut at = 0;
+        loop {
+            if let Some(rest) = &mut skipped {
+                if !rest.advance(&buffer, &mut at)? {
+                    assert!(buffer.len() - at < 16, "a skipped request is not kept");
+                    break;
+                }
+                seen.push("skipped".to_owned());
+                skipped = None;
+            }
+            match parser.parse(&buffer[at..]) {
+                Ok(Some(request)) => {
+                    seen.push(String::from_utf8_lossy(&request.args[0]).into_owned());
+                    at += request.wire.len();
+                }
+                Ok(None) => break,
+                Err(error) => {
+                    let (parsed, rest) = parser.abandon(error).ok_or(error)?;
+                    (at, skipped) = (at + parsed, Some(rest));
+                }
+            }
+        }
+        buffer.drain(..at);
+    }
+    Ok(seen)
+}
+
+#[test]
+fn a_request_that_is_too_large_is_skipped_to_its_very_end() {
+    let (long, half) = ("DEL k\r\n".repeat(20), "x".repeat(30));
+    for args in [&[&*long][..], &["SET", &long, "", "k"], &[&half, &half], &["a", "b", "c", "d", ""]] {
+        let mut stream = Vec::new();
+        [&["A"], args, args, &["B"]].iter().for_each(|args| encode_request(&mut stream, args));
+        for packet in 1..=stream.len() {
+            let seen = requests_or_skips(str::from_utf8(&stream).unwrap(), packet);
+            assert_eq!(seen.unwrap(), ["A", "skipped", "skipped", "B"], "{args:?} in packets of {packet}");
+        }
+    }
+}
+
+#[test]
+fn nonsense_is_not_skipped() {
+    for (input, error) in [
+        ("*x", ProtocolError::ArrayLength),
+        ("*2147483648\r\n", ProtocolError::ArrayLength),
+        ("*1\r\n$536870913\r\n", ProtocolError::BulkLength),
+        ("*5\r\n$-1\r\n", ProtocolError::BulkLength),
+        ("*5\r\n$1\r\nabc", ProtocolError::BulkLength),
+        ("*5\r\n:1\r\n", ProtocolError::ExpectedBulk(b':')),
+    ] {
+        assert_eq!(requests_or_skips(input, 1), Err(error), "{input:?}");
+    }
 }
 
 #[test]

@@ -50,6 +50,7 @@ impl Batch {
 impl Session {
     /// Call when input arrives. `continues` means that the previous read ended in the middle of a request.
     pub(crate) fn begin_batch(&mut self, continues: bool) {
+        let continues = continues || self.skipped.is_some();
         if !continues || self.batch.began.is_some_and(|began| self.now.time - began > MAX_BATCH_AGE) {
             let refused = self.batch.refused.drain(..);
             if let Some(unresumed) = &mut self.batch.unresumed {

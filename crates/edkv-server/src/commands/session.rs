@@ -15,7 +15,7 @@ use ed_raft::Time;
 use edkv_core::flow::WriteRate;
 use edkv_core::replica::Now;
 use edkv_store::{TooMuchWork, Work};
-use edkv_wire::resp::{Limits, RequestParser, Writer};
+use edkv_wire::resp::{Limits, ProtocolError, RequestParser, Skipped, Writer};
 use edkv_wire::slot;
 use smallvec::SmallVec;
 
@@ -57,6 +57,8 @@ pub(crate) struct Session {
     pub(super) audit_detail: String,
     /// `None` during [`Self::run`], while a request borrows from the parser.
     parser: Option<RequestParser>,
+    /// `Some` while the input is in the middle of a request that is too large.
+    pub(super) skipped: Option<Skipped>,
     pub(super) replies: Replies,
     pub(super) wakeups: Wakeups,
     /// Read after the running requests arrived, as the lease check requires.
@@ -107,6 +109,7 @@ impl Session {
             counting: Counting::new(context.metrics.traffic.for_this_thread()),
             audit_detail: String::new(),
             parser: Some(RequestParser::new(Limits::default())),
+            skipped: None,
             replies: Replies::new(Writer::within(account.clone())),
             account,
             wakeups: Wakeups::new(),
@@ -162,6 +165,12 @@ impl Session {
         }
         let (mut began, times_each_command) = (None, self.must_time_each_command());
         while self.wants_input() {
+            if self.skipped.is_some() {
+                if self.skip(input, &mut consumed) {
+                    continue;
+                }
+                break;
+            }
             match parser.parse(&input[consumed..]) {
                 Ok(Some(request)) => {
                     if request.wire.len() < input.len() {
@@ -191,11 +200,10 @@ impl Session {
                     consumed += if self.is_blocked { 0 } else { request.wire.len() };
                 }
                 Ok(None) => break,
-                Err(error) => {
-                    self.out().error(format_args!("ERR {error}"));
-                    self.counting.count_error(None, b"-ERR");
-                    self.is_closing = true;
-                }
+                Err(error) => match parser.abandon(error) {
+                    Some((parsed, rest)) => (consumed, self.skipped) = (consumed + parsed, Some(rest)),
+                    None => self.close_for(error),
+                },
             }
         }
         self.parser = Some(parser);
@@ -203,6 +211,30 @@ impl Session {
             self.note_progress(self.now.time);
         }
         consumed
+    }
+
+    /// Consumes what has arrived of a request that is too large, and refuses it at its end. Returns whether it has ended.
+    #[cold]
+    fn skip(&mut self, input: &[u8], consumed: &mut usize) -> bool {
+        match self.skipped.as_mut().map_or(Ok(false), |rest| rest.advance(input, consumed)) {
+            Ok(false) => return false,
+            Ok(true) => {
+                let Limits { request_bytes, args, .. } = Limits::default();
+                self.out().error(format_args!("ERR a request may take at most {request_bytes} bytes and {args} words"));
+                self.counting.count_error(None, b"-ERR");
+                self.transaction.mark_failed();
+            }
+            Err(error) => self.close_for(error),
+        }
+        self.skipped = None;
+        true
+    }
+
+    #[cold]
+    fn close_for(&mut self, error: ProtocolError) {
+        self.out().error(format_args!("ERR {error}"));
+        self.counting.count_error(None, b"-ERR");
+        self.is_closing = true;
     }
 
     pub(crate) fn take_has_written(&mut self) -> bool {

@@ -7,14 +7,16 @@
 mod inline;
 mod reply;
 mod request;
+mod skip;
 mod writer;
 
 pub use reply::{Reply, Token, Tokens};
 pub use request::{Args, Limits, Request, RequestParser};
+pub use skip::Skipped;
 pub use writer::{Allowance, Overflow, Protocol, Writer, encode_request};
 
 /// The stream is not RESP, or exceeds a limit. The next message cannot be located after this error, so close the
-/// connection.
+/// connection, unless the request can be [skipped](RequestParser::abandon).
 ///
 /// The messages match those of Redis. A node prefixes them with `ERR `.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

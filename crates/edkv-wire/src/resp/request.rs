@@ -4,14 +4,13 @@ use std::ops::{Index, Range};
 
 use memchr::memchr;
 
-use super::{ProtocolError, Stop, inline, line_end, number_line};
+use super::{ProtocolError, Skipped, Stop, inline, line_end, number_line};
 use crate::MAX_REQUEST_BYTES;
 
 /// The parser keeps capacity for this many arguments, and frees the excess after a longer request.
 const ARGS_KEPT: usize = 1024;
 
-/// The limits on one request. The store checks the sizes of keys and values, because the store can reject one command
-/// without closing the connection.
+/// The limits on one request. The store checks the sizes of keys and values.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The most bytes, framing included.
@@ -127,6 +126,18 @@ impl RequestParser {
         let wire = &input[..std::mem::take(&mut self.parsed)];
         let bytes = if is_array { wire } else { &self.unquoted };
         Ok(Some(Request { args: Args { bytes, spans: &self.spans }, wire }))
+    }
+
+    /// Call after [`Self::parse`] has failed with `error`. If the request may only be too large, returns how many of its
+    /// bytes have been parsed, and what reads the rest. The parser is then ready for the next request.
+    pub fn abandon(&mut self, error: ProtocolError) -> Option<(usize, Skipped)> {
+        let args = match error {
+            ProtocolError::ArrayLength => None,
+            ProtocolError::RequestTooBig(_) => Some(self.announced - self.spans.len()),
+            _ => return None,
+        };
+        self.forget_args();
+        Some((std::mem::take(&mut self.parsed), Skipped::new(args)))
     }
 
     /// The heap memory that the parser holds, in bytes.

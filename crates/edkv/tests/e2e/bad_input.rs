@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use edkv_lab::{Cluster, Options, PATIENCE, Threads, wait_for};
 use edkv_wire::resp::{Reply, encode_request};
-use edkv_wire::{ErrorReply, MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use edkv_wire::{ErrorReply, MAX_KEY_BYTES, MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
 
 use crate::support::{Records, Router, bulk, ok, serve, single, small, start, wait_until};
 
@@ -41,6 +41,30 @@ fn malformed_or_huge_resp_ends_only_its_own_connection() -> Result<()> {
         assert!(error_text(client.receive()?).starts_with("ERR Protocol error"));
         assert!(client.receive().is_err_and(|error| error.to_string().contains("closed")));
         assert_eq!(bystander.call(&["GET", "kept"])?, bulk("yes"));
+    }
+    Ok(())
+}
+
+/// If the connection broke, a library would send the writes around the request again.
+#[test]
+fn a_request_that_is_too_large_gets_an_error_and_keeps_the_connection() -> Result<()> {
+    let cluster = start(single())?;
+    let mut client = cluster.node("a0").connect()?;
+    let (huge, legal) = ("DEL n\r\n".repeat(MAX_REQUEST_BYTES / 4), "v".repeat(MAX_VALUE_BYTES));
+    let too_large =
+        [vec!["SET", "n", &huge, "GET"], vec!["MSET", "n", &legal, "n", &legal], vec!["DEL"; (1 << 20) + 1]];
+    for (request, count) in too_large.iter().zip([1, 3, 5]) {
+        let (incr, mut pipeline) = (&["INCR", "n"][..], Vec::new());
+        for args in [incr, request, &["MULTI"], incr, request, &["EXEC"], incr] {
+            encode_request(&mut pipeline, args);
+        }
+        client.send_raw(&pipeline)?;
+        assert_eq!(client.receive()?, Reply::Int(count));
+        assert!(error_text(client.receive()?).starts_with("ERR a request may take at most"));
+        assert_eq!([client.receive()?, client.receive()?], [ok(), Reply::Simple("QUEUED".into())]);
+        assert!(error_text(client.receive()?).starts_with("ERR a request may take at most"));
+        assert!(error_text(client.receive()?).starts_with("EXECABORT"));
+        assert_eq!(client.receive()?, Reply::Int(count + 1));
     }
     Ok(())
 }
