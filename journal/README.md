@@ -285,6 +285,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 271 [A redis-py pipeline over two shards kept failing after a handover](271-a-pipeline-over-two-shards-kept-failing.md)
 - 312 [An import verified a sorted set whose members then expired](312-an-import-verified-members-that-expire.md)
 - 330 [A large request made libraries repeat other writes](330-a-large-request-repeated-other-writes.md)
+- 331 [The Python client cut a `memoryview` short](331-a-view-was-cut-short.md)
 
 ### Security
 

@@ -111,6 +111,14 @@ class ANewTerm(unittest.TestCase):
         self.assertEqual(cluster.applied, [b"old", b"new"])
 
 
+class Views(unittest.TestCase):
+    def test_a_view_of_wide_items_is_sent_whole(self):
+        cluster = Cluster(self)
+        with edkv.Client(cluster.seed, timeout=PATIENCE, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
+            client.put("key", memoryview(b"ab\r\nxyzw").cast("I"))
+        self.assertEqual(cluster.applied, [b"ab\r"])
+
+
 class OldDisksThatReturn(unittest.TestCase):
     def connect(self, cluster):
         client = edkv.Client(cluster.seed, timeout=3, reply_timeout=PATIENCE, suspect_after=PATIENCE)

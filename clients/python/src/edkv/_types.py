@@ -17,7 +17,7 @@ def encode(data: Data) -> bytes:
         return data.encode()
     if not isinstance(data, bytes | bytearray | memoryview):
         raise TypeError(f"keys and values are str or bytes, not {type(data).__name__}")
-    return data
+    return bytes(data) if isinstance(data, memoryview) else data  # A view's `len` counts items, not bytes.
 
 
 @dataclass(frozen=True)
