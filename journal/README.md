@@ -286,6 +286,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 312 [An import verified a sorted set whose members then expired](312-an-import-verified-members-that-expire.md)
 - 330 [A large request made libraries repeat other writes](330-a-large-request-repeated-other-writes.md)
 - 331 [The Python client cut a `memoryview` short](331-a-view-was-cut-short.md)
+- 332 [A duplicate of the ioredis client had no guards](332-a-duplicate-had-no-guards.md)
 
 ### Security
 

@@ -93,6 +93,7 @@ async function obey(order, key, ...rest) {
   if (order === "race") return race(key, ...rest);
   if (order === "flood") return flood(key, ...rest);
   if (order === "stock") return dropRecipe();
+  if (order === "duplicate") return (redis = redis.duplicate()) && "OK";
   if (order === "watch") return watch(key);
   if (order === "swap") return swap(key, ...rest);
   if (order === "find") return find(key);

@@ -12,7 +12,12 @@ export async function connect(host, port, { password, caFile, keyPrefix } = {}) 
   const tls = caFile && { ca: readFileSync(caFile) };
   const redisOptions = { password, tls, commandTimeout: 3000 };
   // A timeout does not make ioredis look for another leader, so it must refresh its slot map regularly.
-  const redis = new Cluster([{ host, port }], { redisOptions, keyPrefix, slotsRefreshInterval: 2000 });
+  return guarded(new Cluster([{ host, port }], { redisOptions, keyPrefix, slotsRefreshInterval: 2000 }));
+}
+
+function guarded(redis) {
+  const duplicate = redis.duplicate.bind(redis);
+  redis.duplicate = (...args) => guarded(duplicate(...args));
   guardWatches(redis);
   keepPipelinesInOrder(redis);
   keepCallsInOrder(redis);

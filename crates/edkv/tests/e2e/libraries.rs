@@ -13,6 +13,7 @@
 //! | `save key count` | ioredis only: sets the key to 1, 2, ... durably in one pipeline, and gets it |
 //! | `race key value` | ioredis only: sets the key without awaiting that, and gets it |
 //! | `flood key count` | ioredis only: adds 1 again and again, in calls, pipelines and transactions that it does not await, and says whether they ran in order, and how many succeeded |
+//! | `duplicate` | ioredis only: goes on with the library's own copy of its client |
 //! | `stock` | redis-py and ioredis: goes on without the recipe's `connect` |
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
 //! | `bill key other` | redis-py only: the same, with an `MGET` of both keys |
@@ -389,6 +390,20 @@ fn recipes_sync_the_shard_of_the_prefixed_key() -> Result<()> {
         );
         crash(&cluster, &mut puppet).context(library)?;
     }
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_duplicate_of_an_ioredis_client_keeps_its_watch() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut puppet = Puppet::ioredis(&cluster)?;
+    let orders = ["duplicate", "duplicate", "set seat free", "watch seat"];
+    orders.into_iter().try_for_each(|order| wait_for(order, || puppet.expect(order, "OK")))?;
+    move_lead(&cluster, "b")?;
+    Router::new(&cluster).call(&["SET", "seat", "rival"])?;
+    wait_for("the next leader", || puppet.expect("GET seat", "rival"))?;
+    ensure!(puppet.ask("swap seat mine")? != "won", "the transaction commits unchecked");
     Ok(())
 }
 
