@@ -31,7 +31,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::{AdminOp, Window};
-use edkv_lab::{Authority, Cluster, Options, wait_for, wait_until};
+use edkv_lab::{Authority, Cluster, Flushes, Options, wait_for, wait_until};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
@@ -405,6 +405,36 @@ fn a_duplicate_of_an_ioredis_client_keeps_its_watch() -> Result<()> {
     wait_for("the next leader", || puppet.expect("GET seat", "rival"))?;
     ensure!(puppet.ask("swap seat mine")? != "won", "the transaction commits unchecked");
     Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_phpredis_recipe_throws_for_a_refusal() -> Result<()> {
+    let said = refused_setnx("CheckedCluster")?;
+    ensure!(said.starts_with("error TRYAGAIN"), "phpredis said {said:?}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: a refusal passes for an answer")]
+fn phpredis_throws_for_a_refusal_without_its_recipe() {
+    assert!(refused_setnx("RedisCluster").unwrap() != "false", "known issue: a refusal passes for an answer");
+}
+
+/// What a PHP class makes of a `SETNX` of a free key while the window is full.
+fn refused_setnx(class: &str) -> Result<String> {
+    let cluster =
+        start(Options { shards: 1, replicas: 1, window: Window { entries: 20, ..losing().window }, ..losing() })?;
+    let (node, mut puppet) = (cluster.node("a0"), Puppet::seeded(&cluster, "a0", "php", &["puppet.php", class])?);
+    for (order, expected) in [("get taken", "false"), ("setnx taken mine", "true"), ("setnx taken mine", "false")] {
+        puppet.expect(order, expected)?;
+    }
+    let mut filler = node.connect()?;
+    filler.call(&["ED.SYNC", "taken", "TIMEOUT", "60000"])?;
+    node.set_flushes(Flushes::Hung)?;
+    while !is_refusal(&filler.call(&["SET", "other", "1"])?) {}
+    puppet.ask("setnx free mine")
 }
 
 #[test]

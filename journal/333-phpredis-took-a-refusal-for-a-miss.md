@@ -1,0 +1,29 @@
+# phpredis took a refusal for a missing key
+
+2027-01-06
+
+Found by a tester of the clients, on real processes.
+
+## How it showed
+
+A PHP loop read a synced key while its leader was cut off four times. Six gets returned `false`, as for a missing key, and nothing was thrown.
+
+## The cause
+
+phpredis follows `MOVED`, throws for `CLUSTERDOWN`, and returns `false` for any other error. Redis never says `TRYAGAIN` to a command on one key, so PHP code does not
+call `getLastError()`. edkv says it when a leader has no lease, or its window is full.
+
+## The fix
+
+A recipe, `CheckedCluster`, which throws for every error. phpredis forgets the errors of all but the last slot of a call, so each call must keep to one slot.
+
+Stock phpredis is still a known issue. A node could say `CLUSTERDOWN` in place of `TRYAGAIN`. That was not tried: fred never recovers from that reply, and redis-py
+answers it with a pause and a new map, so every full window would hurt their users.
+
+## The tests
+
+`the_phpredis_recipe_throws_for_a_refusal`, and `phpredis_throws_for_a_refusal_without_its_recipe`, which is expected to fail.
+
+## The cost
+
+With the recipe, errors such as `WRONGTYPE` throw too.
