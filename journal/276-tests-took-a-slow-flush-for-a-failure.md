@@ -39,6 +39,14 @@ Other tests demanded a speed, and were replaced.
 
 Those tests no longer notice a commit or a handover that is merely slow.
 
+## Also seen
+
+- A test of `edkv dev` once found its first port in use. The search for free ports listened on each, and a child that another test was forking could keep such a socket open.
+  The search now binds without listening, as the lab's does. That this was the cause is a guess: another program may have taken the port.
+- `shards_go_to_a_new_home_while_a_flood_fills_every_link` had an epoch cut in one run of three, with the densest stalls and overloaded cores. Its lease is 200 ms. That was not traced, and the test is unchanged.
+- With a stall in every 2.5 s, a leader that has resigned does not regain the lead, and three tests of that time out. They pass with one in every 7 s, and are unchanged.
+- On overloaded cores, ioredis once gave up its first look at the cluster after its own timeout. That test's start is unchanged.
+
 ## The cost
 
 None. Only tests changed.

@@ -31,9 +31,16 @@ type Output = Lines<BufReader<ChildStdout>>;
 impl Site {
     pub(crate) fn new() -> Result<Self> {
         let bind = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        // This does not listen. A child that another test is forking holds a copy of each socket for a moment, and a
+        // listening copy would keep the port in use.
+        let probe = |port: u16| {
+            let socket = tokio::net::TcpSocket::new_v4()?;
+            socket.set_reuseaddr(true)?;
+            socket.bind((Ipv4Addr::LOCALHOST, port).into())
+        };
         let claim = |port: u16| {
             let claim = bind(port + PORTS_PER_CLUSTER - 1)?;
-            (port..port + PORTS_PER_CLUSTER - 1).all(|port| bind(port).is_some()).then_some((port, claim))
+            (port..port + PORTS_PER_CLUSTER - 1).all(|port| probe(port).is_ok()).then_some((port, claim))
         };
         let (port, _claim) = (20_000..32_000).step_by(PORTS_PER_CLUSTER.into()).find_map(claim).context("no ports")?;
         Ok(Self { dir: TempDir::new()?, port, _claim })
