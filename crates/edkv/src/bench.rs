@@ -2,8 +2,9 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use edkv_bench::report::{comparison, result_line};
 use edkv_bench::{NullServer, Options, Point, Report, Sweep};
 
@@ -52,15 +53,15 @@ enum Tool {
     NullServer(NullServer),
 }
 
-pub(crate) fn run(Args { tool, json, credentials, options }: Args) -> anyhow::Result<()> {
+pub(crate) fn run(Args { tool, json, credentials, options }: Args) -> anyhow::Result<ExitCode> {
     let (output, credentials) = (Output { json }, credentials.load()?);
     let reports = match tool {
-        Some(Tool::NullServer(null_server)) => return null_server.serve(),
+        Some(Tool::NullServer(null_server)) => return null_server.serve().map(|()| ExitCode::SUCCESS),
         Some(Tool::Plot { svg, files }) => {
             let tables = files.iter().map(|file| fs::read_to_string(file).with_context(|| file.display().to_string()));
             let tables = tables.collect::<anyhow::Result<Vec<_>>>()?;
             let points = tables.iter().flat_map(|table| table.lines()).map(str::parse);
-            return edkv_bench::plot(&points.collect::<anyhow::Result<Vec<_>>>()?, &svg);
+            return edkv_bench::plot(&points.collect::<anyhow::Result<Vec<_>>>()?, &svg).map(|()| ExitCode::SUCCESS);
         }
         Some(Tool::Sweep { options, sweep }) => {
             let reports = sweep.run(&Options { credentials, ..*options }, |report| output.report(report))?;
@@ -69,7 +70,7 @@ pub(crate) fn run(Args { tool, json, credentials, options }: Args) -> anyhow::Re
             fs::write(sweep.svg.with_extension("csv"), table)?;
             edkv_bench::plot(&points, &sweep.svg)?;
             output.text(format!("The plot is in {}", sweep.svg.display()));
-            return ensure_right(&reports);
+            return Ok(verdict(&reports));
         }
         Some(Tool::Merge { files }) => {
             let reports = Report::merge_parts(read(&files)?)?;
@@ -86,7 +87,7 @@ pub(crate) fn run(Args { tool, json, credentials, options }: Args) -> anyhow::Re
         others.iter().for_each(|theirs| output.text(comparison(ours, theirs)));
     }
     output.text(result_line(&reports));
-    ensure_right(&reports)
+    Ok(verdict(&reports))
 }
 
 struct Output {
@@ -117,8 +118,12 @@ fn read(files: &[PathBuf]) -> anyhow::Result<Vec<Report>> {
     Ok(reports)
 }
 
-fn ensure_right(reports: &[Report]) -> anyhow::Result<()> {
+/// Wrong answers add no line to the JSON. The reports count them, and can still be merged.
+fn verdict(reports: &[Report]) -> ExitCode {
     let wrong: u64 = reports.iter().map(|report| report.stats.wrong).sum();
-    ensure!(wrong == 0, "{wrong} answers were wrong");
-    Ok(())
+    if wrong > 0 {
+        eprintln!("error: {wrong} answers were wrong");
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
 }

@@ -106,8 +106,16 @@ fn main() -> ExitCode {
     let outcome = if std::process::id() == 1 { process_one::supervise() } else { run() };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
+        print_if_json(error.into());
         ExitCode::FAILURE
     })
+}
+
+/// With `--json`, prints a failure that the subcommand did not get to report.
+fn print_if_json(failure: remote::Failure) {
+    if std::env::args_os().take_while(|word| word != "--").any(|word| word == "--json") {
+        let _ = remote::conclude(Err(failure), true);
+    }
 }
 
 fn run() -> anyhow::Result<ExitCode> {
@@ -117,8 +125,8 @@ fn run() -> anyhow::Result<ExitCode> {
         eprintln!("warning: cannot make room for many open files: {error}");
     }
     let cli = Cli::try_parse().unwrap_or_else(|error| {
-        if error.use_stderr() && std::env::args_os().take_while(|word| word != "--").any(|word| word == "--json") {
-            let _ = remote::conclude(Err(remote::Failure::bad_input(error.to_string().trim_end())), true);
+        if error.use_stderr() {
+            print_if_json(remote::Failure::bad_input(error.to_string().trim_end()));
         }
         error.exit()
     });
@@ -128,7 +136,7 @@ fn run() -> anyhow::Result<ExitCode> {
         #[cfg(feature = "testing")]
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),
         #[cfg(feature = "testing")]
-        Command::Bench(args) => bench::run(*args).map(|()| ExitCode::SUCCESS),
+        Command::Bench(args) => bench::run(*args),
         #[cfg(feature = "testing")]
         Command::Torture(args) => torture::run(args),
         Command::Put(args) => keys::put(args),

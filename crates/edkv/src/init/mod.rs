@@ -78,11 +78,7 @@ pub(crate) struct Args {
 struct GaveUp(String);
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let load = || anyhow::Ok((ClusterFile::load(&args.cluster)?, args.credentials.load()?));
-    let (file, credentials) = match load() {
-        Ok(loaded) => loaded,
-        Err(error) => return conclude(Err(error.into()), args.json),
-    };
+    let (file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
     if !args.cancel {
         edkv_core::rebalance::check_size(&Placement::initial(&file))?;
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Options, wait_for};
 use serde_json::Value;
 
-use crate::support::{EDKV, address, complaint, ready_to_lose, small, start};
+use crate::support::{EDKV, address, complaint, ready_to_lose, single, small, start};
 
 struct Printed {
     stdout: String,
@@ -47,6 +47,23 @@ fn a_key_is_put_synced_read_and_deleted() -> Result<()> {
     assert_eq!(json(&cluster, "fate 1-0-1-1", 2)?["error"], "rejected");
     assert_eq!(json(&cluster, "sync trip", 2)?["error"], "rejected");
     assert_eq!(json(&cluster, "get trip --password-file /no/such/file", 1)?["error"], "failed");
+    Ok(())
+}
+
+#[test]
+fn json_is_printed_if_a_file_is_missing() -> Result<()> {
+    let cluster = start(single())?;
+    for line in [
+        &format!("init --cluster {} --from /no/such/file", cluster.file_path().display()),
+        "recover --from /no/such/file",
+        "inspect /no/such/file",
+        "bench merge /no/such/file",
+    ] {
+        let output = cluster.tool(&line.split(' ').collect::<Vec<_>>())?.arg("--json").output()?;
+        let printed: Value = serde_json::from_slice(&output.stdout).context(line.to_owned())?;
+        assert_eq!((output.status.code(), &printed["error"]), (Some(1), &"failed".into()), "{line}");
+        assert!(printed["message"].as_str().is_some_and(|it| it.contains("/no/such/file")), "{line}: {printed}");
+    }
     Ok(())
 }
 
