@@ -50,7 +50,7 @@ pub enum ErrorReply {
 /// The first cut that a sync or fate found. A cut is a failover's loss of the last acknowledged writes of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The epoch that lost writes.
+    /// The epoch that lost writes. Zero after a restore, or if that epoch has been forgotten.
     pub epoch: u64,
     /// The last surviving index of that epoch.
     pub last_index: u64,
@@ -61,6 +61,13 @@ pub struct Loss {
 impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { epoch, last_index, resume } = self;
+        if *epoch == 0 {
+            let shard = resume.shard;
+            return write!(
+                f,
+                "shard {shard} was restored from a backup, or lost writes in an epoch that it no longer remembers"
+            );
+        }
         write!(
             f,
             "a failover cut epoch {epoch} of shard {} short: everything up to index {last_index} is safe, \

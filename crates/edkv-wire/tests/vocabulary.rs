@@ -34,11 +34,13 @@ fn only_a_whole_receipt_is_a_receipt() {
 #[test]
 fn errors_are_read_back_and_only_three_are_refusals() {
     let loss = Loss { epoch: 3, last_index: 41, resume: Receipt { history: 1, shard: 2, epoch: 5, index: 42 } };
+    let restored = Loss { epoch: 0, last_index: 0, ..loss };
     for (error, start, refusal) in [
         (ErrorReply::Moved { slot: 7, address: "h:1".into() }, "MOVED 7 h:1", true),
         (ErrorReply::TryAgain("why".into()), "TRYAGAIN why", true),
         (ErrorReply::ClusterDown("why".into()), "CLUSTERDOWN why", true),
         (ErrorReply::Lost(loss), "LOST 3 41 0000000000000001-2-5-42 a failover", false),
+        (ErrorReply::Lost(restored), "LOST 0 0 0000000000000001-2-5-42 shard 2 was restored from a backup", false),
         (ErrorReply::Timeout("why".into()), "TIMEOUT why", false),
         (ErrorReply::Stale("why".into()), "STALE why", false),
         (ErrorReply::Unknown("why".into()), "UNKNOWN why", false),
