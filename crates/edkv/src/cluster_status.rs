@@ -144,6 +144,15 @@ impl ClusterStatus {
         QuorumStatus::of(&replicas.chain(waiting.map(|node| (node.info.id.as_str(), &lost))).collect::<Vec<_>>())
     }
 
+    /// Whether the group serves, and the replicas that answered are a quorum. To serve is not enough, since a lease
+    /// outlasts its quorum.
+    pub(crate) fn serves_with_quorum(&self, group: u32) -> bool {
+        let without_lease = |it: Replica| (it.node.id.clone(), ReplicaStatus { serving: false, ..it.state.clone() });
+        let replicas: Vec<_> = self.replicas(group).map(without_lease).collect();
+        let replicas: Vec<_> = replicas.iter().map(|(id, state)| (id.as_str(), state)).collect();
+        self.leader(group).is_some() && QuorumStatus::of(&replicas) == QuorumStatus::Led
+    }
+
     /// The groups with a recovery that has begun, and has neither finished nor been cancelled.
     pub(crate) fn pending_recoveries(&self) -> Vec<u32> {
         (0..=self.shards).filter(|&group| self.replicas(group).any(|replica| is_pending(replica.state))).collect()

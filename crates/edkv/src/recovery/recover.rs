@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use edkv_client::{Client, Connection};
+use edkv_client::{Client, Connection, NodeInfo};
 use edkv_cluster::{Node, Placement};
 use edkv_core::bootstrap;
 use edkv_core::recovery::{self, Chunks, Command, Environment, Options, Planned, Problem, Reply, Request, Source};
@@ -22,11 +22,15 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
+use crate::cluster_status::{ClusterStatus, MAX_ASKING, NODE_TIMEOUT};
 use crate::node::placement;
 use crate::remote::clusters::Clusters;
 use crate::remote::{Exit, Failure, Remote, Report, line};
 use crate::text::{group_names, shard_range, table};
+
+/// How many leases a group that was not recovered has to show a leader, and (below) how often the nodes are asked.
+const LEASES_TO_ELECT: u32 = 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 const WHAT_MAY_BE_LOST: &str = "\
 - Every put that is not in what a shard goes on from is lost, EVEN IF IT WAS SYNCED. Nothing that is left can tell how many.
@@ -136,11 +140,20 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         if !args.cancel {
             check_no_other_cluster(&client, &placement, &given, &args.rule_out).await?;
         }
-        let shell = Shell { args: &args, client, files, began: Instant::now(), connections: BTreeMap::new(), given };
-        let command = Command::new(shell, placement, options, args.remote.timeout, args.wait);
+        let (began, connections) = (Instant::now(), BTreeMap::new());
+        let shell = Shell { args: &args, client: client.clone(), files, began, connections, given: given.clone() };
+        let command = Command::new(shell, placement.clone(), options, args.remote.timeout, args.wait);
         let outcome = match args.cancel {
             true => command.cancel().await.map(|groups| report_cancelled(&groups, meta_group)),
-            false => command.recover().await.map(|histories| report_recovered(&histories, meta_group)),
+            false => {
+                let outcome = command.recover().await;
+                if let Ok(recovered) | Err(recovery::Failure { problem: Problem::NothingToRecover, recovered, .. }) =
+                    &outcome
+                {
+                    confirm_the_rest(&args, &client, &placement, &given, recovered).await?;
+                }
+                outcome.map(|histories| report_recovered(&histories, meta_group))
+            }
         };
         outcome.map_err(|failure| explain(&failure, meta_group))
     })
@@ -160,6 +173,50 @@ async fn check_no_other_cluster(
         "Check which cluster is in use, stop the nodes of the other, and run this again. If another cluster has taken \
          a member's address for good, name that member with `--rule-out`.",
     )
+}
+
+/// Fails unless each group that the recovery left alone is seen to serve with a quorum. The plan skips a group whose
+/// replicas are still electing, or whose leader has a lease, and either may turn out to have no quorum.
+async fn confirm_the_rest(
+    args: &Args,
+    client: &Client,
+    placement: &Placement,
+    given: &BTreeMap<String, String>,
+    recovered: &recovery::Recovered,
+) -> Result<(), Failure> {
+    let meta_group = placement.meta_group_number();
+    let is_named = |group: &u32| args.shards.is_empty() || args.shards.iter().any(|range| range.contains(group));
+    let mut doubted: BTreeSet<u32> = (0..meta_group).filter(is_named).chain([meta_group]).collect();
+    doubted.retain(|group| !recovered.contains_key(group));
+    let info = |Node { id, zone, client, .. }: &Node| NodeInfo {
+        id: id.clone(),
+        zone: zone.clone(),
+        address: given.get(id).unwrap_or(client).clone(),
+    };
+    let patience = args.remote.timeout + LEASES_TO_ELECT * placement.settings.timing.lease;
+    let deadline = Instant::now() + patience.min(args.wait);
+    while !doubted.is_empty() {
+        let mut nodes = placement.nodes.iter().map(info).collect();
+        let status = ClusterStatus::follow(client, &mut nodes, args.remote.timeout).await;
+        doubted.retain(|&group| !status.serves_with_quorum(group));
+        if doubted.is_empty() || Instant::now() >= deadline {
+            break;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    if doubted.is_empty() {
+        return Ok(());
+    }
+    let why = format!("no quorum could be confirmed for {}", group_names(&doubted, meta_group));
+    let done = match recovered.is_empty() {
+        true => "No shard was changed".to_owned(),
+        false => format!("Recovered: {}. Nothing else was changed", group_names(recovered.keys(), meta_group)),
+    };
+    let next = format!(
+        "{done}, and nothing will take effect later.\n\
+         A leader may still be using up its lease, or nodes may be out of reach. See `edkv status`, and run this again."
+    );
+    Err(Failure::new(Exit::Failed, &why, &next))
 }
 
 /// Finds the id of the node at each of `addresses` that is not in `placement`. Skips nodes of other clusters.

@@ -111,6 +111,34 @@ fn a_recovery_within_the_meta_groups_own_lease_of_the_loss_is_not_fooled_by_its_
     recover_at_once(cluster)
 }
 
+/// The leaders go on serving under the long lease, which no node reports.
+#[test]
+fn a_recovery_just_after_a_long_lease_was_lowered_does_not_say_that_all_is_well() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    edkv(&cluster, &["config", "set", "timing.lease", "60s", "--timeout=60s"], "", 0)?;
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    edkv(&cluster, &["config", "set", "timing.lease", "1500ms", "--timeout=60s"], "", 0)?;
+    cluster.node("c0").kill();
+    wipe(&[cluster.node("b0")])?;
+    // On a busy machine the lease may be over by now, or never have begun.
+    let output = cluster.tool(&["recover", "--yes", "--wait=5s"])?.output()?;
+    let printed = String::from_utf8([output.stdout, output.stderr].concat())?;
+    let is_recovered = printed.contains("Recovered: shards 0-5 and the meta group");
+    assert!(is_recovered || (!output.status.success() && !printed.contains("no shard has lost")), "{printed}");
+    Ok(())
+}
+
+/// Until they reach each other, replicas that all answer cannot know whether they can elect a leader.
+#[test]
+fn a_recovery_does_not_say_that_all_is_well_while_no_shard_has_a_leader() -> Result<()> {
+    let cluster = start(small())?;
+    ["a0", "b0"].into_iter().for_each(|node| cluster.change_network(|network| network.isolate(&[node])));
+    wait_for_advice(&cluster, "enough replicas are running")?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--wait=1s"], "", 1)?;
+    assert!(printed.contains("no quorum could be confirmed for shards 0-5 and the meta group"), "{printed}");
+    Ok(())
+}
+
 fn recover_at_once(cluster: Cluster) -> Result<()> {
     let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
     router.save(&records)?;
