@@ -23,3 +23,8 @@ The recipe refreshes the map before it gives up.
 ## What is left
 
 The first such pipeline after a handover still raises the error.
+
+## The first pipeline too
+
+The recipe now keeps the parts into which redis-py splits such a command, and sends again just those that were not served, in the command's place in the order.
+`a_redis_py_command_over_two_shards_is_finished_where_one_has_moved` fails without that. The recipe uses one more of redis-py's private names.

@@ -289,6 +289,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 332 [A duplicate of the ioredis client had no guards](332-a-duplicate-had-no-guards.md)
 - 333 [phpredis took a refusal for a missing key](333-phpredis-took-a-refusal-for-a-miss.md)
 - 285 [`LOST` blamed a failover for a restore](285-lost-blamed-a-failover-for-a-restore.md)
+- 286 [With its recipe, redis-py counted the keys of one node](286-redis-py-counted-one-nodes-keys.md)
 
 ### Security
 

@@ -41,6 +41,12 @@ def obey(order, key=None, *rest):
             return f"{int(pipeline.get(key).execute()[-1])} {int(redis.get(key))}"
         case "exists":
             return redis.pipeline().exists(key, *rest).execute()[0]
+        case "piped":
+            return redis.pipeline().execute_command(key, *rest).execute()[0]
+        case "tally":
+            return redis.pipeline().incr(key).execute_command("ED.SYNC", key, "TIMEOUT", 60_000).execute()[0]
+        case "size":
+            return redis.dbsize()
         case "watch":
             watcher.watch(key)
             return "OK"

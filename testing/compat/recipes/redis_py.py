@@ -8,6 +8,7 @@ from redis.cluster import PipelineStrategy, RedisCluster
 
 MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED"}
+FOR_EVERY_MASTER = dict.fromkeys(["DBSIZE", "KEYS", "SCAN", "FLUSHALL", "FLUSHDB"], RedisCluster.PRIMARIES)
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 
 
@@ -54,6 +55,12 @@ def is_unserved(result):
     return isinstance(result, NO_REPLY)
 
 
+def is_for_every_master(args, options):
+    """Whether the command needs a fresh list of masters. It has no key, so no `MOVED` would tell of a new one."""
+    names_nodes = not isinstance(options.get("target_nodes") or "", str)
+    return args[0].upper() in FOR_EVERY_MASTER and not names_nodes
+
+
 class OneAfterAnother(PipelineStrategy):
     """Sends a pipeline's unserved commands again in order, and stops at the first that stays unserved.
 
@@ -62,30 +69,47 @@ class OneAfterAnother(PipelineStrategy):
 
     def __init__(self, pipeline, cluster):
         super().__init__(pipeline)
-        self.cluster = cluster
+        self.cluster, self.command_flags = cluster, cluster.command_flags
 
     def send_cluster_commands(self, stack, raise_on_error=True, allow_redirections=True):
         began = time.monotonic()
+        if any(is_for_every_master(command.args, command.options) for command in stack):
+            self.cluster.nodes_manager.initialize()
         super().send_cluster_commands(stack, raise_on_error=False, allow_redirections=False)
         for command in stack:
-            if not is_unserved(command.result):
-                continue
-            if command.replies:  # It has several parts, and some have run.
-                self.cluster.nodes_manager.initialize()  # So that the next pipeline finds the leaders.
+            if not self.serve(command):
                 break
+        if raise_on_error:
+            self._raise_first_error(stack, began)
+        return [command.result for command in stack]
+
+    def _merge_node_results(self, command, parts, splits=None):
+        command.parts, command.splits = parts, splits
+        return super()._merge_node_results(command, parts, splits)
+
+    def serve(self, command):
+        """Sends again whatever is unserved of `command`. Returns whether all of it has now been served."""
+        if getattr(command, "splits", None):  # It has a part for each slot.
+            is_served = all(map(self.serve, command.parts.values()))
+            command.result = self._merge_node_results(command, command.parts, command.splits)
+            return is_served
+        if is_unserved(command.result) and not command.replies:  # If it has replies, some nodes have run it.
             targets = {"target_nodes": command.target_nodes} if command.target_nodes else {}
             try:
                 command.result = self.cluster.execute_command(*command.args, **command.options, **targets)
             except exceptions.RedisError as error:
                 command.result = error
-                if is_unserved(error):
-                    break
-        if raise_on_error:
-            self._raise_first_error(stack, began)
-        return [command.result for command in stack]
+        return not is_unserved(command.result)
 
 
 class Cluster(RedisCluster):
+    COMMAND_FLAGS = RedisCluster.COMMAND_FLAGS | FOR_EVERY_MASTER  # redis-py would ask one node for `DBSIZE` and `KEYS`.
+
+    def execute_command(self, *args, **options):
+        if is_for_every_master(args, options):
+            self.nodes_manager.initialize()
+        return super().execute_command(*args, **options)
+
     def pipeline(self, *args, **keywords):
         pipeline = super().pipeline(*args, **keywords)
         if isinstance(pipeline._execution_strategy, PipelineStrategy):

@@ -18,6 +18,9 @@
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
 //! | `bill key other` | redis-py only: the same, with an `MGET` of both keys |
 //! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
+//! | `piped command ...` | redis-py only: sends the command in a pipeline |
+//! | `tally key` | redis-py only: adds 1 to the key and syncs, in one pipeline |
+//! | `size` | redis-py only: the library's own `dbsize` |
 //! | `owner key` | redis-py only: the nodes that `CLUSTER SHARDS` gives for the key |
 //! | anything else | sends it as a command |
 
@@ -36,7 +39,9 @@ use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
 
-use crate::support::{Process, ROOT, Records, Router, address, is_refusal, led_by_a0, losing, small, start, unhurried};
+use crate::support::{
+    Process, ROOT, Records, Router, address, holds_within, is_refusal, led_by_a0, losing, small, start, unhurried,
+};
 
 type Connect = fn(&Cluster) -> Result<Puppet>;
 
@@ -146,6 +151,32 @@ fn a_redis_py_pipeline_over_two_shards_finds_the_next_leader() -> Result<()> {
     wait_for("a pipeline to succeed", || puppet.expect("exists a b", "0"))
 }
 
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_py_command_over_two_shards_is_finished_where_one_has_moved() -> Result<()> {
+    ["piped EXISTS a b", "piped TOUCH a b"].into_iter().try_for_each(|order| after_a_handover(order, "2"))
+}
+
+/// The library knows only of the master that has kept the other shard.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_redis_py_recipe_counts_the_keys_of_a_shard_that_has_moved() -> Result<()> {
+    ["piped DBSIZE", "size", "find *"].into_iter().try_for_each(|order| after_a_handover(order, "2"))
+}
+
+/// Gives redis-py its first order since one of two shards has moved. Each shard holds one key.
+fn after_a_handover(order: &str, expected: &str) -> Result<()> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    let mut puppet = Puppet::redis_py(&cluster)?;
+    ["set a 1", "set b 2"].into_iter().try_for_each(|order| puppet.expect(order, "OK"))?;
+    move_lead(&cluster, "b")?;
+    wait_until("every node to know the leader", || {
+        let leaders = cluster.nodes().iter().map(|node| Ok(node.shards()?.remove(0).leader));
+        Ok(leaders.collect::<Result<Vec<_>>>()?.iter().all(|leader| leader.as_deref() == Some("b0")))
+    })?;
+    puppet.expect(order, expected)
+}
+
 fn burst_with_no_leader(connect: Connect) -> Result<String> {
     let cluster = start(Options { shards: 1, ..led_by_a0() })?;
     let (mut puppet, mut probe) = (connect(&cluster)?, cluster.node("a0").connect()?);
@@ -241,6 +272,26 @@ fn ioredis_keeps_calls_pipelines_and_transactions_in_order_through_a_full_window
     Ok(())
 }
 
+/// The sync stands for anything that keeps the replies from the library until its connection breaks.
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the write is applied twice")]
+fn redis_py_applies_a_write_once_although_its_connection_breaks() {
+    let trips = || -> Result<Reply> {
+        let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
+        let (node, mut puppet) = (cluster.node("a0"), Puppet::seeded(&cluster, "a0", "python3", &["puppet.py"])?);
+        let mut other = node.connect()?;
+        node.set_flushes(Flushes::Hung)?;
+        writeln!(puppet.orders, "tally trips")?;
+        wait_until("the write", || Ok(other.call(&["EXISTS", "trips"])? == Reply::Int(1)))?;
+        other.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+        node.set_flushes(Flushes::Normal)?;
+        puppet.hear()?;
+        other.call(&["INCRBY", "trips", "0"])
+    };
+    assert!(!matches!(trips().unwrap(), Reply::Int(2..)), "known issue: the write is applied twice");
+}
+
 fn move_lead(cluster: &Cluster, zone: &str) -> Result<()> {
     cluster.admin(&AdminOp::Home { shards: vec![0], zone: zone.to_owned() })?;
     wait_until("the handover", || Ok(cluster.wait_for_leader(0)?.id().starts_with(zone)))
@@ -308,6 +359,25 @@ fn libraries_leave_a_leader_that_has_frozen() -> Result<()> {
         wait_for(&format!("{name} to find the next leader"), || put(puppet))?;
     }
     Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: node-redis stays with the frozen leader")]
+fn node_redis_leaves_a_leader_that_has_frozen() {
+    let has_left = || -> Result<bool> {
+        let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+        let mut puppet = Puppet::node_redis(&cluster)?;
+        puppet.expect("set driver:17 amsterdam", "OK")?;
+        ensure!(cluster.wait_for_leader(0)?.id() == "a0");
+        cluster.node("a0").pause();
+        let serves = |id| cluster.node(id).serving().is_ok_and(|shards| !shards.is_empty());
+        wait_until("the next leader", || Ok(serves("b0") || serves("c0")))?;
+        let _process = puppet._process.take();
+        let putting = thread::spawn(move || while puppet.ask("set driver:17 paris").is_ok_and(|it| it != "OK") {});
+        Ok(holds_within(10, || Ok(putting.is_finished())))
+    };
+    assert!(has_left().unwrap(), "known issue: node-redis stays with the frozen leader");
 }
 
 /// Every node here leads some shards and follows the others. A library that treated a node as a replica would skip that
