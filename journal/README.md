@@ -346,6 +346,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 181 [Two replaced machines returned, and elected a lagging replica](181-replaced-machines-returned.md)
 - 230 [Deletes of keys used up a stuck disk](230-deletes-used-up-a-stuck-disk.md)
 - 228 [No node can tell which of two recoveries was abandoned](228-which-recovery-was-abandoned.md)
+- 287 [Known issues that had no test](287-known-issues-that-had-no-test.md)
 
 ### The tests and checks themselves
 

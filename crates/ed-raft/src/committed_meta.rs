@@ -264,6 +264,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the receipt has no fate")]
+    fn a_receipt_keeps_its_fate_through_any_number_of_leaders() {
+        let fate_after = |terms| after(terms, &[]).fate(receipt(7, 8));
+        assert_eq!(fate_after(MAX_EPOCHS as u64 - 1), Fate::Durable);
+        assert_eq!(fate_after(MAX_EPOCHS as u64), Fate::Durable, "known issue: the receipt has no fate");
+    }
+
+    #[test]
     fn a_replica_that_stopped_in_a_forgotten_epoch_is_not_contradicted() {
         let position = |term, index| Position { term: Term(term), index: Index(index) };
         for cuts in [&[][..], &[7]] {

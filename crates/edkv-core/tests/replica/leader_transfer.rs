@@ -169,3 +169,36 @@ fn with_over_three_voters_a_shard_stays_away_while_every_disk_is_slow() {
     write_for(&mut group, 500);
     assert!(is_home(&group));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the shard stays away from a healthy home")]
+fn a_home_that_is_well_again_after_many_failed_handovers_leads_within_a_minute() {
+    let mut group = with_a_new_home(Duration::ZERO);
+    for _ in 0..30 {
+        let is_back = (0..60_000).any(|_| {
+            group.tick();
+            group.shards[1].replica().leading().is_some()
+        });
+        assert!(is_back, "known issue: the shard stays away from a healthy home");
+        group.cut_off.insert(1);
+        group.wait();
+        group.cut_off.clear();
+        assert!(!is_home(&group));
+    }
+}
+
+/// The home's flush is shorter than a lease, and no other disk is slow.
+#[test]
+#[should_panic(expected = "known issue: the slow home never leads")]
+fn a_home_whose_flushes_take_over_half_a_lease_leads_in_the_end() {
+    let (mut group, flush) = (Group::new(), Duration::from_millis(120));
+    group.start(4, None);
+    group.set_target(&[0, 1, 2, 3, 4], &[]);
+    assert_eq!(group.voters().len(), 5);
+    group.slow_disks.insert(1, flush);
+    group.shards[1].set_load(Load::new(Duration::ZERO, flush, 0));
+    write_for(&mut group, 1000);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    (0..30).for_each(|_| group.wait());
+    assert!(is_home(&group), "known issue: the slow home never leads");
+}

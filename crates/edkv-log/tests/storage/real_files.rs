@@ -246,3 +246,16 @@ fn a_copy_of_a_marker_vouches_for_nothing() {
     machine.tmpfs = copy.tmpfs;
     assert_ne!(machine.start().unwrap().1.incarnation, incarnation);
 }
+
+/// Linux sets a file's time before it copies a write's bytes, and a kill can fall between the two. To write the same
+/// bytes again leaves the marker just as that does.
+#[test]
+#[should_panic(expected = "known issue: the kill counts as a reboot")]
+fn a_kill_in_the_middle_of_a_write_to_the_marker_keeps_the_incarnation() {
+    let mut machine = Machine::with_a_checkpoint();
+    let incarnation = machine.start().unwrap().1.incarnation;
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    let marker = fs::read_dir(&machine.tmpfs).unwrap().next().unwrap().unwrap().path();
+    fs::write(&marker, fs::read(&marker).unwrap()).unwrap();
+    assert_eq!(machine.start().unwrap().1.incarnation, incarnation, "known issue: the kill counts as a reboot");
+}

@@ -129,6 +129,25 @@ fn a_put_that_the_network_has_delayed_does_not_land_after_a_later_one() -> Resul
     Ok(())
 }
 
+/// Only the client that gave the put up knows its ticket.
+#[test]
+#[should_panic(expected = "known issue: the delayed put overwrites another client's")]
+fn a_delayed_put_does_not_land_after_a_later_one_of_another_client() {
+    let trip = || -> Result<Reply> {
+        let cluster = start(single())?;
+        let (way, held) = delaying(address(&cluster, "a0"), b"booked")?;
+        let options = Options { timeout: PATIENCE, dial: Arc::new(move |_: &str| way.clone()), ..Options::default() };
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let client = Client::connect_with([address(&cluster, "a0")], options).await?;
+            ensure!(matches!(client.put("trip", "booked").await, Err(Error::Unknown { .. })));
+            Ok(())
+        })?;
+        Router::new(&cluster).call(&["ED.SET", "trip", "paid", "DURABLE"])?;
+        trip_after(&cluster, held.recv()?)
+    };
+    assert!(trip().unwrap() != bulk("booked"), "known issue: the delayed put overwrites another client's");
+}
+
 /// The client never reaches `a0` again, so it cannot revoke its ticket.
 #[test]
 fn a_delayed_put_does_not_land_after_one_that_another_leader_took_meanwhile() -> Result<()> {

@@ -277,7 +277,7 @@ fn ioredis_keeps_calls_pipelines_and_transactions_in_order_through_a_full_window
 #[ignore = "cargo xtask compat"]
 #[should_panic(expected = "known issue: the write is applied twice")]
 fn redis_py_applies_a_write_once_although_its_connection_breaks() {
-    let trips = || -> Result<Reply> {
+    let is_repeated = || -> Result<bool> {
         let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
         let (node, mut puppet) = (cluster.node("a0"), Puppet::seeded(&cluster, "a0", "python3", &["puppet.py"])?);
         let mut other = node.connect()?;
@@ -285,11 +285,9 @@ fn redis_py_applies_a_write_once_although_its_connection_breaks() {
         writeln!(puppet.orders, "tally trips")?;
         wait_until("the write", || Ok(other.call(&["EXISTS", "trips"])? == Reply::Int(1)))?;
         other.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
-        node.set_flushes(Flushes::Normal)?;
-        puppet.hear()?;
-        other.call(&["INCRBY", "trips", "0"])
+        Ok(holds_within(60, || Ok(other.call(&["GET", "trips"])?.as_str().is_some_and(|trips| trips != "1"))))
     };
-    assert!(!matches!(trips().unwrap(), Reply::Int(2..)), "known issue: the write is applied twice");
+    assert!(!is_repeated().unwrap(), "known issue: the write is applied twice");
 }
 
 fn move_lead(cluster: &Cluster, zone: &str) -> Result<()> {
