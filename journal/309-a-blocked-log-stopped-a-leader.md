@@ -23,3 +23,8 @@ One thread writes the messages. A caller waits up to 50 ms for its message, and 
 ## The cost
 
 One more thread. While standard error blocks, a command can be answered before its audit line is written, and a crash then loses the line.
+
+## The thread's name
+
+Found by a run of all the end-to-end tests. The thread was first called `log-messages`. `a_follower_whose_flush_hangs_is_not_ready_and_says_why` took it for the thread `log`,
+and waited for ever for it to flush. It is now called `messages`.

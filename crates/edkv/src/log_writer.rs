@@ -53,7 +53,7 @@ impl Write for LogWriter {
 
 /// Starts the thread. Dropping the result waits for the backlog to be written.
 pub(crate) fn start() -> io::Result<Started> {
-    std::thread::Builder::new().name("log-messages".to_owned()).spawn(write_for_ever).map(|_| Started)
+    std::thread::Builder::new().name("messages".to_owned()).spawn(write_for_ever).map(|_| Started)
 }
 
 /// See [`start`].
