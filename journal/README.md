@@ -290,6 +290,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 333 [phpredis took a refusal for a missing key](333-phpredis-took-a-refusal-for-a-miss.md)
 - 285 [`LOST` blamed a failover for a restore](285-lost-blamed-a-failover-for-a-restore.md)
 - 286 [With its recipe, redis-py counted the keys of one node](286-redis-py-counted-one-nodes-keys.md)
+- 334 [A large redis-py pipeline ran twice](334-a-large-pipeline-ran-twice.md)
 
 ### Security
 

@@ -2,7 +2,7 @@
 
 import sys
 
-from recipes.redis_py import connect, durably
+from recipes.redis_py import Cluster, InOrder, connect, durably
 from redis import RedisCluster
 
 host, port, *secrets = sys.argv[1:]
@@ -47,6 +47,13 @@ def obey(order, key=None, *rest):
             return redis.pipeline().incr(key).execute_command("ED.SYNC", key, "TIMEOUT", 60_000).execute()[0]
         case "size":
             return redis.dbsize()
+        case "haul":
+            patient = Cluster(host, int(port), connection_class=InOrder, socket_timeout=60)
+            patient.set("large", "x" * 1_000_000)
+            pipeline = patient.pipeline().incr(key)
+            for name in ["large"] * 64 + ["x" * 60_000] * 1000:
+                pipeline.get(name)
+            return pipeline.execute()[0]
         case "watch":
             watcher.watch(key)
             return "OK"

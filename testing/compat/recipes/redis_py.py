@@ -10,6 +10,7 @@ MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 FOR_EVERY_MASTER = dict.fromkeys(["DBSIZE", "KEYS", "SCAN", "FLUSHALL", "FLUSHDB"], RedisCluster.PRIMARIES)
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
+PIECE_BYTES = 32 << 10  # This much fits in the sockets' buffers.
 
 
 class InOrder(Connection):
@@ -75,13 +76,32 @@ class OneAfterAnother(PipelineStrategy):
         began = time.monotonic()
         if any(is_for_every_master(command.args, command.options) for command in stack):
             self.cluster.nodes_manager.initialize()
-        super().send_cluster_commands(stack, raise_on_error=False, allow_redirections=False)
-        for command in stack:
-            if not self.serve(command):
-                break
+        is_served = True
+        for piece in self.in_pieces(stack):
+            if is_served:
+                super().send_cluster_commands(piece, raise_on_error=False, allow_redirections=False)
+                is_served = all(map(self.serve, piece))
+            else:
+                for command in piece:
+                    command.result = exceptions.ClusterError("An earlier command failed, so this one was not sent.")
         if raise_on_error:
             self._raise_first_error(stack, began)
         return [command.result for command in stack]
+
+    def in_pieces(self, stack):
+        """redis-py reads nothing until it has sent everything, and a node stops reading while its replies go unread.
+
+        redis-py would then time out, and send it all again. So a piece is small, or is one command.
+        """
+        pieces, size = [], PIECE_BYTES
+        for command in stack:
+            more = sum(len(self.cluster.encoder.encode(arg)) + 12 for arg in command.args)
+            if size + more > PIECE_BYTES:
+                pieces.append([])
+                size = 0
+            pieces[-1].append(command)
+            size += more
+        return pieces
 
     def _merge_node_results(self, command, parts, splits=None):
         command.parts, command.splits = parts, splits

@@ -21,6 +21,7 @@
 //! | `piped command ...` | redis-py only: sends the command in a pipeline |
 //! | `tally key` | redis-py only: adds 1 to the key and syncs, in one pipeline |
 //! | `size` | redis-py only: the library's own `dbsize` |
+//! | `haul key` | redis-py only: adds 1 to the key, in a pipeline with 64 MB of replies and then 60 MB of requests |
 //! | `owner key` | redis-py only: the nodes that `CLUSTER SHARDS` gives for the key |
 //! | anything else | sends it as a command |
 
@@ -503,6 +504,14 @@ fn refused_setnx(class: &str) -> Result<String> {
     node.set_flushes(Flushes::Hung)?;
     while !is_refusal(&filler.call(&["SET", "other", "1"])?) {}
     puppet.ask("setnx free mine")
+}
+
+/// If the library and the node both wait to send, the library times out and sends the write again.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_large_redis_py_pipeline_is_applied_once() -> Result<()> {
+    let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
+    Puppet::seeded(&cluster, "a0", "python3", &["puppet.py"])?.expect("haul trips", "1")
 }
 
 #[test]
