@@ -54,6 +54,10 @@ def obey(order, key=None, *rest):
             for name in ["large"] * 64 + ["x" * 60_000] * 1000:
                 pipeline.get(name)
             return pipeline.execute()[0]
+        case "cover":
+            pipeline = redis.pipeline().execute_command("ED.SET", key, 1)
+            (_, put), sync = pipeline.execute_command("ED.SYNC", *rest, "TIMEOUT", 60_000).execute()
+            return f"{put} {sync}"
         case "watch":
             watcher.watch(key)
             return "OK"

@@ -2,6 +2,7 @@
 
 import ssl
 import time
+from contextvars import ContextVar
 
 from redis import Connection, SSLConnection, exceptions
 from redis.cluster import PipelineStrategy, RedisCluster
@@ -10,6 +11,7 @@ MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 FOR_EVERY_MASTER = dict.fromkeys(["DBSIZE", "KEYS", "SCAN", "FLUSHALL", "FLUSHDB"], RedisCluster.PRIMARIES)
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
+PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeline is being sent.
 PIECE_BYTES = 32 << 10  # This much fits in the sockets' buffers.
 
 
@@ -103,6 +105,13 @@ class OneAfterAnother(PipelineStrategy):
             size += more
         return pieces
 
+    def _send_cluster_commands(self, *args, **keywords):
+        token = PINNED.set({})
+        try:
+            return super()._send_cluster_commands(*args, **keywords)
+        finally:
+            PINNED.reset(token)
+
     def _merge_node_results(self, command, parts, splits=None):
         command.parts, command.splits = parts, splits
         return super()._merge_node_results(command, parts, splits)
@@ -122,8 +131,26 @@ class OneAfterAnother(PipelineStrategy):
         return not is_unserved(command.result)
 
 
+def pin_shards(manager, shards):
+    """Sends all that a pipeline has for a shard to one node, because a refusal stands only on its own connection.
+
+    A `MOVED` mends just one slot of redis-py's map, and another thread may do that in the middle of a pipeline.
+    """
+    look_up = manager.get_node_from_slot
+
+    def get_node_from_slot(slot, *args, **keywords):
+        node, pinned = look_up(slot, *args, **keywords), PINNED.get()
+        return node if pinned is None else pinned.setdefault(slot * shards // 16384, node)
+
+    manager.get_node_from_slot = get_node_from_slot
+
+
 class Cluster(RedisCluster):
     COMMAND_FLAGS = RedisCluster.COMMAND_FLAGS | FOR_EVERY_MASTER  # redis-py would ask one node for `DBSIZE` and `KEYS`.
+
+    def __init__(self, *args, **keywords):
+        super().__init__(*args, **keywords)
+        pin_shards(self.nodes_manager, int(self.cluster_info()["cluster_size"]))
 
     def execute_command(self, *args, **options):
         if is_for_every_master(args, options):

@@ -22,6 +22,7 @@
 //! | `tally key` | redis-py only: adds 1 to the key and syncs, in one pipeline |
 //! | `size` | redis-py only: the library's own `dbsize` |
 //! | `haul key` | redis-py only: adds 1 to the key, in a pipeline with 64 MB of replies and then 60 MB of requests |
+//! | `cover key other` | redis-py only: sets the key and syncs the other in one pipeline, and gives both receipts |
 //! | `owner key` | redis-py only: the nodes that `CLUSTER SHARDS` gives for the key |
 //! | anything else | sends it as a command |
 
@@ -512,6 +513,25 @@ fn refused_setnx(class: &str) -> Result<String> {
 fn a_large_redis_py_pipeline_is_applied_once() -> Result<()> {
     let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
     Puppet::seeded(&cluster, "a0", "python3", &["puppet.py"])?.expect("haul trips", "1")
+}
+
+/// The get mends the map for the sync's slot alone. Another thread could do the same in the middle of a pipeline.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_py_pipeline_keeps_to_one_node_for_each_shard() -> Result<()> {
+    // Both keys are in shard 0. Its next leader is already a master: redis-py would promote a replica for all the slots.
+    let cluster = start(Options { shards: 2, leader_zones: vec!["a".to_owned(), "b".to_owned()], ..losing() })?;
+    let mut puppet = Puppet::redis_py(&cluster)?;
+    wait_for("a put", || puppet.expect("set c 1", "OK"))?;
+    move_lead(&cluster, "b")?;
+    wait_for("the next leader", || puppet.expect("GET c", "1"))?;
+    let (put, sync): (Receipt, Receipt) = wait_for("the pipeline to succeed", || {
+        let said = puppet.ask("cover b c")?;
+        let (put, sync) = said.split_once(' ').context("it has two words")?;
+        Ok((put.parse().context(said.clone())?, sync.parse()?))
+    })?;
+    ensure!(put.index <= sync.index, "the sync at {sync} has overtaken the put at {put}");
+    Ok(())
 }
 
 #[test]
