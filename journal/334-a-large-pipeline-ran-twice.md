@@ -18,7 +18,7 @@ sent every command again.
 The recipe sends a pipeline in pieces, and reads each piece's replies before it sends the next. A piece fits in the sockets' buffers, or is one command, which a node always
 reads to its end. If a command stays unserved, the later pieces are not sent.
 
-A write is still sent again if its connection breaks, or its reply takes longer than the timeout.
+[A later change](336-a-restart-repeated-answered-writes.md) ended the resending after a timeout.
 
 ## The test
 

@@ -292,6 +292,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 286 [With its recipe, redis-py counted the keys of one node](286-redis-py-counted-one-nodes-keys.md)
 - 334 [A large redis-py pipeline ran twice](334-a-large-pipeline-ran-twice.md)
 - 335 [A redis-py pipeline went to two leaders of one shard](335-a-pipeline-went-to-two-leaders.md)
+- 336 [A planned restart made redis-py repeat answered writes](336-a-restart-repeated-answered-writes.md)
 
 ### Security
 

@@ -82,7 +82,7 @@ class OneAfterAnother(PipelineStrategy):
         for piece in self.in_pieces(stack):
             if is_served:
                 super().send_cluster_commands(piece, raise_on_error=False, allow_redirections=False)
-                is_served = all(map(self.serve, piece))
+                is_served = self.may_resend(piece) and all(map(self.serve, piece))
             else:
                 for command in piece:
                     command.result = exceptions.ClusterError("An earlier command failed, so this one was not sent.")
@@ -104,6 +104,15 @@ class OneAfterAnother(PipelineStrategy):
             pieces[-1].append(command)
             size += more
         return pieces
+
+    def may_resend(self, piece):
+        """A broken connection or a timeout makes redis-py forget even the replies that it has read. Any write may have run."""
+        parts = [part for it in piece for part in (it.parts.values() if hasattr(it, "parts") else [it])]
+        unknown = [part for part in parts if isinstance(part.result, NO_REPLY)]
+        if all(self.cluster._is_replica_safe(part.args[0]) for part in unknown):
+            return True
+        self.cluster.nodes_manager._request_refresh()  # So that the next pipeline finds the leaders.
+        return False
 
     def _send_cluster_commands(self, *args, **keywords):
         token = PINNED.set({})

@@ -274,7 +274,7 @@ fn ioredis_keeps_calls_pipelines_and_transactions_in_order_through_a_full_window
     Ok(())
 }
 
-/// The sync stands for anything that keeps the replies from the library until its connection breaks.
+/// The hung flush stands for anything that keeps the reply from the library until its connection breaks.
 #[test]
 #[ignore = "cargo xtask compat"]
 #[should_panic(expected = "known issue: the write is applied twice")]
@@ -284,10 +284,10 @@ fn redis_py_applies_a_write_once_although_its_connection_breaks() {
         let (node, mut puppet) = (cluster.node("a0"), Puppet::seeded(&cluster, "a0", "python3", &["puppet.py"])?);
         let mut other = node.connect()?;
         node.set_flushes(Flushes::Hung)?;
-        writeln!(puppet.orders, "tally trips")?;
-        wait_until("the write", || Ok(other.call(&["EXISTS", "trips"])? == Reply::Int(1)))?;
+        writeln!(puppet.orders, "ED.SET seat mine DURABLE")?;
+        wait_until("the write", || Ok(other.call(&["DEL", "seat"])? == Reply::Int(1)))?;
         other.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
-        Ok(holds_within(60, || Ok(other.call(&["GET", "trips"])?.as_str().is_some_and(|trips| trips != "1"))))
+        Ok(holds_within(60, || Ok(other.call(&["EXISTS", "seat"])? == Reply::Int(1))))
     };
     assert!(!is_repeated().unwrap(), "known issue: the write is applied twice");
 }
@@ -532,6 +532,23 @@ fn a_redis_py_pipeline_keeps_to_one_node_for_each_shard() -> Result<()> {
     })?;
     ensure!(put.index <= sync.index, "the sync at {sync} has overtaken the put at {put}");
     Ok(())
+}
+
+/// The sync keeps the connection waiting, after the write has been answered.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_py_pipeline_is_not_sent_again_when_its_connection_breaks() -> Result<()> {
+    let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
+    let (node, mut puppet) = (cluster.node("a0"), Puppet::seeded(&cluster, "a0", "python3", &["puppet.py"])?);
+    let mut other = node.connect()?;
+    node.set_flushes(Flushes::Hung)?;
+    writeln!(puppet.orders, "tally trips")?;
+    wait_until("the write", || Ok(other.call(&["EXISTS", "trips"])? == Reply::Int(1)))?;
+    other.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+    node.set_flushes(Flushes::Normal)?;
+    let said = puppet.hear()?;
+    ensure!(said.starts_with("error"), "redis-py said {said:?}");
+    wait_for("the next pipeline", || puppet.expect("piped GET trips", "1"))
 }
 
 #[test]
