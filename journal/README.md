@@ -221,6 +221,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 310 [The commands mixed two clusters](310-the-commands-mixed-two-clusters.md)
 - 311 [A delayed admin operation landed after the next one](311-a-delayed-operation-landed-after-the-next.md)
 - 313 [A removal that was undone said "Done"](313-a-removal-that-was-undone-said-done.md)
+- 327 [With five replicas, a voter's old disk still brought back a failed recovery](327-one-of-three-voters-came-back-old.md)
 
 ### Hangs, and shards that stopped
 
@@ -254,6 +255,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 256 [A node announced its new addresses to a meta group that had moved](256-new-addresses-went-to-an-old-meta-group.md)
 - 248 [A fence of the same generation passed for a cancellation](248-a-rival-fence-passed-for-a-cancellation.md)
 - 270 [Failed attempts at one entry passed for progress](270-failed-attempts-passed-for-progress.md)
+- 328 [The source of a recovery doubted the history that it had begun](328-a-source-doubted-its-own-history.md)
 
 ### The clients and the import
 

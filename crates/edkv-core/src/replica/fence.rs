@@ -62,7 +62,7 @@ impl Shard {
             self.leave_term(now, generation);
             self.store_fence(fence);
         }
-        self.is_fence_doubted = false;
+        self.is_fence_from_disk = false;
         self.fence_flushed()
     }
 
@@ -75,9 +75,14 @@ impl Shard {
         if has_lost_data && self.is_fenced() {
             self.store_fence(Fence { history: None, ..self.fence });
         }
-        // A learner has joined, but the history can go on without it, and may have been replaced just the same.
-        let is_learner = self.fence.history.is_some() && !self.replica.membership().is_voter(self.replica.id());
-        self.is_fence_doubted = self.is_fenced() || is_learner;
+        self.is_fence_from_disk = self.fence.history.is_some();
+    }
+
+    /// A replica that has joined doubts too, if the history could go on without it and still be cancelled or replaced. It
+    /// can without a learner. With five replicas it can without any one of its first three voters.
+    pub(super) fn is_fence_doubted(&self) -> bool {
+        self.is_fence_from_disk
+            && (self.is_fenced() || !self.replica.membership().is_voter(self.replica.id()) || self.members_wanted() > 3)
     }
 
     /// Cancels every recovery up to `generation`, even one whose request is still in flight. Returns
@@ -119,7 +124,7 @@ impl Shard {
     }
 
     pub(super) fn store_fence(&mut self, fence: Fence) {
-        (self.fence, self.fences_stored, self.is_fence_doubted) = (fence, self.fences_stored + 1, false);
+        (self.fence, self.fences_stored, self.is_fence_from_disk) = (fence, self.fences_stored + 1, false);
         self.output.log.push(LogEntry::Record(Record::Fence(fence)));
         self.schedule(Urgency::Immediate);
     }

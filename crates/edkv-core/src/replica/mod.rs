@@ -216,7 +216,7 @@ pub struct Shard {
     boot: Boot,
     fence: Fence,
     /// Whether the fence came from a disk that may be old, and so may have been lifted since.
-    is_fence_doubted: bool,
+    is_fence_from_disk: bool,
     /// The number of fence records given to the log, and (below) how many of them are on disk.
     fences_stored: u32,
     fences_flushed: u32,

@@ -138,7 +138,8 @@ impl Shard {
     ) {
         self.gather_writes();
         self.replica.force_new_history(now.time, history, self.fence.generation);
-        self.roll_call.begun = Some(history);
+        // The operator's step vouches for the fence.
+        (self.roll_call.begun, self.is_fence_from_disk) = (Some(history), false);
         self.reset_homecoming();
         let (id, write) = self.replica.poll_write().expect("a new history must be stored");
         self.last_write = id;
@@ -152,11 +153,11 @@ impl Shard {
     pub(super) fn admits(&mut self, now: Now, sender: Header, is_under_replicated: bool) -> bool {
         let ours = self.replica.committed_meta().history();
         self.announce_recovery(sender.from, sender.history);
-        if self.is_fence_doubted && sender.history == self.fence.history {
-            if is_under_replicated && self.may_be_cancelled() {
+        if self.is_fence_from_disk && sender.history == self.fence.history {
+            if is_under_replicated && self.is_fence_doubted() && self.may_be_cancelled() {
                 return false;
             }
-            self.is_fence_doubted = false;
+            self.is_fence_from_disk = false;
         }
         match self.awaited_history() {
             None if !is_under_replicated => true,

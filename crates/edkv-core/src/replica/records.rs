@@ -257,7 +257,7 @@ impl Shard {
             reports: Reports::new(now),
             boot,
             fence: replay.fence,
-            is_fence_doubted: false,
+            is_fence_from_disk: false,
             fences_stored: 0,
             fences_flushed: 0,
             search: HistorySearch::default(),

@@ -86,7 +86,7 @@ impl Shard {
         self.replica.set_committed_elsewhere(committed);
     }
 
-    /// Whether this replica knows no leader, and the answers may keep it from ever electing one. Either it has data that
+    /// Whether the answers may keep this replica from ever having a leader that serves. Either it has data that
     /// nobody can vouch for, or a node has gone on to another history, whose log says nothing about this one's.
     pub(super) fn roll_call_finds_loss(&self) -> bool {
         let own = self.replica.committed_meta().history();
@@ -98,8 +98,8 @@ impl Shard {
         let is_verified = matches!(self.replica.disk_state().status, Status::Verified(_));
         let is_stuck = !is_verified && (has_rival || (own.is_some() && self.have_too_many_lost_data()));
         // Only an operator can say whether the fence still stands.
-        let is_kept_out = self.is_fence_doubted && self.latest_answers().any(|it| self.objects_to_fence(it));
-        self.replica.leader().is_none() && (is_stuck || is_kept_out)
+        let is_kept_out = self.is_fence_doubted() && self.latest_answers().any(|it| self.objects_to_fence(it));
+        is_kept_out || (is_stuck && self.replica.leader().is_none())
     }
 
     /// Whether the nodes that have not reported a loss are fewer than a majority of the shard's replicas. No answer need
@@ -174,7 +174,7 @@ impl Shard {
     /// query's time.
     pub(super) fn call_roll(&mut self, now: Now) -> Time {
         self.review_roll_call();
-        if !self.needs_roll_call() && !self.is_fence_doubted {
+        if !self.needs_roll_call() && !self.is_fence_doubted() {
             self.roll_call.answers.clear();
             return Time::NEVER;
         }

@@ -38,7 +38,7 @@ impl Group {
     pub(crate) fn reconnect(&mut self, nodes: &[u32]) -> Vec<usize> {
         self.cut_off.retain(|node| !nodes.contains(node));
         self.wait();
-        let superseded: Vec<usize> = (0..4).filter(|&node| self.shards[node].is_superseded()).collect();
+        let superseded: Vec<usize> = (0..self.shards.len()).filter(|&node| self.shards[node].is_superseded()).collect();
         superseded.iter().for_each(|&node| self.shards[node].reset_to_empty(self.now));
         self.wait();
         superseded
@@ -387,6 +387,64 @@ fn a_pending_recovery_does_not_yield_to_a_failed_one_that_has_no_leader() {
         group.wait();
         group.return_to_the_failed_recovery(&copy);
     }
+}
+
+/// With five replicas, the other two voters can elect a leader without the old disk, and then fill it.
+#[test]
+fn the_old_disk_of_one_of_three_voters_does_not_bring_back_a_failed_recovery_of_five_replicas() {
+    for (source, voters_in_copy) in [(1, 3), (0, 1)] {
+        let mut group = Group::new();
+        group.start(4, None);
+        group.set_target(&[0, 1, 2, 3, 4], &[]);
+        (0..3).for_each(|_| group.wait());
+        group.cut_off.extend(0..5);
+        (0..3).for_each(|node| group.start(node, None));
+        group.stored = Some(Batch::new());
+        group.wait();
+        group.fence(&[0, 1, 2], 100);
+        group.shards[source].force_new_history(group.now, Term(100)).unwrap();
+        group.wait();
+        group.cut_off = [3, 4].into();
+        let mut stored = group.stored.take_if(|_| voters_in_copy == 1);
+        assert!((0..5000).any(|_| {
+            group.tick();
+            group.shards[..3].iter().all(|shard| has_three_voters(shard.replica()))
+        }));
+        group.cut_off.extend(0..5);
+        group.wait();
+        let copy = log_with(HistoryId(0), &[], &stored.take().or(group.stored.take()).unwrap());
+
+        group.start(0, None);
+        group.wait();
+        group.fence(&[0, 3, 4], 200);
+        group.shards[3].force_new_history(group.now, Term(200)).unwrap();
+        group.reconnect(&[0, 3, 4]);
+        group.set(group.serving()[0], b"trip", b"paid").unwrap();
+        group.wait();
+
+        group.start(0, Some(&copy));
+        assert_eq!(group.shards[0].replica().membership().voters().count(), voters_in_copy);
+        (0..3).for_each(|_| _ = group.reconnect(&[1, 2]));
+        assert_ne!(group.served_history(), Some(100), "the failed recovery serves");
+        assert_eq!(group.shards[3].store().len(), 1, "the synced put was set aside");
+    }
+}
+
+/// Node 2 holds an earlier recovery that failed, and so objects to any doubted fence.
+#[test]
+fn a_source_that_restarted_behind_its_fence_finishes_the_history_that_it_is_then_told_to_begin() {
+    let mut group = Group { stored: Some(Batch::new()), ..Group::before_the_first_tick(0) };
+    group.wait();
+    group.cut_off.extend(0..3);
+    group.set_target(&[0, 1, 2], &[]);
+    group.fence(&[2], 50);
+    group.shards[2].force_new_history(group.now, Term(50)).unwrap();
+    group.fence(&[0, 1], 100);
+    let disk = log_with(HistoryId(0), &[0, 1, 2], &group.stored.take().unwrap());
+    group.start_without_a_reboot(0, &disk);
+    group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+    (0..3).for_each(|_| _ = group.reconnect(&[0, 1, 2]));
+    assert_eq!(group.served_history(), Some(100));
 }
 
 /// Node 1 cannot tell this from an old disk that brings back a failed recovery against it.
