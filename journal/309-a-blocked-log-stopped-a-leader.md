@@ -14,7 +14,7 @@ Every thread wrote its own log messages. The replication worker blocked as it lo
 
 ## The fix
 
-One thread writes the messages. A caller waits up to 50 ms for its message, and not at all once the log is behind. Past 1 MiB, messages are dropped and counted. A node that exits waits up to 5 s for the rest.
+One thread writes the messages. A caller waits up to 50 ms for its message, and not at all once the log is behind. Past 1 MiB, messages are dropped and counted. A node that exits waits up to 2 s for the rest.
 
 ## The test
 
@@ -28,3 +28,8 @@ One more thread. While standard error blocks, a command can be answered before i
 
 Found by a run of all the end-to-end tests. The thread was first called `log-messages`. `a_follower_whose_flush_hangs_is_not_ready_and_says_why` took it for the thread `log`,
 and waited for ever for it to flush. It is now called `messages`.
+
+## A bug that the fix caused
+
+Found by a tester who attacked the fix, on real processes. A leader whose disk failed while its log blocked never exited, and its workers went on renewing the leases. Seven shards of eight stayed down.
+The last error was still written directly. It now goes through the same thread, and a panic aborts after 2 s even if its report blocks. `a_node_that_fails_exits_although_its_log_messages_block` fails without that.

@@ -10,7 +10,7 @@ use std::time::Duration;
 /// How long a caller waits for its message to be written.
 const PATIENCE: Duration = Duration::from_millis(50);
 /// How long a node that exits waits for its last messages.
-const PATIENCE_AT_EXIT: Duration = Duration::from_secs(5);
+pub(crate) const PATIENCE_AT_EXIT: Duration = Duration::from_secs(2);
 /// Messages beyond this backlog are dropped, and counted.
 const MAX_BACKLOG_BYTES: usize = 1 << 20;
 

@@ -131,7 +131,7 @@ fn run() -> anyhow::Result<ExitCode> {
         error.exit()
     });
     match cli.command {
-        Command::Serve(args) => serve::run(*args).map(|()| ExitCode::SUCCESS),
+        Command::Serve(args) => serve::run(*args),
         Command::Init(args) => init::run(args),
         #[cfg(feature = "testing")]
         Command::Dev(args) => dev::run(args).map(|()| ExitCode::SUCCESS),

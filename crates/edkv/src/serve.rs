@@ -1,9 +1,9 @@
 //! `edkv serve`: runs one node of a cluster.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, ExitCode};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -76,7 +76,7 @@ pub(crate) struct WatchdogArgs {
     peer: PeerFlags,
 }
 
-pub(crate) fn run(args: Args) -> Result<()> {
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let allocator = crate::allocator::tune();
     let _log_writer = log_writer::start()?;
     let filter = EnvFilter::try_from_env("EDKV_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
@@ -86,10 +86,22 @@ pub(crate) fn run(args: Args) -> Result<()> {
     // A panic means that an invariant is broken, so abort: no thread may answer a request after that.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report goes straight to standard error, which may block.
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(log_writer::PATIENCE_AT_EXIT);
+            std::process::abort()
+        });
         report(panic);
         std::process::abort();
     }));
 
+    // Other threads renew the node's leases until it exits, so the last message must not block either.
+    let Err(error) = serve(args, allocator) else { return Ok(ExitCode::SUCCESS) };
+    LogWriter.write_all(format!("error: {error:#}\n").as_bytes())?;
+    Ok(ExitCode::FAILURE)
+}
+
+fn serve(args: Args, allocator: edkv_server::Allocator) -> Result<()> {
     let watchdog = (!args.no_watchdog).then(|| watchdog_for(&args));
     if let Some(Err(error)) = watchdog.is_some().then(crate::memory_holder::start) {
         tracing::warn!("no memory holder, so a crash here would be reported only once the memory is freed: {error}");

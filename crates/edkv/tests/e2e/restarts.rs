@@ -218,16 +218,32 @@ fn sighup_does_not_kill_a_node() -> Result<()> {
     node.stop()
 }
 
-/// As when standard error is on a disk that hangs. A leader that waited for it would stop replicating.
+/// A standard error that blocks, as on a disk that hangs, and its other end.
+fn blocked_log() -> Result<(OwnedFd, UnixStream)> {
+    let (unread, mut log) = UnixStream::pair()?;
+    log.set_nonblocking(true)?;
+    while log.write(b"full").is_ok() {}
+    log.set_nonblocking(false)?;
+    Ok((log.into(), unread))
+}
+
+/// A leader whose disk has failed keeps its shards until it exits. Here the failure is that a0 runs already.
+#[test]
+fn a_node_that_fails_exits_although_its_log_messages_block() -> Result<()> {
+    let (cluster, (log, _unread)) = (start(single())?, blocked_log()?);
+    let mut process = Process(serve(&cluster).stderr(log).spawn()?);
+    edkv_lab::wait_until("the node to exit", || Ok(process.0.try_wait()?.is_some()))?;
+    assert_eq!(process.0.wait()?.code(), Some(1));
+    Ok(())
+}
+
+/// A leader that waited for its log would stop replicating.
 #[test]
 fn a_node_serves_and_stops_although_its_log_messages_block() -> Result<()> {
     let cluster = start(single())?;
     cluster.node("a0").stop()?;
-    let (_unread, mut log) = UnixStream::pair()?;
-    log.set_nonblocking(true)?;
-    while log.write(b"full").is_ok() {}
-    log.set_nonblocking(false)?;
-    let mut process = Process(serve(&cluster).stderr(OwnedFd::from(log)).spawn()?);
+    let (log, _unread) = blocked_log()?;
+    let mut process = Process(serve(&cluster).stderr(log).spawn()?);
     edkv_lab::wait_until("the node to serve", || Ok(cluster.node("a0").connect()?.call(&["SET", "k", "v"])? == ok()))?;
     kill_process(Pid::from_child(&process.0), Signal::TERM)?;
     edkv_lab::wait_until("the node to exit", || Ok(process.0.try_wait()?.is_some()))?;
