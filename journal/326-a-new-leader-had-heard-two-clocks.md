@@ -18,6 +18,8 @@ While a new leader's range for the time is over 100 ms wide, and some voter's cl
 
 A first fix waited only until every voter had been heard, and the tester's case still left a few keys. A leader reports the majority's time, so a wrong clock seems to jump when its node steps down, and has no vote until the others have reported twice.
 
+The simulator then found that such a leader called itself ready, in a quarter of the seeds of `relapse`. It no longer does.
+
 ## The test
 
 `a_new_leader_beside_a_wrong_clock_waits_for_a_late_voter_before_it_sets_a_deadline` fails without the fix.

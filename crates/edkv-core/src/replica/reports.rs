@@ -87,6 +87,8 @@ pub(super) struct Reports {
     pub(super) longest_lease: Duration,
     /// Since when this replica has been leading.
     pub(super) leading_since: Option<Time>,
+    /// Whether this new leader does not serve yet, because it cannot tell the time.
+    pub(super) awaits_clocks: bool,
     /// At most one for each member.
     heard: Vec<Heard>,
     pub(super) majority_clock: MajorityClock,
@@ -102,6 +104,7 @@ impl Reports {
             stepped_at: None,
             longest_lease: Duration::ZERO,
             leading_since: None,
+            awaits_clocks: false,
             heard: Vec::new(),
             majority_clock: MajorityClock::OWN,
         }

@@ -212,7 +212,7 @@ impl Shard {
 
     /// Whether a new leader cannot tell which clock is wrong, and a late voter's reports may soon settle that. A deadline
     /// that it set now would stay late for good.
-    pub(super) fn awaits_first_clocks(&self) -> bool {
+    fn awaits_first_clocks(&self) -> bool {
         let (now, patience) = (self.reports.latest, self.replica.config().lease.min(SILENCE));
         let MajorityClock { earliest, latest, .. } = self.reports.majority_clock;
         let is_recent = |time: Option<Time>| time.is_some_and(|time| now.time - time < patience);
@@ -236,6 +236,7 @@ impl Shard {
     pub(super) fn review_clocks(&mut self) {
         self.reports.note_lease(self.replica.config().lease, self.replica.leading().is_some());
         self.reports.majority_clock = self.combine_clocks(self.reports.latest);
+        self.reports.awaits_clocks = self.awaits_first_clocks();
     }
 
     fn combine_clocks(&self, now: Now) -> MajorityClock {
