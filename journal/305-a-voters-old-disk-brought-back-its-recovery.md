@@ -32,6 +32,10 @@ The status asks for an operator, who runs `edkv recover --prefer`. `a_shard_serv
 
 ## The simulator's operator
 
-After the fix, 13 of 20,000 seeds of `recovery` ended in that state, and failed the rule that a recovery finishes by itself. No system can keep that rule there and be safe. Take a node that was wiped between two recoveries, and has rebooted:
+After the fix, 13 of 20,000 seeds of `recovery` ended in that state, and failed the rule that a recovery finishes by itself. That rule cannot be kept in every such case. Take a node that was wiped between two recoveries, and has rebooted:
 its disk is the same as an old copy from a failed recovery. So the simulator's operator now recovers a shard in which one replica holds a recovery's history, and a majority holds another but lacks a verified majority.
 It does so only if the status says that the shard is stuck. The shard must still end with one history, and every other rule is unchanged.
+
+A second reader agreed that the old rule was wrong, but found that the new condition also matched an ordinary pending recovery, and so could hide one that never finished. It now counts only replicas that are neither fenced nor recovering, as that reader asked.
+
+The reader also found that in about ten of the 13 seeds, the later recovery had fenced a replica of the earlier one. If a recovery stored which histories it had replaced, those could end by themselves. That changes the log's format, and has not been built.

@@ -93,12 +93,13 @@ impl World<Node> {
         let all = self.describe(machines.clone());
         let names = Vec::from_iter(machines.map(|id| format!("#{}", id.0)));
         let outvotes = |other: &ReplicaStatus| {
-            let holders = all.iter().filter(|it| it.history == other.history);
+            let holders = all.iter().filter(|it| it.history == other.history && !it.fenced && !it.recovering);
             let is_majority = |count: usize| 2 * count > names.len();
             is_majority(holders.clone().count()) && !is_majority(holders.filter(|it| it.verified).count())
         };
         let has_rival = |it: &ReplicaStatus| {
-            all.iter().any(|other| other.history.is_some() && other.history != it.history && outvotes(other))
+            let is_rival = |other: &&ReplicaStatus| ![&None, &it.history, &it.fenced_for].contains(&&other.history);
+            all.iter().filter(is_rival).any(outvotes)
         };
         all.len() == names.len()
             && all.iter().any(|it| it.recovery_generation.is_some() && has_rival(it))
