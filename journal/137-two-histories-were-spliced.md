@@ -48,11 +48,9 @@ From such a start until the next reboot, each flush reads its batches once more,
 
 2027-01-06. Found by a review of the tests, when the one above changed its form.
 
-If the old copy had stored nothing but terms and votes, the right disk still warned of lost data, and set its files aside. The loss spared every shard, so it changed nothing else.
+If the old copy has stored nothing but terms and votes, the right disk still warns of lost data, and sets its files aside. We tried two fixes, and kept neither.
 
-Such a start now gives no warning, and repairs nothing. If any shard has stored more, it is as before.
+- With no loss recorded, the simulator failed at seed 158 of `node`. It demands one of every directory that lacks a flush which its marker saw, and that rule is worth keeping.
+- With the loss recorded but no warning, a tester found that the old copy too was called intact from its second start on, in 18 trials of 26. A missing warning is worse than a needless one.
 
-We first recorded no loss at all, as after a reboot. The simulator demands one of every directory that lacks a flush which its marker saw, and failed at seed 158 of `node`. That rule is worth keeping. So the directory
-still notes a loss, which spares every shard, and the replicas see just what they saw before.
-
-The test is `the_right_disk_reports_no_loss_after_an_idle_start_on_an_old_copy`. It had asked that no loss be noted. It now asks for what shows: no warning, no file set aside, and no shard damaged. There is no cost.
+That tester also found an older fault. If the right disk is killed within about 50 ms of its start, and the disks are swapped back and forth again, shards can stay down though nothing was lost. Each start draws a new loss, and only the last two are told apart. No old value was served in 52 trials.

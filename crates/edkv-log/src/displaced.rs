@@ -27,10 +27,6 @@ impl Groups {
         self.0[word] |= bit;
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.iter().all(|&word| word == 0)
-    }
-
     fn contains(&self, group: Group) -> bool {
         let (word, bit) = Self::place(group);
         self.0[word] & bit != 0

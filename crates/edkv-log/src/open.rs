@@ -50,18 +50,16 @@ pub fn open(
     let lock = disk.lock()?.ok_or(Error::Locked)?;
     marker.refuse_newer()?;
     let mut scan = Scan::take(&*disk, Some(owner))?;
-    let mut displaced = marker.read().and_then(|record| marker.displaced(record)).unwrap_or_default();
-    let spared = spared(&scan, &displaced);
     let verdict = match Verdict::reach(&scan, marker.read()) {
         Verdict::Current if marker.may_be_rolled_back() => Verdict::Unconfirmed,
-        Verdict::Lost(_) if spared.as_ref().is_some_and(|it| it.written.is_empty()) => Verdict::PutBack,
         verdict => verdict,
     };
     let mut rng = Rng::with_seed(entropy);
     let run = rng.u64(..);
     let mut owner_file = verdict.to_owner_file(&scan, owner, &marker, run, &mut rng);
-    if matches!(verdict, Verdict::Lost(_) | Verdict::PutBack) {
-        owner_file.spared = spared;
+    let mut displaced = marker.read().and_then(|record| marker.displaced(record)).unwrap_or_default();
+    if matches!(verdict, Verdict::Lost(_)) {
+        owner_file.spared = spared(&scan, &displaced);
     }
     match marker.read() {
         Some(record) if !holds(&scan, record) => displaced.push(record),
@@ -138,9 +136,6 @@ enum Verdict {
     Current,
     /// The directory verifies, but may be an old copy: the marker is missing or outdated, or may be an old copy too.
     Unconfirmed,
-    /// The directory was displaced, and lacks only minor records. That is a loss which spares every group, so nothing
-    /// is repaired.
-    PutBack,
     Lost(String),
 }
 
@@ -185,11 +180,7 @@ impl Verdict {
         OwnerFile {
             owner: owner.clone(),
             incarnation: vouched.map_or_else(|| rng.u64(1..), |old| old.incarnation),
-            loss: if lost || matches!(self, Verdict::PutBack) {
-                Some(rng.u64(1..))
-            } else {
-                old.and_then(|old| old.loss)
-            },
+            loss: if lost { Some(rng.u64(1..)) } else { old.and_then(|old| old.loss) },
             run,
             has_marker: marker.absence().is_none(),
             ancestors: old.map(|old| old.next_ancestors(scan.end.position, marker.read())).unwrap_or_default(),
@@ -210,10 +201,6 @@ impl Verdict {
             Verdict::Current => "the data directory is intact, and its freshness marker shows that it is current".to_owned(),
             Verdict::Unconfirmed => {
                 "the data directory is intact, but no freshness marker shows that it is current: this is a new incarnation"
-                    .into()
-            }
-            Verdict::PutBack => {
-                "the data directory is intact, and the disk that ran in its place stored no data: this is a new incarnation"
                     .into()
             }
             Verdict::Lost(how) => format!(
