@@ -177,6 +177,16 @@ A release build ran all 39 scenarios once, in five groups side by side. **All ke
 
 Two more runs belong to `fd651d4a`. With seed 60601 all 39 were kept. Of 24 scenarios outside a whole run, with seed 60602, `mix-moves-5` also failed: no shard served 30 s after the last fault, on crowded cores. That looked like [the storm of probes](260-probes-kept-an-idle-cluster-down.md), and was not proved to be.
 
+## `bea7b81f`, with seed 728923
+
+A release build ran all 39 scenarios once, on four cores of a machine with a load of 50 to 85. **38 kept every rule. `slow-handovers-5` broke D5:** 160 acknowledged, unsynced puts were lost in planned work, and the judge was right.
+Two seconds after one node's `SIGTERM`, the three other leaders stepped down in all 64 shards within 120 ms.
+
+The likeliest cause is that the check's own proxy, which carries every link, was starved of CPU. That is not proved, since the proxy records no delays. With a proxy that does, 30 rounds lost 85 puts while it was starved, and 46 rounds lost none while it was not.
+Two more things were seen then, and not traced. With the proxy starved, a leader that was stopping lost its term after a second, and exited with 1. And one shard of 64 stayed away from a home that had just been restarted, for over 30 s.
+
+The 108 cases from the audit of `89a44e3` ran on the same build. 106 passed, and two no longer ran as written. Those two were ported, as were three whose handshake was out of date, and all five pass.
+
 ## In CI
 
 CI runs four scenarios with seed 61583, which take 80 s. None of them forbids the loss of unsynced puts, so a stall that causes an election fails nothing. Partitions are left out, since repeated ones
