@@ -51,3 +51,17 @@ The tests are `ioredis_keeps_calls_in_order_that_are_not_awaited` and `ioredis_k
 The cost: a call on a busy slot takes up to one more round trip. Pipelines, transactions, and calls with a callback or several keys take a round trip each if they share a slot. `call` therefore no longer makes a pipeline, and names its key itself:
 with pipelines, 200 durable reads of one key at once took 2 s, where they had taken 56 ms. They now take 50 ms.
 A call that times out fails those that wait behind it. A command that is sent straight to a node, as `FLUSHALL` is, does not wait for them.
+
+## Commands whose key ioredis does not know
+
+2027-01-06. Found by a tester of the fixes, on real processes.
+
+The fix above caused this. A second `SET` of a key now waited in the recipe, but a command with no known slot passed at once. So with no fault, `redis.call("ED.SYNC", ...)` overtook the put before it 97 times in 100.
+A durable read gave the old value, a key survived `redis.flushall()`, and `unwatch` overtook a `watch`.
+
+An `ED.` command now takes the turn of its first argument's slot, by itself or in a pipeline. `FLUSHALL`, `FLUSHDB`, `UNWATCH`, `WAIT`, and a `MULTI` or `EXEC` with no keys, take a turn of every slot.
+We did not do that for every command without a key: one `PING` behind a shard that is down would then hold up all the others.
+
+The test is `ioredis_keeps_commands_whose_key_it_does_not_know_behind_earlier_calls`.
+
+The cost: while a shard is down, one of those few commands can fail, and with it the calls that wait behind it. `DBSIZE`, `KEYS` and `SCAN` wait for nothing, and a sync waits only for its key's slot.

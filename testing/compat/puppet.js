@@ -61,6 +61,21 @@ async function flood(key, count) {
   return `in order ${counts.length}`;
 }
 
+async function overtake(key) {
+  const ways = {
+    call: async () => (await redis.call("ED.GET", key, "DURABLE"))[0] === "new",
+    pipeline: async () => (await redis.pipeline().call("ED.GET", key).exec())[0][1][0] === "new",
+    flush: async () => (await Promise.all([redis.flushall(), redis.get(key)]))[1] === null,
+  };
+  const early = [];
+  for (const [name, isInOrder] of Object.entries(ways)) {
+    const puts = Promise.all([redis.set(key, "old"), redis.set(key, "older"), redis.set(key, "new")]);
+    const [, inOrder] = await Promise.all([puts, isInOrder()]);
+    if (!inOrder) early.push(name);
+  }
+  return early.join() || "nothing";
+}
+
 function dropRecipe() {
   redis = new Cluster([{ host, port }]).on("error", console.error);
   return "OK";
@@ -92,6 +107,7 @@ async function obey(order, key, ...rest) {
   if (order === "save") return save(key, ...rest);
   if (order === "race") return race(key, ...rest);
   if (order === "flood") return flood(key, ...rest);
+  if (order === "overtake") return overtake(key);
   if (order === "stock") return dropRecipe();
   if (order === "duplicate") return (redis = redis.duplicate()) && "OK";
   if (order === "watch") return watch(key);

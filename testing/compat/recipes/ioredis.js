@@ -6,7 +6,11 @@ import { Cluster, Command, ReplyError } from "ioredis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
 const REFUSAL = /^(TRYAGAIN|CLUSTERDOWN|MOVED) /;
+const FOR_EVERY_SLOT = /^(flushall|flushdb|unwatch|wait|waitaof)$/i;
+const FOR_TRANSACTIONS = /^(multi|exec|discard)$/i;
 const slotOf = (command) => command.getSlot() ?? null;
+// ioredis does not know that an `ED.` command's key comes first.
+const edKeysOf = (command) => (/^ed\./i.test(command.name) ? command.args.slice(0, 1) : []);
 
 export async function connect(host, port, { password, caFile, keyPrefix } = {}) {
   const tls = caFile && { ca: readFileSync(caFile) };
@@ -126,15 +130,21 @@ function keepPipelinesInOrder(redis) {
 // slots, and fails if one of those stays unserved. The calls that wait for one slot go together, as a pipeline.
 function keepCallsInOrder(redis) {
   const [send, pipeline, quit] = [redis.sendCommand, redis.pipeline, redis.quit].map((it) => it.bind(redis));
-  const latest = new Map(); // Each busy slot's last turn.
+  const latest = new Map(); // Each busy slot's last turn. One under `null` counts for every other slot.
   const begun = new WeakSet(); // The commands that pass freely when ioredis sends them again.
   const isUnserved = (error) => error && (!(error instanceof ReplyError) || REFUSAL.test(error.message));
   const errorsOfPipeline = (replies) => (replies ?? []).map(([error]) => error);
+  const keySlotOf = (command) => slotOf(command) ?? slotOf(new Command("get", edKeysOf(command)));
 
   // Calls `run`, which sends `commands`, after the earlier turns of their slots. Until then, calls may join `group`.
   function takeTurn(commands, run, errorsOf, group) {
-    const slots = [...new Set(commands.map(slotOf))].filter((slot) => slot !== null);
-    const earlier = slots.map((slot) => latest.get(slot)?.unserved).filter(Boolean);
+    const known = [...new Set(commands.map(keySlotOf))].filter((slot) => slot !== null);
+    const has = (names) => commands.some((command) => names.test(command.name));
+    const isForAll = has(FOR_EVERY_SLOT) || (known.length === 0 && has(FOR_TRANSACTIONS));
+    const slots = isForAll ? [null] : known;
+    const turns = isForAll ? [...latest.values()] : slots.map((slot) => latest.get(slot) ?? latest.get(null));
+    const earlier = turns.filter(Boolean).map((it) => it.unserved);
+    if (isForAll) latest.clear();
     const turn = { group };
     function runIfServed(errors) {
       turn.group = undefined;
@@ -160,8 +170,9 @@ function keepCallsInOrder(redis) {
   redis.sendCommand = (command, stream, batch) => {
     const isNew = !batch && !begun.has(command);
     begun.add(command);
-    if (!isNew || slotOf(command) === null) return send(command, stream, batch);
-    const last = latest.get(slotOf(command));
+    if (!isNew) return send(command, stream, batch);
+    if (command.getKeys().length === 0) command.keys = edKeysOf(command);
+    const last = slotOf(command) !== null && latest.get(slotOf(command));
     // A pipeline would call a callback for each attempt, and would fail as a whole for keys of several slots.
     if (!last || command.callback || command.getKeys().length > 1) {
       const reply = takeTurn([command], () => send(command), () => []);

@@ -13,6 +13,7 @@
 //! | `save key count` | ioredis only: sets the key to 1, 2, ... durably in one pipeline, and gets it |
 //! | `race key value` | ioredis only: sets the key without awaiting that, and gets it |
 //! | `flood key count` | ioredis only: adds 1 again and again, in calls, pipelines and transactions that it does not await, and says whether they ran in order, and how many succeeded |
+//! | `overtake key` | ioredis only: sends commands whose key ioredis does not know behind puts that it does not await, and says which ran early |
 //! | `duplicate` | ioredis only: goes on with the library's own copy of its client |
 //! | `stock` | redis-py and ioredis: goes on without the recipe's `connect` |
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
@@ -254,6 +255,20 @@ fn ioredis_keeps_calls_in_order_that_are_not_awaited() {
         puppet.ask("race fare new")
     };
     assert!(said().unwrap() != "old", "the get overtakes the put");
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn ioredis_keeps_commands_whose_key_it_does_not_know_behind_earlier_calls() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let mut puppet = Puppet::ioredis(&cluster)?;
+    let said = wait_for("every call to succeed", || {
+        let said = puppet.ask("overtake fare")?;
+        ensure!(!said.starts_with("error"), "{said}");
+        Ok(said)
+    })?;
+    assert_eq!(said, "nothing");
+    Ok(())
 }
 
 /// On a busy machine the stalls may miss a bug, but cannot fail wrongly.
