@@ -26,3 +26,16 @@ The tests are `a_scope_rejects_a_made_up_receipt_of_an_epoch_that_ended_whole`, 
 "a receipt that is adopted during a sync does not hide a made-up one". The scenario "a receipt that comes during a sync is synced next, from as far as that sync got" now expects two such queries as well.
 
 The cost is one more round trip, for a scope that has adopted several receipts of a shard, or one besides its own, across a change of leader. Other syncs send nothing more.
+
+## An index from before its epoch began
+
+2027-01-06. Found by a tester of the fixes, on real processes.
+
+A scope still confirmed a made-up receipt whose index was too low for its epoch, unless the sync began from it. Only the highest receipt of each epoch was kept, and the present epoch counted as proven.
+
+Both clients now keep the lowest too. A receipt needs no `ED.FATE` only if it lies between two of its epoch that are checked: the sync's start, its reply, or other adopted receipts.
+
+The tests are the scenarios "an adopted receipt from before its epoch began fails the sync" and "a later receipt of the present epoch does not hide one from before that epoch began".
+The first scenario of the section above has a new title, and expects the queries for the lowest receipts as well.
+
+The cost is one more round trip with no change of leader too, if a scope adopts a receipt that is older than its first one of that shard.

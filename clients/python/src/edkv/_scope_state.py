@@ -24,8 +24,8 @@ class Start:
     touched_at: int = 0
     marked: bool = False
     """The scope cannot see the work done on a marked shard, so every later sync includes that shard."""
-    adopted: dict[int, Receipt] = field(default_factory=dict)
-    """The highest adopted receipt of each epoch, until a sync has shown that it was issued."""
+    adopted: set[Receipt] = field(default_factory=set)
+    """The lowest and the highest adopted receipt of each epoch, until a sync has shown that they were issued."""
 
 
 @dataclass(frozen=True)
@@ -37,14 +37,24 @@ class ShardPlan:
 
     def unproven(self, following: Receipt) -> list[Receipt]:
         """The adopted receipts that may be made up, although the sync has returned `following`. It does not say where
-        the earlier epochs ended.
+        the epochs began, nor where the earlier ones ended.
         """
-        ended = (receipt for receipt in self.adopted if receipt.epoch < following.epoch)
-        return [receipt for receipt in ended if receipt.epoch != self.origin.epoch or receipt.index > self.origin.index]
+
+        def lies_between_others(receipt: Receipt) -> bool:
+            others = [self.origin, *(other for other in self.adopted if other != receipt)]
+            indexes = [other.index for other in others if other.epoch == receipt.epoch]
+            has_higher = receipt.epoch == following.epoch or any(index >= receipt.index for index in indexes)
+            return has_higher and any(index <= receipt.index for index in indexes)
+
+        return [it for it in self.adopted if not _is_beyond(it, following) and not lies_between_others(it)]
+
+
+def _position(receipt: Receipt) -> tuple[int, int]:
+    return receipt.epoch, receipt.index
 
 
 def _is_beyond(receipt: Receipt, other: Receipt) -> bool:
-    return (receipt.epoch, receipt.index) > (other.epoch, other.index)
+    return _position(receipt) > _position(other)
 
 
 @dataclass(eq=False)
@@ -91,8 +101,10 @@ class ScopeState:
 
     def note(self, key: bytes | None, receipt: Receipt) -> None:
         start = self._lower_start(receipt)
-        if key is None and _is_beyond(receipt, start.adopted.setdefault(receipt.epoch, receipt)):
-            start.adopted[receipt.epoch] = receipt
+        if key is None:
+            start.adopted.add(receipt)
+            of_epoch = sorted((it for it in start.adopted if it.epoch == receipt.epoch), key=_position)
+            start.adopted.difference_update(of_epoch[1:-1])
         if len(self._operations) == MAX_OPERATIONS:
             self._truncated_at, _ = self._operations.popleft()
         self._operations.append((self.now, Operation(key, receipt)))
@@ -126,7 +138,7 @@ class ScopeState:
             raise type(self._poisoned)(*self._poisoned.args)
 
     def plan(self) -> list[ShardPlan]:
-        return [ShardPlan(start.receipt, tuple(start.adopted.values())) for start in self.starts.values()]
+        return [ShardPlan(start.receipt, tuple(sorted(start.adopted, key=_position))) for start in self.starts.values()]
 
     def synced(self, part: ShardPlan, planned_at: int, following: Receipt) -> None:
         """Records that a sync succeeded and returned `following`, and that its unproven receipts are durable."""
@@ -138,7 +150,7 @@ class ScopeState:
         self._judge(lambda moment, receipt: True if receipt.shard == origin.shard and moment <= planned_at else None)
         if start is None:
             return
-        start.adopted = {epoch: receipt for epoch, receipt in start.adopted.items() if receipt not in part.adopted}
+        start.adopted.difference_update(part.adopted)
         if start.touched_at <= planned_at and not start.marked:
             del self.starts[origin.shard]
         elif start.receipt.history == following.history and origin.epoch <= start.receipt.epoch < following.epoch:

@@ -45,8 +45,8 @@ struct Start {
     touched_at: Moment,
     /// The scope cannot see the work done on a marked shard, so every later sync includes that shard.
     marked: bool,
-    /// The highest adopted receipt of each epoch, until a sync has shown that it was issued.
-    adopted: BTreeMap<u64, Receipt>,
+    /// The lowest and the highest adopted receipt of each epoch, until a sync has shown that they were issued.
+    adopted: BTreeSet<Receipt>,
 }
 
 /// One shard's part of a [`Plan`].
@@ -58,10 +58,16 @@ pub(super) struct ShardPlan {
 
 impl ShardPlan {
     /// The adopted receipts that may be made up, although the sync has returned `next`. It does not say where the
-    /// earlier epochs ended.
+    /// epochs began, nor where the earlier ones ended.
     pub(super) fn unproven(&self, next: Receipt) -> impl Iterator<Item = Receipt> {
-        let is_proven = |it: &Receipt| it.epoch == self.from.epoch && it.index <= self.from.index;
-        self.adopted.iter().copied().filter(move |it| it.epoch < next.epoch && !is_proven(it))
+        // A receipt was issued if it lies between two of its epoch that were.
+        let others = |it: Receipt| {
+            let adopted = self.adopted.iter().copied().filter(move |&other| other != it);
+            adopted.chain([self.from]).filter(move |other| other.epoch == it.epoch)
+        };
+        let has_lower = move |it| others(it).any(|other| other <= it);
+        let has_higher = move |it: Receipt| it.epoch == next.epoch || others(it).any(|other| other >= it);
+        self.adopted.iter().copied().filter(move |&it| it <= next && !(has_lower(it) && has_higher(it)))
     }
 }
 
@@ -98,8 +104,11 @@ impl ScopeState {
     pub(super) fn note(&mut self, key: Option<Vec<u8>>, receipt: Receipt) {
         self.lower_start(receipt, false);
         if let Some(start) = self.starts.get_mut(&receipt.shard).filter(|_| key.is_none()) {
-            let highest = start.adopted.entry(receipt.epoch).or_insert(receipt);
-            *highest = receipt.max(*highest);
+            start.adopted.insert(receipt);
+            let of_epoch = Receipt { index: 0, ..receipt }..=Receipt { index: u64::MAX, ..receipt };
+            if let [_, middle, _] = start.adopted.range(of_epoch).copied().collect::<Vec<_>>()[..] {
+                start.adopted.remove(&middle);
+            }
         }
         if self.operations.len() == MAX_OPERATIONS {
             self.truncated_at = self.operations.pop_front().map(|(moment, _)| moment);
@@ -113,7 +122,7 @@ impl ScopeState {
 
     fn lower_start(&mut self, receipt: Receipt, marked: bool) {
         self.now += 1;
-        let first = Start { receipt, touched_at: 0, marked, adopted: BTreeMap::new() };
+        let first = Start { receipt, touched_at: 0, marked, adopted: BTreeSet::new() };
         let start = self.starts.entry(receipt.shard).or_insert(first);
         (start.touched_at, start.marked) = (self.now, start.marked || marked);
         if receipt.history != start.receipt.history {
@@ -163,8 +172,7 @@ impl ScopeState {
         if let Some((shard, _)) = self.unseen_failures.iter().find(|(_, count)| **count > 0) {
             return Err(Error::rejected(format!("a write or mark of shard {shard} failed, and nobody has awaited it")));
         }
-        let part =
-            |start: &Start| ShardPlan { from: start.receipt, adopted: start.adopted.values().copied().collect() };
+        let part = |start: &Start| ShardPlan { from: start.receipt, adopted: start.adopted.iter().copied().collect() };
         Ok(Plan { shards: self.starts.values().map(part).collect(), made_at: self.now })
     }
 
@@ -175,7 +183,7 @@ impl ScopeState {
         }
         self.judge(|moment, receipt| (receipt.shard == from.shard && moment <= made_at).then_some(true));
         let Some(start) = self.starts.get_mut(&from.shard) else { return };
-        start.adopted.retain(|_, receipt| !adopted.contains(receipt));
+        start.adopted.retain(|receipt| !adopted.contains(receipt));
         if start.touched_at <= made_at && !start.marked {
             self.starts.remove(&from.shard);
         } else if start.receipt.history == next.history && (from.epoch..next.epoch).contains(&start.receipt.epoch) {
