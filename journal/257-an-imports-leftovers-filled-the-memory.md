@@ -41,3 +41,14 @@ These are the very deletes that a whole import would make, with the same check o
 The tests are `keys_that_an_import_is_to_delete_leave_it_room` and `an_import_that_does_not_fit_even_after_its_deletes_fails_and_keeps_what_the_source_has`.
 
 The cost: an import with `--delete` that cannot fit has made its deletes when it fails. It takes one more pass.
+
+## The room comes later than the deletes
+
+2027-01-06. Found by a tester of the fixes, on real processes.
+
+`--delete` still failed on a full disk, and in memory after scattered deletes. The same command succeeded 5 s later. The next pass began at once, before a checkpoint or a defragmentation had freed the room. It found
+nothing more to delete, and gave up.
+
+Once an import has deleted anything, abandoned temporary keys too, it now sends a command that finds no room again, for up to 30 s. Such a command was not applied, so that is safe.
+
+The test is `an_import_waits_for_the_room_that_its_deletes_free`. The cost: an import that has deleted keys and cannot fit fails 30 s later.

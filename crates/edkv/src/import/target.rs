@@ -3,7 +3,9 @@
 //! A string takes one `SET`. A collection may take many commands, and a failover could lose one in the middle. So a
 //! collection is built under a *temporary key* in the same slot, synced, and then renamed.
 
+use std::cell::Cell;
 use std::fmt;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use edkv_client::{Client, Error, Reply};
@@ -22,6 +24,9 @@ const TEMPORARY_MARK: &str = "}edkv-import-in-progress:";
 const CHUNK: (usize, usize) = (128, 256 << 10);
 /// How many writes to one collection are in flight.
 const CHUNKS_IN_FLIGHT: usize = 8;
+/// How long a write waits for the room that deletes have freed. That room comes with a checkpoint, or a defragmentation.
+const ROOM_COMES_WITHIN: Duration = Duration::from_secs(30);
+const ASK_FOR_ROOM_EVERY: Duration = Duration::from_millis(200);
 
 /// Whether [`TEMPORARY_KEYS`] might match `key`, so that an import would delete the key.
 pub(super) fn looks_temporary(key: &[u8]) -> bool {
@@ -38,10 +43,15 @@ impl fmt::Display for NoRoom {
     }
 }
 
+fn lacks_room(error: &Error) -> bool {
+    matches!(error, Error::Rejected(reply) if ["OOM ", "DISKFULL "].iter().any(|it| reply.to_string().starts_with(it)))
+}
+
 pub(super) struct Target {
     pub(super) client: Client,
     /// For each slot, a number whose text hashes to the slot.
     tags: Vec<u32>,
+    has_deleted: Cell<bool>,
 }
 
 impl Target {
@@ -55,7 +65,20 @@ impl Target {
                 break;
             }
         }
-        Self { client, tags }
+        Self { client, tags, has_deleted: Cell::new(false) }
+    }
+
+    /// Sends a command. If this import has deleted keys, a command that finds no room is sent again for a while.
+    async fn command(&self, name: &str, key: &[u8], rest: &[&[u8]]) -> Result<Reply, Error> {
+        let deadline = Instant::now() + ROOM_COMES_WITHIN;
+        loop {
+            match self.client.command(name, key, rest).await {
+                Err(error) if lacks_room(&error) && self.has_deleted.get() && Instant::now() < deadline => {
+                    tokio::time::sleep(ASK_FOR_ROOM_EVERY).await;
+                }
+                outcome => return Ok(outcome?.value),
+            }
+        }
     }
 
     /// Stores `value`. If the key exists and may not be replaced, nothing changes: the next pass compares the key.
@@ -78,7 +101,7 @@ impl Target {
                     self.call("PEXPIREAT", &temporary, &[time.as_bytes()]).await?;
                 }
                 self.client.sync(mark.receipt).await?;
-                match self.client.command(if may_replace { "RENAME" } else { "RENAMENX" }, &temporary, &[key]).await {
+                match self.command(if may_replace { "RENAME" } else { "RENAMENX" }, &temporary, &[key]).await {
                     // The collection has just expired. It must still replace the old value, as a `SET` would.
                     Err(Error::Rejected(error)) if error.to_string() == "ERR no such key" => {
                         if may_replace && expires_at.is_some() { self.delete(&[key.to_vec()]).await } else { Ok(()) }
@@ -116,6 +139,7 @@ impl Target {
     }
 
     pub(super) async fn delete(&self, keys: &[Vec<u8>]) -> Result<(), Fault> {
+        self.has_deleted.set(self.has_deleted.get() || !keys.is_empty());
         try_join_all(keys.iter().map(|key| self.call("DEL", key, &[]))).await.map(drop)
     }
 
@@ -132,7 +156,7 @@ impl Target {
 
 impl Server for Target {
     async fn call(&self, name: &str, key: &[u8], rest: &[&[u8]]) -> Result<Reply, Fault> {
-        Ok(self.client.command(name, key, rest).await?.value)
+        Ok(self.command(name, key, rest).await?)
     }
 }
 
@@ -140,9 +164,7 @@ impl From<Error> for Fault {
     fn from(error: Error) -> Self {
         match error {
             Error::Unavailable { .. } | Error::Unknown { .. } | Error::Lost(_) => Self::Interrupted(error.to_string()),
-            Error::Rejected(ref reply) if ["OOM ", "DISKFULL "].iter().any(|it| reply.to_string().starts_with(it)) => {
-                Self::Fatal(anyhow!(NoRoom(error)))
-            }
+            _ if lacks_room(&error) => Self::Fatal(anyhow!(NoRoom(error))),
             // Every size has been checked, so the cause is one that other keys would meet too.
             _ => Self::Fatal(anyhow!("edkv answered \"{error}\"")),
         }

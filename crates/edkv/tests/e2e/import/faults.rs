@@ -82,6 +82,25 @@ fn abandoned_temporary_keys_leave_the_next_import_room() -> Result<()> {
 
 #[test]
 #[ignore = "cargo xtask compat"]
+fn an_import_waits_for_the_room_that_its_deletes_free() -> Result<()> {
+    const DISK_BYTES: u64 = 64 << 30;
+    let cluster = start(Options { shards: 1, ..single() })?;
+    let (redis, node, mut router) = (Redis::single(&cluster, REDIS, &[])?, cluster.node("a0"), Router::new(&cluster));
+    redis.call(&["SET", "new", &"x".repeat(100_000)])?;
+    router.call(&["SET", "gone", "old"])?;
+    node.take_free_space(DISK_BYTES)?;
+    wait_until("the disk to be full", || Ok(node.status()?.disk.is_full))?;
+    let import = Import::start(&cluster, &redis, &["--delete"])?;
+    wait_until("the delete", || Ok(router.call(&["EXISTS", "gone"])? == Reply::Int(0)))?;
+    // On a busy machine this wait may miss a bug, but cannot fail wrongly.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    node.set_disk_size(DISK_BYTES, 0)?;
+    import.expect(0)?;
+    redis.check_copied(&cluster, &[])
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
 fn keys_that_an_import_is_to_delete_leave_it_room() {
     let fits = fits_after_filling("gone:", &["--replace", "--delete"]).unwrap();
     assert!(fits, "the import copies before it deletes");
