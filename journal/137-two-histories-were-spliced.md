@@ -53,4 +53,4 @@ If the old copy has stored nothing but terms and votes, the right disk still war
 - With no loss recorded, the simulator failed at seed 158 of `node`. It demands one of every directory that lacks a flush which its marker saw, and that rule is worth keeping.
 - With the loss recorded but no warning, a tester found that the old copy too was called intact from its second start on, in 18 trials of 26. A missing warning is worse than a needless one.
 
-That tester also found an older fault. If the right disk is killed within about 50 ms of its start, and the disks are swapped back and forth again, shards can stay down though nothing was lost. Each start draws a new loss, and only the last two are told apart. No old value was served in 52 trials.
+That tester also found an older fault. If the right disk is killed within about 50 ms of its start, and the disks are swapped back and forth again, shards can stay down though nothing was lost. Each start draws a new loss, and only the last two are told apart. No old value was served in 52 trials. We have not tried a fix, which would change the format of `owner`. The test is `the_right_disk_loses_no_shard_when_it_is_put_back_twice`.

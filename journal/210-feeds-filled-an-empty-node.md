@@ -71,3 +71,8 @@ That test now passes, and has moved to the slow tier, since it watches for a min
 
 The cost: a follower whose disk has really shrunk can stay full for up to 10 minutes longer, and if its shard needs it, puts are refused meanwhile. A node with no peers, or a leader whose quorum is full too,
 still drops changes for a short fall. It cannot know that the fall is short, and the keys come first. A node that starts during a fall knows no other size.
+
+Those cases are still open. A tester of the fixes showed the restart on real processes: one follower that starts during a fall of 4 s makes a consumer stale. They had been taken out of the known issues with the rest, and are back:
+`a_follower_that_restarts_on_a_smaller_file_system_costs_the_feed_no_change` and `a_lone_node_whose_pool_is_full_for_a_while_costs_the_feed_no_change`.
+
+We have not tried a fix. A node could keep its recent size on disk. To set no limit for the first minutes after a start would be simpler, but would let feeds fill a follower whose disk has always been small.

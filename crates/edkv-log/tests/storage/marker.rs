@@ -149,6 +149,22 @@ fn the_right_disk_reports_no_loss_after_an_idle_start_on_an_old_copy() {
     assert!(!verdict(&mut fixture).1, "known issue: the right disk reports a loss");
 }
 
+/// No replica has stored the first loss's id, as when the node is killed just after its start.
+#[test]
+#[should_panic(expected = "known issue: only the last loss spares")]
+fn the_right_disk_loses_no_shard_when_it_is_put_back_twice() {
+    let mut fixture = started();
+    let mut other = fixture.disk.copy();
+    fixture.put();
+    for _ in 0..3 {
+        std::mem::swap(&mut fixture.disk, &mut other);
+        verdict(&mut fixture);
+    }
+    fixture.disk = other;
+    let recovered = fixture.start().unwrap();
+    assert!(recovered.loss_spares(0, None), "known issue: only the last loss spares");
+}
+
 #[test]
 fn a_disk_that_is_put_back_has_lost_just_the_groups_that_any_disk_in_its_place_took_data_for() {
     let mut fixture = started();

@@ -135,6 +135,36 @@ fn a_follower_whose_pool_is_full_for_a_while_costs_the_feed_no_change() -> Resul
     Ok(())
 }
 
+/// Whether the feed keeps its changes through a `fault` of `node`.
+fn keeps_changes_through(options: Options, node: &str, fault: fn(&Node) -> Result<()>) -> Result<bool> {
+    let cluster = start(with_feed(64 << 20, options))?;
+    let (consumer, node, mut router) = (Consumer::at_end(&cluster)?, cluster.node(node), Router::new(&cluster));
+    (0..100).try_for_each(|_| router.call(&["SET", "trip", &"x".repeat(100_000)]).map(drop))?;
+    consumer.clone().catch_up(&cluster)?;
+    fault(node)?;
+    let first = ["XREAD", "COUNT", "1", "STREAMS", &consumer.name, &consumer.id.to_string()];
+    Ok(!holds_within(60, || Ok(is_stale(&router.call(&first)?))))
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node that starts knows no other size")]
+fn a_follower_that_restarts_on_a_smaller_file_system_costs_the_feed_no_change() {
+    let restart = |node: &Node| {
+        node.set_disk_size(64 << 20, 0)?;
+        node.kill();
+        node.start()
+    };
+    let is_kept = keeps_changes_through(led_by_a0(), "c0", restart).unwrap();
+    assert!(is_kept, "known issue: a node that starts knows no other size");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a full pool costs the feed its changes")]
+fn a_lone_node_whose_pool_is_full_for_a_while_costs_the_feed_no_change() {
+    let is_kept = keeps_changes_through(single(), "a0", |node| node.set_disk_size(node.disk_bytes()?, 0)).unwrap();
+    assert!(is_kept, "known issue: a full pool costs the feed its changes");
+}
+
 /// ZFS reports a dataset's own use plus the pool's free space as its size.
 #[test]
 #[ignore = "cargo xtask slow"]
