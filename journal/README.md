@@ -295,6 +295,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 334 [A large redis-py pipeline ran twice](334-a-large-pipeline-ran-twice.md)
 - 335 [A redis-py pipeline went to two leaders of one shard](335-a-pipeline-went-to-two-leaders.md)
 - 336 [A planned restart made redis-py repeat answered writes](336-a-restart-repeated-answered-writes.md)
+- 329 [An import followed an address into another cluster](329-an-import-followed-to-another-cluster.md)
 
 ### Security
 

@@ -67,7 +67,10 @@ impl Client {
         options: Options,
     ) -> Result<Self, Error> {
         let (options, seeds): (_, Vec<_>) = (options.capped(), seeds.into_iter().map(Into::into).collect());
-        let map = seeds::first_map(&seeds, &options).await?;
+        let mut map = seeds::first_map(&seeds, &options).await?;
+        if options.keep_to_seed_cluster {
+            map.keep_to_seed_cluster();
+        }
         Ok(Self::with_map(map, seeds, options, MAX_WAITING_LINKS))
     }
 

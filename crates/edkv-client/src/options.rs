@@ -34,6 +34,11 @@ pub struct Options {
     // is lost in the noise for a client that batches. See journal/024-where-strangers-wait.md.
     /// The password, and the certificate authorities to trust. Default: no password and no TLS.
     pub credentials: Credentials,
+    // Off by default, so that an application follows its cluster through a restore. Gains that no call reaches a later
+    // cluster at a member's old address. No gain was measured. Turn it on in a tool that must change one cluster only.
+    // See journal/329-an-import-followed-to-another-cluster.md.
+    /// Whether to use only the cluster whose seed answered first. Default: no, so a later cluster replaces it.
+    pub keep_to_seed_cluster: bool,
 }
 
 impl Options {
@@ -54,6 +59,7 @@ impl Default for Options {
             backlog_bytes: 64 << 20,
             dial: Arc::new(str::to_owned),
             credentials: Credentials::default(),
+            keep_to_seed_cluster: false,
         }
     }
 }

@@ -45,6 +45,10 @@ struct Shard {
 }
 
 impl Map {
+    pub(crate) fn keep_to_seed_cluster(&mut self) {
+        self.served.only = self.described_by;
+    }
+
     pub(crate) fn new(nodes: Vec<NodeInfo>, shards: Vec<ShardInfo>) -> Option<Self> {
         let numbered = shards.iter().zip(0..).all(|(info, number)| info.shard == number);
         if nodes.is_empty() || !numbered || !(1..=SLOTS.into()).contains(&shards.len()) {

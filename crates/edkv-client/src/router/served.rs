@@ -14,6 +14,8 @@ pub(super) struct Served {
     cluster: Option<u64>,
     /// The shards that have answered from a recovery's history. Their first history, which has the cluster's id, is over.
     recovered: BTreeSet<u32>,
+    /// The one cluster that may answer, if no other may replace it.
+    pub(super) only: Option<u64>,
 }
 
 impl Served {
@@ -24,6 +26,9 @@ impl Served {
     /// Fails if a node of `cluster` may not answer. Only a later cluster, such as a restored one, replaces the one that has
     /// answered. A node that does not know `ED.ID` has given no id.
     pub(super) fn check_cluster(&self, cluster: Option<u64>) -> Result<(), String> {
+        if let Some((ours, theirs)) = self.only.zip(cluster).filter(|(ours, theirs)| ours != theirs) {
+            return Err(format!("the node is of cluster {theirs:016x}, and this client keeps to {ours:016x}"));
+        }
         let is_replaced =
             |&(ours, theirs): &(u64, u64)| ours != theirs && date_of_cluster(theirs) <= date_of_cluster(ours);
         match self.cluster.zip(cluster).filter(is_replaced) {
@@ -43,7 +48,7 @@ impl Served {
         self.check_cluster(cluster).map_err(|why| ErrorReply::Unknown(why.into()))?;
         let answer = reply?;
         if cluster.is_some() && cluster != self.cluster {
-            *self = Self { cluster, ..Self::default() };
+            *self = Self { cluster, only: self.only, ..Self::default() };
         }
         match answer.receipt.zip(cluster) {
             Some((receipt, first)) if receipt.history != first => _ = self.recovered.insert(receipt.shard),

@@ -104,7 +104,8 @@ impl Remote {
     }
 
     async fn connect(&self, seeds: &[String]) -> Result<Client, Failure> {
-        let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..Options::default() };
+        let credentials = self.credentials.load()?;
+        let options = Options { timeout: self.timeout, credentials, keep_to_seed_cluster: true, ..Options::default() };
         Ok(Client::connect_with(seeds, options).await?)
     }
 }

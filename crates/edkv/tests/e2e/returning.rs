@@ -161,6 +161,22 @@ async fn a_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same
     assert!(run().await.unwrap().is_none(), "the client reads the earlier cluster's key");
 }
 
+/// The command line connects like this.
+#[tokio::test]
+async fn a_client_that_keeps_to_its_cluster_writes_nothing_to_a_later_one_at_the_same_address() -> Result<()> {
+    let cluster = start(single())?;
+    let options = edkv_client::Options { keep_to_seed_cluster: true, ..Default::default() };
+    let client = Client::connect_with([address(&cluster, "a0")], options).await?;
+    start_empty(&cluster).and_then(|()| delete_member_files(&cluster))?;
+    cluster.init(&[])?;
+    Router::new(&cluster).call(&["ED.SET", "trip", "later", "DURABLE"])?;
+    for _ in 0..2 {
+        assert!(client.command("SET", "trip", &[b"earlier"]).await.is_err());
+    }
+    assert_eq!(Router::new(&cluster).call(&["GET", "trip"])?, bulk("later"));
+    Ok(())
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue: a new client reads the earlier cluster's key")]
 async fn a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address() {
