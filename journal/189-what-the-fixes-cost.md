@@ -53,4 +53,15 @@ Latency is unchanged, within the spread of the runs. The whole benchmark's media
 
 With our client nothing has changed. With plain connections the later build had two bad runs, in both of which the host stole over a core, so these do not show whose fault that was. The median processor time was 1% higher.
 
+`efb89434` adds the placement's version to each Raft message, and a check of each request's size. It was timed in the same way, three times each. There was no election.
+
+| | Get p99 with our client, put p99 with plain connections | Sync p99 | Servers' cores |
+|---|---|---|---|
+| Our client, `89a44e3` | 0.47, 0.40, 0.40 | 10.2, 9.7, 9.7 | 8.6, 8.2, 8.3 |
+| Our client, `efb89434` | 0.45, 0.42, 0.41 | 10.1, 10.2, 9.8 | 8.7, 8.4, 7.8 |
+| Plain connections, `89a44e3` | 0.61 (0.4), 0.34, 0.31 | 13.2, 10.0, 9.7 | 12.1, 12.0, 11.6 |
+| Plain connections, `efb89434` | 0.36, 0.35, 0.33 | 10.4, 10.0, 10.0 | 12.5, 12.1, 12.1 |
+
+Nothing has changed beyond the spread of the runs. The median processor time was 0.7% higher. The figures for our client's puts were cut from the output that was kept.
+
 What each fix costs in availability, or in a change of format, is on its own page.
