@@ -103,15 +103,22 @@ impl Shard {
         self.roll_call = Default::default();
         self.review_roll_call();
         self.output.log.push(LogEntry::Forget);
+        let is_fence_from_disk = self.is_fence_from_disk;
         self.store_fence(self.fence);
+        self.is_fence_from_disk = is_fence_from_disk;
         self.update_store(Work::UNLIMITED);
     }
 
     /// Whether the replica has a recovery's history, and a quorum of its latest membership is less than a majority of
     /// the shard's replicas. The recovery can then still be cancelled.
     pub fn is_recovering(&self) -> bool {
+        self.is_cancellable(self.replica.membership())
+    }
+
+    /// Whether this is a recovery's history, and a quorum of `membership` is less than a majority of the shard's replicas.
+    pub(super) fn is_cancellable(&self, membership: &Membership) -> bool {
         self.replica.committed_meta().recovery_generation().is_some()
-            && self.replica.membership().voters().count() / 2 < self.members_wanted() / 2
+            && membership.voters().count() / 2 < self.members_wanted() / 2
     }
 
     /// Whether the replica has a recovery's history, and its committed membership [lacks zones](Self::lacks_zones).
@@ -153,11 +160,12 @@ impl Shard {
     pub(super) fn admits(&mut self, now: Now, sender: Header, is_under_replicated: bool) -> bool {
         let ours = self.replica.committed_meta().history();
         self.announce_recovery(sender.from, sender.history);
-        if self.is_fence_from_disk && sender.history == self.fence.history {
-            if is_under_replicated && self.is_fence_doubted() && self.may_be_cancelled() {
+        // A sender with enough voters does not end the doubt, since its membership may never commit.
+        if self.is_fence_doubted() && sender.history == self.fence.history {
+            self.is_fence_from_disk = self.may_be_cancelled();
+            if self.is_fence_from_disk && is_under_replicated {
                 return false;
             }
-            self.is_fence_from_disk = false;
         }
         match self.awaited_history() {
             None if !is_under_replicated => true,

@@ -1,6 +1,6 @@
 //! What a fence forbids, which of two histories survives, and when a new history may serve.
 
-use ed_raft::{HistoryId, Refusal, Replica, Term};
+use ed_raft::{HistoryId, NodeId, Refusal, Replica, Term};
 use edkv_core::recovery::QuorumStatus;
 use edkv_core::replica::{Budget, StepError};
 use edkv_log::{Batch, Recovered};
@@ -427,6 +427,70 @@ fn the_old_disk_of_one_of_three_voters_does_not_bring_back_a_failed_recovery_of_
         (0..3).for_each(|_| _ = group.reconnect(&[1, 2]));
         assert_ne!(group.served_history(), Some(100), "the failed recovery serves");
         assert_eq!(group.shards[3].store().len(), 1, "the synced put was set aside");
+    }
+}
+
+/// Node 1 has a fourth voter that reached nobody, so its campaigns pass for those of a history that can no longer be
+/// cancelled. Node 0's copy is from after it had joined, or from before.
+#[test]
+fn one_members_uncommitted_fourth_voter_does_not_end_an_old_disks_doubt() {
+    for has_joined in [true, false] {
+        let mut group = Group::new();
+        group.start(4, None);
+        group.set_target(&[0, 1, 2, 3, 4], &[]);
+        (0..3).for_each(|_| group.wait());
+        group.cut_off.extend(0..5);
+        (1..3).for_each(|node| group.start(node, None));
+        group.start(0, Some(&log_with(HistoryId(0), &[0, 1, 2], &Batch::new())));
+        group.stored = Some(Batch::new());
+        group.wait();
+        group.fence(&[0, 1, 2], 100);
+        let mut stored = group.stored.take_if(|_| !has_joined);
+        group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+        group.shards[1].force_new_history(group.now, Term(100)).unwrap();
+        assert!((0..5000).any(|_| {
+            group.undelivered = Some(Vec::new());
+            group.tick();
+            group.shards[0].reset_to_empty(group.now);
+            let has_four_voters = !group.shards[1].is_recovering();
+            let sent = group.undelivered.take().unwrap().into_iter();
+            for (from, to, message) in sent.filter(|(from, to, _)| from.0 < 3 && to.0 < 3 && !has_four_voters) {
+                group.shards[to.0 as usize].receive(group.now, from, message);
+            }
+            has_four_voters
+        }));
+        group.wait();
+        assert!(group.shards[2].is_recovering() && !group.shards[1].is_recovering());
+        group.reconnect_until_elected(&[0, 2]);
+        let copy = log_with(HistoryId(0), &[0, 1, 2], &stored.take().or(group.stored.take()).unwrap());
+
+        group.start(0, None);
+        group.wait();
+        group.fence(&[0, 3, 4], 200);
+        group.shards[3].force_new_history(group.now, Term(200)).unwrap();
+        group.reconnect(&[0, 3, 4]);
+        group.set(group.serving()[0], b"trip", b"paid").unwrap();
+        group.wait();
+
+        group.start(0, Some(&copy));
+        group.reconnect(&[1]);
+        (0..3).for_each(|_| _ = group.reconnect(&[2]));
+        assert_ne!(group.served_history(), Some(100), "the failed recovery serves");
+        assert_eq!(group.shards[3].store().len(), 1, "the synced put was set aside");
+    }
+}
+
+impl Group {
+    /// Lets `nodes` elect a leader that commits its first entry, and cuts them off again.
+    fn reconnect_until_elected(&mut self, nodes: &[u32]) {
+        let term = self.shards[nodes[0] as usize].replica().term();
+        self.cut_off.retain(|node| !nodes.contains(node));
+        assert!((0..5000).any(|_| {
+            self.tick();
+            nodes.iter().all(|&node| self.shards[node as usize].replica().committed_meta().epoch() > term)
+        }));
+        self.cut_off.extend(nodes);
+        self.wait();
     }
 }
 
