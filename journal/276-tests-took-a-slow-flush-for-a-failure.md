@@ -25,27 +25,32 @@ CI's own run kept no reasons, so that it met such a flush is an inference.
 
 The test now prints the reason for each surprise.
 
-`unhurried` gives a cluster's window an age of ten minutes, and leaves its other bounds. Every single node now has that, since only a slow flush can age its window.
-So have seven tests of three nodes that inject no fault, and write through clients that do not resend. Other clusters keep the usual window. No demand of those tests changed.
+`unhurried` gives a cluster's window an age of ten minutes, and leaves its other bounds. Single nodes now have that, since only a slow flush can age their windows.
+So have seven tests of three nodes, which write through clients that do not resend. Five of those inject no fault. The two tests of crowds pause `a0`, but only to put requests in order.
+Other clusters keep the usual window. No demand of those tests changed.
 
-Other tests demanded a speed, and were replaced.
+Four tests hang the disk of a single node, and keep the usual window. Each writes once to a shard whose window is empty, so no stall can get that write refused:
+`an_error_has_a_receipt_and_waits_for_it`, `nothing_is_confirmed_while_the_disk_hangs`, `the_waits_of_a_connection_end_with_it` and `syncs_that_have_been_answered_keep_no_memory`.
+
+Two tests demanded a speed, and were replaced. They no longer notice a commit that is merely slow.
 
 | Test | It demanded | It now demands |
 |---|---|---|
-| `a_flood_is_counted_apart_from_the_client_that_is_timed` | That 94% of the flood be answered within its 2 s | The same, unless the timed client saw a stall of over 100 ms. The stall is then taken off the 2 s |
-| `a_sweep_draws_a_line_for_each_target` | A dot, which a p99 of over 1 s does not get | All four marks, each a dot or a cross |
-| The four libraries' `comes_through_a_handover_and_a_crash` | No refusal, and so a handover within 200 ms | A refusal only after the node has blocked the put for 200 ms, and the put taken well within a lease |
-| The two `every_library_leaves_a_partitioned_node` | That fred, which never gets over a `CLUSTERDOWN`, get none. Five of six runs failed under stalls | The same during the partition. While the leads go home, a `CLUSTERDOWN` that was blocked for 200 ms gets fred a new client |
+| `a_flood_is_counted_apart_from_the_client_that_is_timed` | That 94% of the flood be answered within its 2 s | The same, unless the timed client saw a stall of over 100 ms. The stall, up to 1.5 s, is then taken off the 2 s. The timed client may miss nothing. The data is in memory |
+| `a_sweep_draws_a_line_for_each_target` | A dot, which a p99 of over 1 s does not get | All four marks, each a dot or a cross, and four finite p99s in the table |
 
-Those tests no longer notice a commit or a handover that is merely slow.
+Seven tests keep their demands, and have their data in `/dev/shm`, where no flush stalls. If that is missing, or has under 4 GiB free, they use the disk as before.
 
-## Also seen
+| Test | What a stall did |
+|---|---|
+| The four libraries' `comes_through_a_handover_and_a_crash` | A handover took over 200 ms, and the library got a refusal |
+| The two `every_library_leaves_a_partitioned_node` | fred got a `CLUSTERDOWN`, and never wrote again. That is [a bug, with a test of its own](350-a-slow-handover-strands-fred.md) |
+| `shards_go_to_a_new_home_while_a_flood_fills_every_link` | Under dense stalls, an epoch was cut in one run. **We did not trace why** |
 
-- A test of `edkv dev` once found its first port in use. The search for free ports listened on each, and a child that another test was forking could keep such a socket open.
-  The search now binds without listening, as the lab's does. That this was the cause is a guess: another program may have taken the port.
-- `shards_go_to_a_new_home_while_a_flood_fills_every_link` had an epoch cut in one run of three, with the densest stalls and overloaded cores. Its lease is 200 ms. That was not traced, and the test is unchanged.
-- With a stall in every 2.5 s, a leader that has resigned does not regain the lead, and three tests of that time out. They pass with one in every 7 s, and are unchanged.
-- On overloaded cores, ioredis once gave up its first look at the cluster after its own timeout. That test's start is unchanged.
+## A first attempt was too loose
+
+`5ab5abb0` and `045ffc45` let the four libraries be refused in a handover, gave fred a new client, and changed the window of the four tests that hang a disk.
+A flood of nothing could pass, and so could a sweep in which every request was missed. A second reader refused those five changes, and the above is what that reader asked for.
 
 ## The cost
 

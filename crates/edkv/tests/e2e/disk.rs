@@ -1,7 +1,8 @@
 //! Disks that grow, fill up, tear a write, or get corrupted.
 
 use anyhow::Result;
-use edkv_lab::{DiskFile, Flushes, wait_until};
+use edkv_cluster::Window;
+use edkv_lab::{DiskFile, Flushes, Options, wait_until};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
@@ -82,7 +83,7 @@ fn a_damaged_log_is_never_served_and_is_rebuilt_from_peers() -> Result<()> {
 /// The error tells of a write that is still speculative.
 #[test]
 fn an_error_has_a_receipt_and_waits_for_it() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = start(Options { window: Window::default(), ..single() })?;
     let (node, mut client) = (cluster.node("a0"), cluster.node("a0").connect()?);
     node.set_flushes(Flushes::Hung)?;
     let written = receipt(&client.call(&["ED.ZADD", "city", "1", "ann"])?)?;
@@ -103,7 +104,7 @@ fn an_error_has_a_receipt_and_waits_for_it() -> Result<()> {
 
 #[test]
 fn nothing_is_confirmed_while_the_disk_hangs() -> Result<()> {
-    let cluster = start(single())?;
+    let cluster = start(Options { window: Window::default(), ..single() })?;
     let (node, mut client) = (cluster.node("a0"), cluster.node("a0").connect()?);
     node.set_flushes(Flushes::Hung)?;
     let put = receipt(&client.call(&["ED.SET", "trip", "booked"])?)?;

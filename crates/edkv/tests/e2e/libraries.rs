@@ -32,7 +32,7 @@ mod recipe;
 
 use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -43,7 +43,8 @@ use edkv_wire::{ErrorReply, Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
 
 use crate::support::{
-    Process, ROOT, Records, Router, address, holds_within, is_refusal, led_by_a0, losing, small, start, unhurried,
+    Process, ROOT, Records, Router, address, dir_in_memory, holds_within, is_refusal, led_by_a0, losing, small, start,
+    unhurried,
 };
 
 type Connect = fn(&Cluster) -> Result<Puppet>;
@@ -599,15 +600,16 @@ fn cluster_shards_gives_each_node_one_role() -> Result<()> {
 /// Runs the checks twice: without security, and with a password and TLS.
 fn try_out(connect: impl Fn(&Cluster) -> Result<Puppet>) -> Result<()> {
     [false, true].into_iter().try_for_each(|secure| {
-        let cluster = start(Options { secure, ..losing() })?;
+        // A handover waits for flushes, and a node blocks a command for only 200 ms.
+        let dir = dir_in_memory()?;
+        let cluster = start(Options { secure, dir: Some(dir.path().to_owned()), ..losing() })?;
         let mut puppet = connect(&cluster)?;
         let outcome = hand_over(&cluster, &mut puppet).and_then(|()| crash(&cluster, &mut puppet));
         outcome.with_context(|| format!("with secure = {secure}"))
     })
 }
 
-/// The leader of every shard restarts while the library writes. Unless a disk stalls, the application sees no error.
-/// It loses nothing.
+/// The leader of every shard restarts while the library writes. The application sees no error, and loses nothing.
 fn hand_over(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     assert_eq!([puppet.ask("count trips")?, puppet.ask("count trips")?], ["1", "2"]);
     let mark = puppet.ask("ED.MARK driver:0")?;
@@ -615,7 +617,7 @@ fn hand_over(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     thread::scope(|scope| {
         let restart = scope.spawn(|| cluster.node("a0").restart().and_then(|()| cluster.wait_ready()));
         while !restart.is_finished() {
-            put_in_a_handover(puppet, &format!("set driver:{} {puts}", puts % 20))?;
+            puppet.expect(&format!("set driver:{} {puts}", puts % 20), "OK")?;
             puts += 1;
         }
         restart.join().expect("it returns its errors")
@@ -626,23 +628,6 @@ fn hand_over(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     let synced = puppet.ask(&format!("ED.SYNC driver:0 {mark}"))?;
     ensure!(!synced.starts_with("error"), "a handover cuts nothing, but the sync got {synced}");
     puppet.expect("count trips", "3")
-}
-
-/// A handover waits for flushes, and a node blocks a command for only 200 ms. So a slow flush can cause a refusal, which
-/// not every library retries. No refusal may come sooner, and the handover must not wait for the lease to run out.
-fn put_in_a_handover(puppet: &mut Puppet, order: &str) -> Result<()> {
-    let began = Instant::now();
-    loop {
-        let sent = Instant::now();
-        let said = puppet.ask(order)?;
-        if said == "OK" {
-            return Ok(());
-        }
-        let is_refused = said.contains("TRYAGAIN") || said.contains("CLUSTERDOWN");
-        let was_blocked = sent.elapsed() >= Duration::from_millis(200);
-        let is_in_time = began.elapsed() < losing().timing.lease * 3 / 4;
-        ensure!(is_refused && was_blocked && is_in_time, "`{order}` got {said:?} after {:?}", sent.elapsed());
-    }
 }
 
 /// The leader dies after billing has read a fare that only the leader held. That fare must never be charged.

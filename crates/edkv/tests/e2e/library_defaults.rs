@@ -12,8 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use edkv_cluster::Timing;
-use edkv_lab::{Cluster, Options, wait_for};
+use edkv_cluster::{AdminOp, Timing};
+use edkv_lab::{Cluster, Flushes, Options, wait_for, wait_until};
 use edkv_torture::check::check;
 use edkv_torture::load::{Load, Workload};
 use edkv_wire::key_for_shard;
@@ -21,7 +21,7 @@ use fred::prelude::{ClientLike, KeysInterface};
 use redis::AsyncCommands;
 use tokio::sync::oneshot;
 
-use crate::support::{Process, ROOT, address, led_by_a0, small, start};
+use crate::support::{Process, ROOT, Router, address, dir_in_memory, holds_within, led_by_a0, losing, small, start};
 
 const LIBRARIES: [&str; 7] = ["redis-py", "ioredis", "node-redis", "redis-rs", "valkey-glide", "fred", "phpredis"];
 
@@ -38,18 +38,57 @@ fn every_library_leaves_a_partitioned_node_that_led_some_shards_and_followed_oth
 }
 
 fn leave_and_return(options: Options) -> Result<()> {
-    with_writers(options, Workload::LIGHT, |cluster, writers| {
+    // A slow flush while the leads go home would strand fred. The next test shows that.
+    let dir = dir_in_memory()?;
+    with_writers(Options { dir: Some(dir.path().to_owned()), ..options }, Workload::LIGHT, |cluster, writers| {
         cluster.change_network(|network| network.isolate(&["a0"]));
         wait_for("a0 to give up its shards", || {
             ensure!(cluster.node("a0").shards()?.iter().all(|shard| shard.leader.is_none()));
             Ok(())
         })?;
-        all_write(writers).context("during the partition")?;
-        writers.iter().for_each(|writer| writer.progress.lock().unwrap().expects_handovers = true);
+        all_write(writers)?;
         cluster.heal();
         cluster.wait_ready()?;
-        all_write(writers).context("after the partition")
+        all_write(writers)
     })
+}
+
+/// The other disks hang from before the release until fred has its reply, so the handover outlasts the time for which
+/// `a0` blocks a command. The lease is very long, since `a0` says `TRYAGAIN` once it campaigns again.
+#[test]
+#[should_panic(expected = "known issue: fred never writes again")]
+fn fred_writes_again_after_a_slow_handover() {
+    let writes_again = || -> Result<bool> {
+        let timing = Timing { lease: Duration::from_secs(10), ..small().timing };
+        let cluster = start(Options { shards: 2, timing, ..losing() })?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let config = fred::prelude::Config::from_url(&format!("redis-cluster://{}", address(&cluster, "a0")))?;
+        let client = fred::prelude::Builder::from_config(config).build()?;
+        runtime.block_on(client.init())?;
+        let set = || -> Result<()> {
+            let setting = client.set(key_for_shard(1, 2), "amsterdam", None, None, false);
+            Ok(runtime.block_on(async { tokio::time::timeout(Duration::from_secs(5), setting).await })??)
+        };
+        set()?;
+        Router::new(&cluster).mark_all().and_then(|marks| Router::new(&cluster).sync_from(&marks))?;
+        wait_until("b0 to flush all that a successor needs", || {
+            let replicas = cluster.node("a0").status()?.replicas;
+            Ok(replicas.iter().all(|replica| replica.lags.get("b0") == Some(&0)))
+        })?;
+
+        let set_flushes = |flushes| ["b0", "c0"].into_iter().try_for_each(|id| cluster.node(id).set_flushes(flushes));
+        // The partition only keeps the handover from beginning before the disks hang.
+        cluster.change_network(|network| network.isolate(&["b0"]));
+        cluster.admin(&AdminOp::Home { shards: vec![1], zone: "b".to_owned() })?;
+        set_flushes(Flushes::Hung)?;
+        cluster.heal();
+        wait_until("a0 to give up the lead", || Ok(cluster.node("a0").shards()?[1].leader.is_none()))?;
+        println!("during the handover: {:?}", set());
+        set_flushes(Flushes::Normal)?;
+        cluster.wait_for_leader(1)?;
+        Ok(holds_within(5, || set().map(|()| true)))
+    };
+    assert!(writes_again().unwrap(), "known issue: fred never writes again");
 }
 
 /// Prints the figures for `docs/guide/redis-clients.md`: the longest time for which some shard accepted no write from a
@@ -121,9 +160,6 @@ struct Progress {
     /// For each key, when each write succeeded.
     written: BTreeMap<String, Vec<Instant>>,
     last_error: String,
-    /// A node blocks a command for only 200 ms of a handover, so one slow flush can cause a `CLUSTERDOWN`. fred never gets
-    /// over that. While this is set, such a reply gets fred a new client, unless it came sooner.
-    expects_handovers: bool,
 }
 
 impl Writer {
@@ -131,8 +167,7 @@ impl Writer {
         let (shards, seed) = (cluster.file().shards, address(cluster, "b0"));
         let keys: Vec<_> = (0..shards).map(|shard| format!("{{{}}}{library}", key_for_shard(shard, shards))).collect();
         let written = keys.iter().map(|key| (key.clone(), Vec::new())).collect();
-        let progress =
-            Arc::new(Mutex::new(Progress { written, last_error: "no error".to_owned(), expects_handovers: false }));
+        let progress = Arc::new(Mutex::new(Progress { written, last_error: "no error".to_owned() }));
         let (shared, (stop, stopped)) = (progress.clone(), oneshot::channel());
         let note = move |line: String| {
             let progress = &mut *shared.lock().unwrap();
@@ -147,11 +182,9 @@ impl Writer {
             "phpredis" => ("php", "writer.php"),
             _ => {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                let shared = progress.clone();
-                let expects_handovers = move || shared.lock().unwrap().expects_handovers;
                 let writing = move || async move {
                     tokio::select! {
-                        Err(error) = write_in_rust(library, &seed, &keys, &note, expects_handovers) => note(format!("error {error}")),
+                        Err(error) = write_in_rust(library, &seed, &keys, &note) => note(format!("error {error}")),
                         _ = stopped => {}
                     }
                 };
@@ -176,30 +209,12 @@ impl Writer {
     }
 }
 
-async fn write_in_rust(
-    library: &str,
-    seed: &str,
-    keys: &[String],
-    note: &impl Fn(String),
-    expects_handovers: impl Fn() -> bool,
-) -> Result<()> {
+async fn write_in_rust(library: &str, seed: &str, keys: &[String], note: &impl Fn(String)) -> Result<()> {
     if library == "fred" {
         let config = fred::prelude::Config::from_url(&format!("redis-cluster://{seed}"))?;
-        let connect = async || {
-            let client = fred::prelude::Builder::from_config(config.clone()).build()?;
-            client.init().await.map(|_| client)
-        };
-        let mut client = connect().await?;
-        let set = async |key| {
-            let sent = Instant::now();
-            let outcome = client.set(key, "amsterdam", None, None, false).await;
-            let is_down = outcome.as_ref().is_err_and(|error| error.to_string().contains("CLUSTERDOWN"));
-            if is_down && sent.elapsed() >= Duration::from_millis(200) && expects_handovers() {
-                client = connect().await?;
-            }
-            Ok(outcome?)
-        };
-        write_in_turn(keys, note, set).await;
+        let client = fred::prelude::Builder::from_config(config).build()?;
+        client.init().await?;
+        write_in_turn(keys, note, async |key| Ok(client.set(key, "amsterdam", None, None, false).await?)).await;
     } else {
         let mut client =
             redis::cluster::ClusterClient::new([format!("redis://{seed}")])?.get_async_connection().await?;

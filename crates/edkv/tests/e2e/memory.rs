@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_cluster::AdminOp;
+use edkv_cluster::{AdminOp, Window};
 use edkv_lab::{Cluster, Connection, Flushes, Options, PATIENCE, wait_for};
 use edkv_wire::resp::{Reply, encode_request};
 use edkv_wire::{ErrorReply, MAX_VALUE_BYTES, key_for_shard};
@@ -209,7 +209,7 @@ fn a_start_holds_neither_the_log_nor_its_entries_in_memory() -> Result<()> {
 
 #[test]
 fn the_waits_of_a_connection_end_with_it() -> Result<()> {
-    let cluster = start(Options { max_memory: LIMIT, shards: 1, ..single() })?;
+    let cluster = start(Options { max_memory: LIMIT, shards: 1, window: Window::default(), ..single() })?;
     let node = cluster.node("a0");
     node.set_flushes(Flushes::Hung)?;
     assert_eq!(node.connect()?.call(&["SET", "k", "v"])?, ok());
@@ -250,7 +250,7 @@ fn sync_in_a_crowd(cluster: &Cluster, key: &str) -> Result<()> {
 
 #[test]
 fn syncs_that_have_been_answered_keep_no_memory() {
-    let cluster = start(Options { max_memory: LIMIT, shards: 16, ..single() }).unwrap();
+    let cluster = start(Options { max_memory: LIMIT, shards: 16, window: Window::default(), ..single() }).unwrap();
     let before = uncharged_bytes(&cluster).unwrap();
     (0..16).for_each(|shard| sync_in_a_crowd(&cluster, &key_for_shard(shard, 16)).unwrap());
     let grown = || Ok(uncharged_bytes(&cluster)?.saturating_sub(before));

@@ -13,6 +13,8 @@ use edkv_cluster::{Timing, Window};
 use edkv_core::rebalance::neighbours;
 pub(crate) use edkv_lab::wait_until;
 use edkv_lab::{Cluster, Node, Options, Threads};
+use rustix::fs::statvfs;
+use tempfile::TempDir;
 
 pub(crate) use self::process::{Process, complaint, serve, serve_listening};
 pub(crate) use self::replies::{bulk, is_lost, is_refusal, ok, receipt};
@@ -45,6 +47,13 @@ pub(crate) fn single() -> Options {
 /// whose client does not send a refused write again: with the usual age, one flush of half a second would fail it.
 pub(crate) fn unhurried(options: Options) -> Options {
     Options { window: Window { age: Duration::from_secs(600), ..options.window }, ..options }
+}
+
+/// A directory for the data of a test that a stall of the machine's disk would fail. It is in the usual place if
+/// `/dev/shm` is missing or small.
+pub(crate) fn dir_in_memory() -> Result<TempDir> {
+    let will_do = statvfs("/dev/shm").is_ok_and(|it| it.f_bavail * it.f_frsize >= 4 << 30);
+    Ok(if will_do { TempDir::new_in("/dev/shm") } else { TempDir::new() }?)
 }
 
 /// Starts a cluster, and waits until it is ready.
