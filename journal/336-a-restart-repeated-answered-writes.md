@@ -25,3 +25,8 @@ reply be lost. redis-py still sends a single call again, which stays a known iss
 ## The cost
 
 A pipeline with writes that is in flight when its node stops, or that waits for over 3 s, now fails where it used to go on. The caller must treat its outcome as unknown.
+
+## A bug that the fix caused
+
+Found by a tester who attacked the fix, on real processes. redis-py's error for `CLUSTERDOWN` passed for no reply, so a pipeline with a write failed at once during an election. The recipe now treats it as the refusal that it is.
+`a_redis_py_pipeline_is_sent_again_after_clusterdown` fails without that.

@@ -108,7 +108,8 @@ class OneAfterAnother(PipelineStrategy):
     def may_resend(self, piece):
         """A broken connection or a timeout makes redis-py forget even the replies that it has read. Any write may have run."""
         parts = [part for it in piece for part in (it.parts.values() if hasattr(it, "parts") else [it])]
-        unknown = [part for part in parts if isinstance(part.result, NO_REPLY)]
+        failed = [part for part in parts if isinstance(part.result, NO_REPLY)]
+        unknown = [part for part in failed if not isinstance(part.result, exceptions.ResponseError)]  # Not CLUSTERDOWN.
         if all(self.cluster._is_replica_safe(part.args[0]) for part in unknown):
             return True
         self.cluster.nodes_manager._request_refresh()  # So that the next pipeline finds the leaders.

@@ -550,6 +550,21 @@ fn a_redis_py_pipeline_keeps_to_one_node_for_each_shard() -> Result<()> {
     Ok(())
 }
 
+/// redis-py's error for `CLUSTERDOWN` is of the same class as its errors for no reply.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_py_pipeline_is_sent_again_after_clusterdown() -> Result<()> {
+    let script = "
+from types import SimpleNamespace as Fake
+from recipes.redis_py import OneAfterAnother, exceptions
+cluster = Fake(_is_replica_safe=lambda name: False, nodes_manager=Fake(_request_refresh=lambda: None))
+for error, is_resent in (exceptions.ClusterDownError('no leader'), True), (exceptions.TimeoutError(), False):
+    assert OneAfterAnother.may_resend(Fake(cluster=cluster), [Fake(args=['SET'], result=error)]) == is_resent, error
+";
+    let mut python = Command::new("python3");
+    crate::redis_tools::run(python.current_dir(format!("{ROOT}/testing/compat")).args(["-c", script])).map(drop)
+}
+
 /// The sync keeps the connection waiting, after the write has been answered.
 #[test]
 #[ignore = "cargo xtask compat"]
