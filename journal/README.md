@@ -223,6 +223,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 313 [A removal that was undone said "Done"](313-a-removal-that-was-undone-said-done.md)
 - 327 [With five replicas, a voter's old disk still brought back a failed recovery](327-one-of-three-voters-came-back-old.md)
 - 353 [A stale member's campaign ended an old disk's doubt](353-a-stale-campaign-ended-a-doubt.md)
+- 354 [A paused follower vouched for a leader that was long gone](354-a-paused-follower-vouched-for-a-leader.md)
 
 ### Hangs, and shards that stopped
 

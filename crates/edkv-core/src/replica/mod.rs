@@ -318,7 +318,7 @@ impl Shard {
             PeerMessage::ChunksStored { transfer, chunks } => self.chunks_stored(now, from, transfer, chunks),
             PeerMessage::GcRequest => self.on_gc_request(now, from),
             PeerMessage::GcAck(gc_ack) => self.on_gc_ack(now, gc_ack),
-            PeerMessage::HistoryQuery(theirs) => self.on_history_query(from, theirs),
+            PeerMessage::HistoryQuery(theirs) => self.on_history_query(now, from, theirs),
             PeerMessage::HistoryInfo(info) => self.on_history_info(now, from, info),
             PeerMessage::CommitQuery(query) => self.on_commit_query(from, query),
             PeerMessage::CommitInfo(info) => self.on_commit_info(from, info),

@@ -34,6 +34,7 @@ pub struct HistoryInfo {
     asked_by: Option<HistoryId>,
     history: HistoryId,
     generation: Term,
+    /// Whether the sender leads under a lease. A follower's word is no proof, since it may have just woken from a pause.
     has_leader: bool,
 }
 
@@ -196,13 +197,14 @@ impl Shard {
         self.search.next_query
     }
 
-    pub(super) fn on_history_query(&mut self, from: NodeId, asked_by: Option<HistoryId>) {
+    pub(super) fn on_history_query(&mut self, now: Now, from: NodeId, asked_by: Option<HistoryId>) {
         self.announce_recovery(from, asked_by);
         let committed_meta = self.replica.committed_meta();
         let Some(history) = committed_meta.history().filter(|&ours| Some(ours) != asked_by) else { return };
         if !self.is_fenced() {
             let generation = committed_meta.recovery_generation().unwrap_or_default();
-            let info = HistoryInfo { asked_by, history, generation, has_leader: self.has_leader() };
+            let has_leader = self.has_leader() && self.replica.serving(now.time).is_ok();
+            let info = HistoryInfo { asked_by, history, generation, has_leader };
             self.output.peer_messages.push((from, PeerMessage::HistoryInfo(info)));
         }
     }

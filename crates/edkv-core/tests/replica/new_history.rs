@@ -2,7 +2,7 @@
 
 use ed_raft::{HistoryId, NodeId, Refusal, Replica, Term};
 use edkv_core::recovery::QuorumStatus;
-use edkv_core::replica::{Budget, StepError};
+use edkv_core::replica::{Budget, PeerMessage, StepError};
 use edkv_log::{Batch, Recovered};
 use edkv_wire::resp::Writer;
 
@@ -492,6 +492,37 @@ impl Group {
         self.cut_off.extend(nodes);
         self.wait();
     }
+}
+
+/// Node 1 was paused through the second recovery, and answers a query before it notices that its leader has gone.
+#[test]
+fn a_recovered_history_does_not_yield_to_the_leader_that_a_paused_follower_remembers() {
+    let mut group = Group { stored: Some(Batch::new()), ..Group::before_the_first_tick(0) };
+    group.wait();
+    group.cut_off.extend(0..3);
+    group.set_target(&[0, 1, 2], &[]);
+    group.fence(&[0, 1, 2], 100);
+    group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+    group.reconnect(&[0, 1, 2]);
+    assert_eq!((group.serving(), group.served_history()), (vec![0], Some(100)));
+    let copy = log_with(HistoryId(0), &[0, 1, 2], &group.stored.take().unwrap());
+    let paused = std::mem::replace(&mut group.shards[1], Group::new().shards.remove(3));
+
+    group.cut_off.extend(0..3);
+    group.wait();
+    group.fence(&[0, 2], 200);
+    group.shards[2].force_new_history(group.now, Term(200)).unwrap();
+    group.reconnect(&[0, 2]);
+    group.set(group.serving()[0], b"trip", b"paid").unwrap();
+    group.wait();
+
+    group.start(0, Some(&copy));
+    group.wait();
+    group.shards[1] = paused;
+    group.shards[1].receive(group.now, NodeId(2), PeerMessage::HistoryQuery(Some(HistoryId(200))));
+    (0..3).for_each(|_| _ = group.reconnect(&[1]));
+    assert_eq!(group.shards[2].store().len(), 1, "the synced put was set aside");
+    assert_ne!(group.served_history(), Some(100));
 }
 
 /// Node 2 holds an earlier recovery that failed, and so objects to any doubted fence.
