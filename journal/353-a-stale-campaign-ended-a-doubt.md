@@ -22,4 +22,4 @@ Such a message passes, and ends nothing. The doubt ends when every node has answ
 
 ## The cost
 
-None is known.
+With five replicas and two nodes down, a recovery stalls if the only two nodes that have its fourth voter are both restarted. `edkv recover` must then be run again. A tester found that, on real processes.

@@ -224,6 +224,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 327 [With five replicas, a voter's old disk still brought back a failed recovery](327-one-of-three-voters-came-back-old.md)
 - 353 [A stale member's campaign ended an old disk's doubt](353-a-stale-campaign-ended-a-doubt.md)
 - 354 [A paused follower vouched for a leader that was long gone](354-a-paused-follower-vouched-for-a-leader.md)
+- 355 [An old disk's own uncommitted voter let a failed recovery in](355-an-uncommitted-voter-opened-the-door.md)
 
 ### Hangs, and shards that stopped
 

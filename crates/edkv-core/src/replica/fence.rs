@@ -81,9 +81,9 @@ impl Shard {
     /// A replica that has joined doubts too, if the history could go on without it and still be cancelled or replaced. It
     /// can without a learner. With five replicas it can without any one of its first three voters.
     pub(super) fn is_fence_doubted(&self) -> bool {
-        let can_be_spared = || !self.replica.membership().is_voter(self.replica.id()) || self.members_wanted() > 3;
-        let is_unfinished = || self.is_cancellable(self.replica.committed_meta().membership());
-        self.is_fence_from_disk && (self.is_fenced() || (is_unfinished() && can_be_spared()))
+        let is_voter = self.replica.committed_meta().membership().is_voter(self.replica.id());
+        let can_be_spared = !is_voter || self.members_wanted() > 3;
+        self.is_fence_from_disk && (self.is_fenced() || (self.is_cancellable() && can_be_spared))
     }
 
     /// Cancels every recovery up to `generation`, even one whose request is still in flight. Returns

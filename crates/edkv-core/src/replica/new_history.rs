@@ -113,11 +113,16 @@ impl Shard {
     /// Whether the replica has a recovery's history, and a quorum of its latest membership is less than a majority of
     /// the shard's replicas. The recovery can then still be cancelled.
     pub fn is_recovering(&self) -> bool {
-        self.is_cancellable(self.replica.membership())
+        self.lacks_votes(self.replica.membership())
+    }
+
+    /// Like [`Self::is_recovering`], for the committed membership. A later one may yet be undone.
+    pub(super) fn is_cancellable(&self) -> bool {
+        self.lacks_votes(self.replica.committed_meta().membership())
     }
 
     /// Whether this is a recovery's history, and a quorum of `membership` is less than a majority of the shard's replicas.
-    pub(super) fn is_cancellable(&self, membership: &Membership) -> bool {
+    fn lacks_votes(&self, membership: &Membership) -> bool {
         self.replica.committed_meta().recovery_generation().is_some()
             && membership.voters().count() / 2 < self.members_wanted() / 2
     }
@@ -170,8 +175,8 @@ impl Shard {
         }
         match self.awaited_history() {
             None if !is_under_replicated => true,
-            // A lifted fence ends this replica's part in a recovery, even if it had joined.
-            None => sender.history == ours && (self.fence.history == ours || !self.is_recovering()),
+            // Only a fence keeps this replica in a recovery that can be cancelled, even if it had joined.
+            None => sender.history == ours && (self.fence.history == ours || !self.is_cancellable()),
             Some(awaited) if sender.history != Some(awaited) => false,
             Some(_) if ours.is_none() => true,
             Some(_) => {

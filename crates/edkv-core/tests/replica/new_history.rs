@@ -494,6 +494,43 @@ impl Group {
     }
 }
 
+/// Node 0's disk has its own promotion, which may never commit. It has no fence, or one that it must doubt.
+#[test]
+fn an_uncommitted_voter_does_not_let_an_old_disk_follow_a_recovery_that_can_be_cancelled() {
+    for is_lifted in [true, false] {
+        let mut group = Group::leaderless(&[0, 1, 2], &[]);
+        group.start(0, None);
+        group.stored = Some(Batch::new());
+        group.wait();
+        group.fence(&[0, 1], 100);
+        group.shards[1].force_new_history(group.now, Term(100)).unwrap();
+        group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+        let mut last_append = None;
+        assert!((0..5000).any(|_| {
+            group.undelivered = Some(Vec::new());
+            group.tick();
+            let sent = group.undelivered.take().unwrap().into_iter();
+            for (from, to, message) in sent.filter(|(from, to, _)| from.0 < 2 && to.0 < 2) {
+                if to.0 == 0 && matches!(message, PeerMessage::UnderReplicated(..)) {
+                    last_append = Some(message.clone());
+                }
+                group.shards[to.0 as usize].receive(group.now, from, message);
+            }
+            group.shards[0].replica().membership().is_voter(NodeId(0))
+        }));
+        if is_lifted {
+            group.lift(&[0], 100);
+        }
+        group.wait();
+        let copy = log_with(HistoryId(0), &[], &group.stored.take().unwrap());
+
+        group.start(0, Some(&copy));
+        assert!(has_history(group.shards[0].replica()) && !group.shards[0].is_recovering());
+        group.shards[0].receive(group.now, NodeId(1), last_append.unwrap());
+        assert_eq!(group.shards[0].replica().leader(), None, "lifted: {is_lifted}");
+    }
+}
+
 /// Node 1 was paused through the second recovery, and answers a query before it notices that its leader has gone.
 #[test]
 fn a_recovered_history_does_not_yield_to_the_leader_that_a_paused_follower_remembers() {
