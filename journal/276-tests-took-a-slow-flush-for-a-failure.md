@@ -32,25 +32,21 @@ Other clusters keep the usual window. No demand of those tests changed.
 Four tests hang the disk of a single node, and keep the usual window. Each writes once to a shard whose window is empty, so no stall can get that write refused:
 `an_error_has_a_receipt_and_waits_for_it`, `nothing_is_confirmed_while_the_disk_hangs`, `the_waits_of_a_connection_end_with_it` and `syncs_that_have_been_answered_keep_no_memory`.
 
-Two tests demanded a speed, and were replaced. They no longer notice a commit that is merely slow.
+Two tests of the benchmark demand a speed: `a_flood_is_counted_apart_from_the_client_that_is_timed` and `a_sweep_draws_a_line_for_each_target`. They keep their demands, also refuse any miss, and have their data in memory.
 
-| Test | It demanded | It now demands |
-|---|---|---|
-| `a_flood_is_counted_apart_from_the_client_that_is_timed` | That 94% of the flood be answered within its 2 s | The same, unless the timed client saw a stall of over 100 ms. The stall, up to 1.5 s, is then taken off the 2 s. The timed client may miss nothing. The data is in memory |
-| `a_sweep_draws_a_line_for_each_target` | A dot, which a p99 of over 1 s does not get | All four marks, each a dot or a cross, and four finite p99s in the table |
-
-Seven tests keep their demands, and have their data in `/dev/shm`, where no flush stalls. If that is missing, or has under 4 GiB free, they use the disk as before.
+Six more keep their demands, and have their data in `/dev/shm`, where no flush stalls. If that is missing, or has under 4 GiB free, they use the disk as before.
 
 | Test | What a stall did |
 |---|---|
 | The four libraries' `comes_through_a_handover_and_a_crash` | A handover took over 200 ms, and the library got a refusal |
 | The two `every_library_leaves_a_partitioned_node` | fred got a `CLUSTERDOWN`, and never wrote again. That is [a bug, with a test of its own](350-a-slow-handover-strands-fred.md) |
-| `shards_go_to_a_new_home_while_a_flood_fills_every_link` | Under dense stalls, an epoch was cut in one run. **We did not trace why** |
+
+`shards_go_to_a_new_home_while_a_flood_fills_every_link` had an epoch cut in one run, under dense stalls. **We did not trace why,** so the test is unchanged.
 
 ## A first attempt was too loose
 
 `5ab5abb0` and `045ffc45` let the four libraries be refused in a handover, gave fred a new client, and changed the window of the four tests that hang a disk.
-A flood of nothing could pass, and so could a sweep in which every request was missed. A second reader refused those five changes, and the above is what that reader asked for.
+A flood of nothing could pass, and so could a sweep in which every request was missed. A second reader refused those five changes, and a third refused three of the corrections. The above is what they asked for.
 
 ## The cost
 

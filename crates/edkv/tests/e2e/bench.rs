@@ -63,15 +63,13 @@ fn every_put_is_followed_to_its_change() {
     assert!(figure("change_p50_ms") >= 20.0, "a change is shown only once it has crossed zones: {figures:?}");
 }
 
-/// The flood's rate counts only what is answered within the run, so a stall lowers it. The timed client sees the stall.
+/// The flood's rate counts only what is answered within the run, so the data is where no flush stalls.
 #[test]
 fn a_flood_is_counted_apart_from_the_client_that_is_timed() {
     let dir = dir_in_memory().unwrap();
     let figures = figures(&bench(&format!("{GENTLE} {SMALL_CLUSTER} --flood 5000 --data {}", dir.path().display())));
     assert!((900.0..1100.0).contains(&figures["edkv.put_per_s"]), "{figures:?}");
-    let stall_ms = Some(figures["edkv.put_max_ms"]).filter(|&millis| millis > 100.0).unwrap_or_default();
-    let least = 4700.0 * (1.0 - stall_ms.min(1500.0) / 2000.0);
-    assert!((least..5300.0).contains(&figures["edkv.flood_per_s"]), "{figures:?}");
+    assert!((4700.0..5300.0).contains(&figures["edkv.flood_per_s"]), "{figures:?}");
     assert_eq!((figures["edkv.wrong"], figures["edkv.misses"]), (0.0, 0.0), "{figures:?}");
 }
 
@@ -125,14 +123,14 @@ fn parts_of_a_run_add_up_to_the_whole() {
 
 #[test]
 fn a_sweep_draws_a_line_for_each_target() {
-    let directory = tempfile::tempdir().unwrap();
-    let svg = directory.path().join("latency.svg");
-    bench(&format!("sweep {GENTLE} {SMALL_CLUSTER} --rates 500 --svg {}", svg.display()));
+    let directory = dir_in_memory().unwrap();
+    let (svg, data) = (directory.path().join("latency.svg"), directory.path().display());
+    bench(&format!("sweep {GENTLE} {SMALL_CLUSTER} --rates 500 --data {data} --svg {}", svg.display()));
     let picture = fs::read_to_string(&svg).unwrap();
     assert!(picture.contains("edkv, through") && picture.contains("edkv with durable puts"), "{picture}");
     // Each of two runs has a mark in each of two panels: a dot, or a cross of two strokes if it was off the scale.
     let (dots, strokes) = (picture.matches("<circle").count(), picture.matches(r#"stroke-width="2" x1="#).count());
-    assert_eq!(dots + strokes / 2, 4, "{picture}");
+    assert!(dots >= 1 && dots + strokes / 2 == 4, "{picture}");
     // A run whose requests were missed gets a cross too, but its p99s are infinite.
     let table = fs::read_to_string(svg.with_extension("csv")).unwrap();
     let finite = |line: &str| line.rsplit(',').take(2).filter(|p99| p99.parse().is_ok_and(f64::is_finite)).count();

@@ -10,7 +10,7 @@ use edkv_lab::{Cluster, Flushes, LinkLimit, Options, Threads};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, key_for_shard};
 
-use crate::support::{EDKV, Process, Records, Router, dir_in_memory, losing, ok, start, wait_until};
+use crate::support::{EDKV, Process, Records, Router, losing, ok, start, wait_until};
 
 const CONNECTIONS_FOR_EACH_SHARD: u32 = 2;
 /// The size of the requests that a connection sends before it reads the replies.
@@ -170,8 +170,7 @@ fn a_follower_that_is_far_slower_is_left_behind_by_a_flood() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn shards_go_to_a_new_home_while_a_flood_fills_every_link() -> Result<()> {
-    let dir = dir_in_memory()?;
-    let cluster = start(Options { leader_zones: vec!["a".to_owned()], dir: Some(dir.path().to_owned()), ..options() })?;
+    let cluster = start(Options { leader_zones: vec!["a".to_owned()], ..options() })?;
     let pairs = [("a", "b"), ("a", "c"), ("b", "c")];
     pairs.into_iter().for_each(|(one, other)| limit_links(&cluster, &[(one, other, 5), (other, one, 5)]));
     let marks = Router::new(&cluster).mark_all()?;
