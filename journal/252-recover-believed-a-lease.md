@@ -44,3 +44,6 @@ The tests are `a_recovery_just_after_a_long_lease_was_lowered_does_not_say_that_
 The false report had also been seen just after empty nodes were admitted. We did not repeat that case, but the check does not depend on why a group has no quorum.
 
 The cost is one more round of `ED.STATUS`. A command that cannot reach most of a healthy shard's nodes now takes that long, and exits with 1.
+
+A tester who attacked this found that the check asked nodes at the addresses that they advertise, and not at those in `--addr`. Behind a tunnel or a port mapping, a recovery succeeded and exited with 1. It now tries both.
+The tester's case passes. The project has no test of it yet.

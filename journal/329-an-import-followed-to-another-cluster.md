@@ -14,7 +14,9 @@ The command checked only `--addr`. Its client then followed to any later cluster
 
 ## The fix
 
-The Rust client can keep to its seed's cluster, and the command line always does.
+The Rust client can keep to its seed's cluster, and every command that changes or copies a whole cluster does.
+
+At first all commands did. A tester then found that `edkv get` and `put` failed whenever a stray seed answered first, in 12 runs of 32. `a_get_finds_the_cluster_that_serves_although_its_seed_is_a_stray` holds that.
 
 ## The test
 

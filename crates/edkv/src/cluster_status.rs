@@ -75,7 +75,7 @@ impl ClusterStatus {
         client.connection_to(&latest.address).await.ok()?.nodes().await.ok()
     }
 
-    async fn ask(client: &Client, nodes: Vec<NodeInfo>, timeout: Duration) -> Self {
+    pub(crate) async fn ask(client: &Client, nodes: Vec<NodeInfo>, timeout: Duration) -> Self {
         let permits = Arc::new(Semaphore::new(MAX_ASKING));
         let ask = |(place, info): (usize, NodeInfo)| {
             let (permits, client) = (permits.clone(), client.clone());

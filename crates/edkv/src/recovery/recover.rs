@@ -199,6 +199,12 @@ async fn confirm_the_rest(
         let mut nodes = placement.nodes.iter().map(info).collect();
         let status = ClusterStatus::follow(client, &mut nodes, args.remote.timeout).await;
         doubted.retain(|&group| !status.serves_with_quorum(group));
+        if !doubted.is_empty() && !given.is_empty() {
+            // The nodes' own list has the addresses that they advertise, which may be out of reach from here.
+            let nodes = placement.nodes.iter().map(info).collect();
+            let status = ClusterStatus::ask(client, nodes, args.remote.timeout).await;
+            doubted.retain(|&group| !status.serves_with_quorum(group));
+        }
         if doubted.is_empty() || Instant::now() >= deadline {
             break;
         }

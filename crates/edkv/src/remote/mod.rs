@@ -74,8 +74,16 @@ pub(crate) struct Report {
 impl Remote {
     /// Connects, runs `work`, and prints the report.
     pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {
+        self.run_with(Options::default(), work)
+    }
+
+    fn run_with(
+        &self,
+        options: Options,
+        work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
+    ) -> anyhow::Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        conclude(runtime.block_on(async { work(self.connect(&self.addr).await?).await }), self.json)
+        conclude(runtime.block_on(async { work(self.connect(&self.addr, options).await?).await }), self.json)
     }
 
     /// Like [`Self::run`], for a command that changes or copies a whole cluster. Refuses if `--addr` names several.
@@ -83,7 +91,7 @@ impl Remote {
         &self,
         work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
     ) -> anyhow::Result<ExitCode> {
-        self.run(async |client| {
+        self.run_with(Options { keep_to_seed_cluster: true, ..Options::default() }, async |client| {
             Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.check_single(
                 "Stop the nodes of the cluster that is not in use, or leave them out of --addr. `edkv status` shows more.",
             )?;
@@ -98,14 +106,15 @@ impl Remote {
         work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
     ) -> anyhow::Result<ExitCode> {
         self.run(async |client| match Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.commonest() {
-            Some((id, seeds)) if client.seed_cluster_id() != Some(id) => work(self.connect(seeds).await?).await,
+            Some((id, seeds)) if client.seed_cluster_id() != Some(id) => {
+                work(self.connect(seeds, Options::default()).await?).await
+            }
             _ => work(client).await,
         })
     }
 
-    async fn connect(&self, seeds: &[String]) -> Result<Client, Failure> {
-        let credentials = self.credentials.load()?;
-        let options = Options { timeout: self.timeout, credentials, keep_to_seed_cluster: true, ..Options::default() };
+    async fn connect(&self, seeds: &[String], options: Options) -> Result<Client, Failure> {
+        let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..options };
         Ok(Client::connect_with(seeds, options).await?)
     }
 }

@@ -161,7 +161,7 @@ async fn a_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same
     assert!(run().await.unwrap().is_none(), "the client reads the earlier cluster's key");
 }
 
-/// The command line connects like this.
+/// `edkv import` connects like this.
 #[tokio::test]
 async fn a_client_that_keeps_to_its_cluster_writes_nothing_to_a_later_one_at_the_same_address() -> Result<()> {
     let cluster = start(single())?;

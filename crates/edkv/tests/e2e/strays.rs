@@ -71,3 +71,12 @@ fn a_recovery_does_not_give_an_empty_node_to_the_earlier_cluster() -> Result<()>
     assert_eq!(wait_for("b0 to join", || b0.placement())?.cluster_id, a0.placement()?.cluster_id);
     Ok(())
 }
+
+/// Any seed may answer first, and a stray names the same addresses as the cluster in use.
+#[test]
+fn a_get_finds_the_cluster_that_serves_although_its_seed_is_a_stray() -> Result<()> {
+    let cluster = with_a_stray()?;
+    Router::new(&cluster).call(&["ED.SET", "trip", "paid", "DURABLE"])?;
+    assert!(edkv(&cluster, &["get", "trip", "--timeout=60s", &seeds(&cluster, &["c0"])], 0)?.contains("paid"));
+    Ok(())
+}
