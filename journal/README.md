@@ -376,3 +376,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 274 [A test of the benchmark demanded a speed](274-a-test-of-the-benchmark-demanded-a-speed.md)
 - 276 [Tests took a slow flush for a failure](276-tests-took-a-slow-flush-for-a-failure.md)
 - 277 [The benchmark's searches failed its moves](277-the-benchmarks-searches-failed-its-moves.md)
+- 356 [One mutant was caught only by luck](356-a-mutant-was-caught-only-by-luck.md)

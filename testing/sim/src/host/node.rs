@@ -306,8 +306,11 @@ impl Host for Node {
         self.flushing.len() as u64
     }
 
-    fn flush(&mut self, _: &mut NodeDisk, io: &mut Io<Packet>) {
+    fn flush(&mut self, disk: &mut NodeDisk, io: &mut Io<Packet>) {
+        let marker = disk.marker();
         if found_room(self.log.write([&self.flushing]), io) {
+            // Otherwise a copy of the disk from before this flush would pass for current.
+            assert!(self.flushing.is_empty() || disk.marker() != marker, "a flush did not raise the freshness marker");
             self.flushing.clear();
         }
         self.review_space(io);

@@ -74,6 +74,11 @@ impl NodeDisk {
         (log, recovered)
     }
 
+    /// The freshness marker's contents.
+    pub(crate) fn marker(&self) -> Vec<Vec<u8>> {
+        self.tmpfs.files().into_values().collect()
+    }
+
     /// Writes the initial, empty replica of each group, given the group's voters.
     pub(crate) fn create(&mut self, id: NodeId, groups: impl Iterator<Item = (u32, Vec<NodeId>)>, rng: &mut Rng) {
         let (mut log, _) = self.open(id, Options::default(), rng);
