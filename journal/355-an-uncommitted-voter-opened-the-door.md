@@ -23,3 +23,5 @@ Both ask of the committed membership.
 ## The cost
 
 A replica with no fence waits a little longer before it takes messages from members that are behind. **Nobody has attacked this fix,** and each of the three before it had a hole.
+
+The tester's case was run four times on the fix. In the first, on a saturated machine, its second recovery did not finish. Its output was not kept, and that is not explained.

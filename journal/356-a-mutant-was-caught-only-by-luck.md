@@ -18,4 +18,4 @@ The simulated node now also checks the rule itself: every flush that holds a rec
 
 ## The cost
 
-The mutant no longer shows that the simulator can reach two leaders in that way. Others, such as `forget-an-early-vote`, still show that it notices two leaders.
+A second reader found the simulator stricter, and this mutant weaker as evidence. Any panic now counts as catching it, though the one seen is the new check's, at seed 0. And no mutant now shows that `node` notices two leaders: `forget-an-early-vote` shows that for `raft`.
