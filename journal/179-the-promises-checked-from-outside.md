@@ -187,6 +187,11 @@ Two more things were seen then, and not traced. With the proxy starved, a leader
 
 The 108 cases from the audit of `89a44e3` ran on the same build. 106 passed, and two no longer ran as written. Those two were ported, as were three whose handshake was out of date, and all five pass.
 
+## `3630f012`, with seed 74216234
+
+A release build ran all 39 scenarios once, in five groups side by side. **38 kept every rule, none broke one, and `mix-moves-3` ended in an error.** It drained a node just as it filled the disk of that zone's only other node.
+edkv refused for lack of room, as documented, and the scenario did not expect that. So `mix-moves-3` has no result for this build, and the scenario is not mended yet. [One later fix](355-an-uncommitted-voter-opened-the-door.md) was not in this build.
+
 ## In CI
 
 CI runs four scenarios with seed 61583, which take 80 s. None of them forbids the loss of unsynced puts, so a stall that causes an election fails nothing. Partitions are left out, since repeated ones
