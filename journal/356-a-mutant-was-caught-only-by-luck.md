@@ -16,6 +16,8 @@ The simulator saw that bug only through its rarest result: a disk that is swappe
 
 The simulated node now also checks the rule itself: every flush that holds a record raises the freshness marker. The mutant must break that check. No seed changed, and the rule of one leader is checked as before.
 
+At first the check also fired for `confirm-what-found-no-room`, before that mutant could break the rule that it names. It now applies only to a flush that changed the log's length.
+
 ## The cost
 
 A second reader found the simulator stricter, and this mutant weaker as evidence. Any panic now counts as catching it, though the one seen is the new check's, at seed 0. And no mutant now shows that `node` notices two leaders: `forget-an-early-vote` shows that for `raft`.

@@ -307,10 +307,11 @@ impl Host for Node {
     }
 
     fn flush(&mut self, disk: &mut NodeDisk, io: &mut Io<Packet>) {
-        let marker = disk.marker();
+        let (marker, log_bytes) = (disk.marker(), self.log.log_bytes());
         if found_room(self.log.write([&self.flushing]), io) {
             // Otherwise a copy of the disk from before this flush would pass for current.
-            assert!(self.flushing.is_empty() || disk.marker() != marker, "a flush did not raise the freshness marker");
+            let has_written = !self.flushing.is_empty() && self.log.log_bytes() != log_bytes;
+            assert!(!has_written || disk.marker() != marker, "a flush did not raise the freshness marker");
             self.flushing.clear();
         }
         self.review_space(io);
