@@ -145,8 +145,10 @@ class Link:
 class Proxy:
     """Stands at every node's peer address. It is a process of its own, so that a busy scenario cannot delay it."""
 
+    TICK_S = 0.01
+
     def __init__(self, ports):
-        self.ports, self.links = ports, {}
+        self.ports, self.links, self.lags = ports, {}, []
         self.control, far_end = multiprocessing.Pipe()
         self.process = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(self._serve(far_end)))
         self.process.start()
@@ -158,6 +160,11 @@ class Proxy:
         self.control.send(links)
         self.control.recv()
 
+    def fetch_lags(self):
+        """When the proxy ran late, as (since, seconds): each lag of over a tick, and each that was the longest yet."""
+        self.control.send(None)
+        return self.control.recv()
+
     def close(self):
         self.process.kill()
         self.process.join()
@@ -166,10 +173,24 @@ class Proxy:
         self.control.close()
         for node, ports in self.ports.items():
             await asyncio.start_server(functools.partial(self._relay, node), HOST, ports.peer)
+        self.watch = asyncio.create_task(self._watch_for_lags())
         with contextlib.suppress(EOFError):
+            control.send(None)
             while True:
-                control.send(None)
-                self.links.update(await asyncio.to_thread(control.recv))
+                links = await asyncio.to_thread(control.recv)
+                self.links.update(links or {})
+                control.send(self.lags if links is None else None)
+
+    async def _watch_for_lags(self):
+        longest, now = 0, time.monotonic()
+        while True:
+            due = now + self.TICK_S
+            await asyncio.sleep(self.TICK_S)
+            now = time.monotonic()
+            lag = now - due
+            if lag > min(longest, self.TICK_S):
+                self.lags.append((due, lag))
+                longest = max(longest, lag)
 
     async def _relay(self, callee, from_caller, to_caller):
         with contextlib.suppress(OSError), contextlib.closing(to_caller):
