@@ -236,3 +236,36 @@ def staged_start(lab):
             lab.start(node)
             lab.wait(0.3, 1.2)
         lab.must_heal()
+
+
+@scenario(default=[3])
+def clocks_in_turn(lab):
+    """244: one clock is corrected just as the next goes wrong in the same way."""
+    for error in lab.rounds(3_600_000, -3_600_000, 5000):
+        for node in lab.others() * 2:
+            with lab.wrong_clock(node, is_alone=True, error=error):
+                lab.wait(0.3, 0.5)
+
+
+@scenario(default=[3], lossless="D5")
+def lease_changes(lab):
+    """The lease is raised and lowered, and no put may be lost. This does not reach 152, which needs idle shards."""
+    lab.admin("config", "set", "timing.heartbeat", "2s")
+    for long in lab.rounds(10, 2):
+        for lease in long, lab.lease:
+            lab.admin("config", "set", "timing.lease", f"{lease * 1000:.0f}ms")
+            lab.must_serve(*DOWN, seconds=lab.random.uniform(1, 2.5))
+    lab.must_heal()
+
+
+@scenario(default=[3])
+def full_start(lab):
+    """138, 206: a leader's disk fills, and the node starts again before there is room."""
+    for fault in lab.rounds(lab.crashed, lab.dead, lab.rebooted):
+        node = lab.leader()
+        with lab.full_disk(node):
+            lab.must_serve(*SICK, seconds=1)
+            with fault(node):
+                pass
+            lab.must_serve(*SICK, seconds=1.5)
+        lab.must_heal()
