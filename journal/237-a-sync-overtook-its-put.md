@@ -65,3 +65,14 @@ We did not do that for every command without a key: one `PING` behind a shard th
 The test is `ioredis_keeps_commands_whose_key_it_does_not_know_behind_earlier_calls`.
 
 The cost: while a shard is down, one of those few commands can fail, and with it the calls that wait behind it. `DBSIZE`, `KEYS` and `SCAN` wait for nothing, and a sync waits only for its key's slot.
+
+## ioredis's own pipelining
+
+2027-01-06. Found by reading, and shown on real processes.
+
+With `enableAutoPipelining` added to the recipe, ioredis kept calls in a queue that the recipe does not see. With no fault, a later pipeline passed three puts, and read the old value.
+
+The recipe now turns that option off, also in a `duplicate()`. The test is `ioredis_keeps_calls_in_order_although_auto_pipelining_is_asked_for`.
+The puppet's `overtake` now resets its key before each way. The first way had left the expected value there, which hid the second's failure.
+
+The cost: calls on different slots are not gathered into one write. That was not measured.

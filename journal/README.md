@@ -300,6 +300,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 336 [A planned restart made redis-py repeat answered writes](336-a-restart-repeated-answered-writes.md)
 - 329 [An import followed an address into another cluster](329-an-import-followed-to-another-cluster.md)
 - 350 [One slow handover strands fred](350-a-slow-handover-strands-fred.md)
+- 380 [node-redis reordered calls that were not awaited](380-node-redis-reordered-calls.md)
 
 ### Security
 

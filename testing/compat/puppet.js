@@ -2,6 +2,7 @@
 
 import { createInterface } from "node:readline";
 import { Cluster } from "ioredis";
+import { createCluster } from "redis";
 
 const [library, keyPrefix, host, port, password, caFile] = process.argv.slice(2);
 const { connect, call, durably } = await import(`./recipes/${library}.js`);
@@ -69,6 +70,7 @@ async function overtake(key) {
   };
   const early = [];
   for (const [name, isInOrder] of Object.entries(ways)) {
+    await redis.set(key, "oldest");
     const puts = Promise.all([redis.set(key, "old"), redis.set(key, "older"), redis.set(key, "new")]);
     const [, inOrder] = await Promise.all([puts, isInOrder()]);
     if (!inOrder) early.push(name);
@@ -76,8 +78,55 @@ async function overtake(key) {
   return early.join() || "nothing";
 }
 
-function dropRecipe() {
-  redis = new Cluster([{ host, port }]).on("error", console.error);
+async function chase(key, count) {
+  const calls = [];
+  for (let number = 0; number < count; number++) {
+    calls.push(redis.incr(key).catch(() => undefined));
+    await new Promise(setImmediate);
+  }
+  const counts = (await Promise.all(calls)).filter(Boolean);
+  return counts.some((it, at) => it <= counts[at - 1]) ? "reordered" : `in order ${counts.length}`;
+}
+
+async function follow(key, value) {
+  redis.set(key, value).catch(() => {});
+  return redis.get(key);
+}
+
+async function mingle(key) {
+  const ways = {
+    del: () => redis.del(key),
+    mset: () => redis.mSet([[key, "other"]]),
+    flush: () => redis.flushAll(),
+    multi: () => redis.multi().set(key, "other").exec(),
+    pipeline: () => redis.multi().get(`${key}:other`).set(key, "other").execAsPipeline(),
+    call: () => call(redis, "ED.SET", key, "other"),
+    tagged: () => redis.del([`{${key}}:other`, key]),
+  };
+  const wrong = [];
+  for (const [name, write] of Object.entries(ways)) {
+    await Promise.all([write(), redis.set(key, "last")]);
+    if ((await redis.get(key)) !== "last") wrong.push(`late ${name}`);
+    await Promise.all([redis.set(key, "old"), redis.set(key, "old"), write()]);
+    if ((await redis.get(key)) === "old") wrong.push(`early ${name}`);
+  }
+  return wrong.join() || "nothing";
+}
+
+async function leave(key) {
+  await Promise.all([redis.set(key, "old"), redis.set(key, "new"), redis.close()]);
+  return "OK";
+}
+
+async function duplicate(option) {
+  if (library === "ioredis") redis = option ? redis.duplicate([], { [option]: true }) : redis.duplicate();
+  else redis = await redis.duplicate().connect();
+  return "OK";
+}
+
+async function dropRecipe() {
+  if (library === "ioredis") redis = new Cluster([{ host, port }]).on("error", console.error);
+  else redis = await createCluster({ rootNodes: [{ socket: { host, port } }] }).on("error", console.error).connect();
   return "OK";
 }
 
@@ -108,8 +157,12 @@ async function obey(order, key, ...rest) {
   if (order === "race") return race(key, ...rest);
   if (order === "flood") return flood(key, ...rest);
   if (order === "overtake") return overtake(key);
+  if (order === "chase") return chase(key, ...rest);
+  if (order === "follow") return follow(key, ...rest);
+  if (order === "mingle") return mingle(key);
+  if (order === "leave") return leave(key);
   if (order === "stock") return dropRecipe();
-  if (order === "duplicate") return (redis = redis.duplicate()) && "OK";
+  if (order === "duplicate") return duplicate(key);
   if (order === "watch") return watch(key);
   if (order === "swap") return swap(key, ...rest);
   if (order === "find") return find(key);

@@ -22,6 +22,8 @@ export async function connect(host, port, { password, caFile, keyPrefix } = {}) 
 function guarded(redis) {
   const duplicate = redis.duplicate.bind(redis);
   redis.duplicate = (...args) => guarded(duplicate(...args));
+  // Calls in ioredis's own queues would be overtaken by all others. `keepCallsInOrder` pipelines calls in its place.
+  redis.options.enableAutoPipelining = false;
   guardWatches(redis);
   keepPipelinesInOrder(redis);
   keepCallsInOrder(redis);

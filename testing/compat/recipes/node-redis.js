@@ -2,9 +2,13 @@
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createCluster, ErrorReply } from "redis";
+import { createCluster, ErrorReply, TimeoutError } from "redis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
+const REFUSAL = /^(TRYAGAIN|CLUSTERDOWN|MOVED) /;
+const FOR_EVERY_TAG = /^(flushall|flushdb)$/i;
+// A key's hash tag, or else the whole key. Keys with the same tag are in one slot.
+const tagOf = (key) => Buffer.from(key).toString("latin1").replace(/^[^{]*\{([^}]+)\}.*$/s, "$1");
 
 export async function connect(host, port, { password, caFile, keyPrefix } = {}) {
   const socket = caFile && { tls: true, ca: readFileSync(caFile) };
@@ -15,8 +19,62 @@ export async function connect(host, port, { password, caFile, keyPrefix } = {}) 
     // Without this, node-redis dials a crashed leader for five seconds before it looks for another.
     topologyRefreshOnReconnectionAttemptStrategy: 100,
   });
-  await redis.on("error", console.error).connect();
+  await guarded(redis).connect();
   return redis;
+}
+
+function guarded(redis) {
+  const { duplicate } = redis;
+  redis.duplicate = function (...args) {
+    return guarded(duplicate.apply(this, args));
+  };
+  keepCallsInOrder(redis);
+  return redis.on("error", console.error);
+}
+
+// node-redis sends each call that gets `MOVED` again by itself, while later ones go straight to the new leader. It also
+// takes longer to send a `DEL` or an `MSET` than a `SET`. So a call waits for the earlier ones on its keys' tags. A call
+// without a key waits for all earlier ones. If one of those is refused or times out, it fails likewise, and is not sent.
+function keepCallsInOrder(redis) {
+  const latest = new Map(); // The end of each busy tag's last call. One under `null` counts for every other tag.
+  const unfinished = new Set(); // The end of each call, which gives its error if it stayed unserved.
+  const isUnserved = (error) => error instanceof TimeoutError || REFUSAL.test(error?.message);
+
+  function takeTurn(keys, name, run) {
+    const tags = FOR_EVERY_TAG.test(name) ? [null] : keys.map(tagOf);
+    const earlier = keys.length > 0 ? tags.map((tag) => latest.get(tag) ?? latest.get(null)) : [...unfinished];
+    if (tags.includes(null)) latest.clear();
+    const runIfServed = (errors) => (errors.some(Boolean) ? Promise.reject(errors.find(Boolean)) : run());
+    const result = earlier.some(Boolean) ? Promise.all(earlier).then(runIfServed) : run();
+    function finish(error) {
+      unfinished.delete(end);
+      for (const tag of tags) if (latest.get(tag) === end) latest.delete(tag);
+      return isUnserved(error) && error;
+    }
+    const end = result.then(() => finish(), finish);
+    unfinished.add(end);
+    for (const tag of tags) latest.set(tag, end);
+    return result;
+  }
+
+  const { _self: core, Multi } = redis;
+  const execute = core._executeWithPolicies.bind(core);
+  core._executeWithPolicies = (parser, ...rest) =>
+    takeTurn(parser.keys, parser.commandIdentifier.command, () => execute(parser, ...rest));
+
+  // In a transaction or a pipeline, each command's first argument is taken for its key.
+  const inTurn = (send) => (firstKey, isReadonly, commands) => {
+    const keys = [firstKey, ...commands.map(({ args }) => args[1])].filter((key) => key !== undefined);
+    return takeTurn(keys, "multi", () => send(firstKey, isReadonly, commands));
+  };
+  redis.Multi = function (sendMulti, sendPipeline, ...rest) {
+    return new Multi(inTurn(sendMulti), inTurn(sendPipeline), ...rest);
+  };
+
+  for (const name of ["close", "quit"]) {
+    const stop = redis[name].bind(redis);
+    redis[name] = () => Promise.all(unfinished).then(stop);
+  }
 }
 
 // Sends an `ED.` command. `sendCommand` adds no prefix by itself.

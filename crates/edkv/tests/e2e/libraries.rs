@@ -14,8 +14,12 @@
 //! | `race key value` | ioredis only: sets the key without awaiting that, and gets it |
 //! | `flood key count` | ioredis only: adds 1 again and again, in calls, pipelines and transactions that it does not await, and says whether they ran in order, and how many succeeded |
 //! | `overtake key` | ioredis only: sends commands whose key ioredis does not know behind puts that it does not await, and says which ran early |
-//! | `duplicate` | ioredis only: goes on with the library's own copy of its client |
-//! | `stock` | redis-py and ioredis: goes on without the recipe's `connect` |
+//! | `chase key count` | node-redis only: adds 1 in each turn of the event loop, and answers as `flood` does |
+//! | `follow key value` | node-redis only: sets the key without awaiting that, and gets it at once |
+//! | `mingle key` | node-redis only: sends writes of each kind together with puts, and says which ran early or late |
+//! | `leave key` | node-redis only: sets the key to `old` and `new` without awaiting that, and closes the client |
+//! | `duplicate [option]` | ioredis and node-redis: goes on with the library's own copy of its client. ioredis turns the option on |
+//! | `stock` | redis-py, ioredis and node-redis: goes on without the recipe's `connect` |
 //! | `bill key` | the recipe: says `read VALUE` after each get, or `read nothing` if the get fails, and then `charged VALUE` |
 //! | `bill key other` | redis-py only: the same, with an `MGET` of both keys |
 //! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
@@ -43,8 +47,8 @@ use edkv_wire::{ErrorReply, Receipt, key_for_shard, shard_of, slot};
 use redis::{AsyncCommands, RedisResult};
 
 use crate::support::{
-    Process, ROOT, Records, Router, address, dir_in_memory, holds_within, is_refusal, led_by_a0, losing, small, start,
-    unhurried,
+    Process, ROOT, Records, Router, address, bulk, dir_in_memory, holds_within, is_refusal, led_by_a0, losing, small,
+    start, unhurried,
 };
 
 type Connect = fn(&Cluster) -> Result<Puppet>;
@@ -263,12 +267,7 @@ fn ioredis_keeps_calls_in_order_that_are_not_awaited() {
 fn ioredis_keeps_commands_whose_key_it_does_not_know_behind_earlier_calls() -> Result<()> {
     let cluster = start(Options { shards: 1, ..led_by_a0() })?;
     let mut puppet = Puppet::ioredis(&cluster)?;
-    let said = wait_for("every call to succeed", || {
-        let said = puppet.ask("overtake fare")?;
-        ensure!(!said.starts_with("error"), "{said}");
-        Ok(said)
-    })?;
-    assert_eq!(said, "nothing");
+    assert_eq!(ask_until_answered(&mut puppet, "overtake fare")?, "nothing");
     Ok(())
 }
 
@@ -288,6 +287,84 @@ fn ioredis_keeps_calls_pipelines_and_transactions_in_order_through_a_full_window
         ensure!(said.starts_with("in order"), "ioredis said {said:?} after {stall} ms");
     }
     Ok(())
+}
+
+/// With that option, ioredis would keep the puts in a queue of its own, which the recipe does not see.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn ioredis_keeps_calls_in_order_although_auto_pipelining_is_asked_for() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut puppet = Puppet::ioredis(&cluster)?;
+    puppet.expect("duplicate enableAutoPipelining", "OK")?;
+    assert_eq!(ask_until_answered(&mut puppet, "overtake fare")?, "nothing");
+    Ok(())
+}
+
+/// The first calls get `MOVED`, and wait for a new map. Later ones could go straight to the next leader.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn node_redis_keeps_calls_in_order_through_a_handover() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut puppet = Puppet::node_redis(&cluster)?;
+    for zone in ["b", "c", "a"] {
+        ask_until_answered(&mut puppet, "set trips 0")?;
+        move_lead(&cluster, zone)?;
+        let said = puppet.ask("chase trips 2000")?;
+        ensure!(said.starts_with("in order"), "node-redis said {said:?}");
+    }
+    Ok(())
+}
+
+/// Or a queue of calls on one key would be refused one by one, long after their callers had given up.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_node_redis_call_fails_with_the_refused_one_that_it_waits_for() -> Result<()> {
+    let cluster =
+        start(Options { shards: 1, replicas: 1, window: Window { entries: 20, ..losing().window }, ..losing() })?;
+    let mut puppet = Puppet::seeded(&cluster, "a0", "node", &["puppet.js", "node-redis", ""])?;
+    ask_until_answered(&mut puppet, "set fare old")?;
+    let mut filler = cluster.node("a0").connect()?;
+    filler.call(&["ED.SYNC", "fare", "TIMEOUT", "60000"])?;
+    cluster.node("a0").set_flushes(Flushes::Hung)?;
+    while !is_refusal(&filler.call(&["SET", "other", "1"])?) {}
+    let said = puppet.ask("follow fare new")?;
+    ensure!(said.starts_with("error") && said.contains("TRYAGAIN"), "node-redis said {said:?}");
+    wait_for("a get by itself", || puppet.expect("GET fare", "old"))
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn node_redis_keeps_calls_of_every_kind_in_order() -> Result<()> {
+    let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
+    let mut puppet = Puppet::seeded(&cluster, "a0", "node", &["puppet.js", "node-redis", "fares:"])?;
+    assert_eq!(ask_until_answered(&mut puppet, "mingle trip")?, "nothing");
+    puppet.expect("duplicate", "OK")?;
+    assert_eq!(ask_until_answered(&mut puppet, "mingle trip")?, "nothing");
+    puppet.expect("leave trip", "OK")?;
+    assert_eq!(cluster.node("a0").connect()?.call(&["GET", "fares:trip"])?, bulk("new"));
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the calls are reordered")]
+fn node_redis_keeps_calls_in_order_without_its_recipe() {
+    let said = || -> Result<String> {
+        let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
+        let mut puppet = Puppet::seeded(&cluster, "a0", "node", &["puppet.js", "node-redis", ""])?;
+        puppet.expect("stock", "OK")?;
+        ask_until_answered(&mut puppet, "mingle trip")
+    };
+    assert!(said().unwrap() == "nothing", "known issue: the calls are reordered");
+}
+
+/// The first answer that is not an error.
+fn ask_until_answered(puppet: &mut Puppet, order: &str) -> Result<String> {
+    wait_for("every call to succeed", || {
+        let said = puppet.ask(order)?;
+        ensure!(!said.starts_with("error"), "{said}");
+        Ok(said)
+    })
 }
 
 /// The hung flush stands for anything that keeps the reply from the library until its connection breaks.
