@@ -16,7 +16,7 @@ The command checked only `--addr`. Its client then followed to any later cluster
 
 The Rust client can keep to its seed's cluster, and every command that changes or copies a whole cluster does.
 
-At first all commands did. A tester then found that `edkv get` and `put` failed whenever a stray seed answered first, in 12 runs of 32. `a_get_finds_the_cluster_that_serves_although_its_seed_is_a_stray` holds that.
+At first all commands did. A tester then found that `edkv get` and `put` failed whenever a stray seed answered first, in 12 runs of 32. `a_get_finds_the_cluster_that_serves_although_one_seed_is_a_stray` holds that. [357](357-a-put-went-to-another-cluster.md) says what it opened.
 
 ## The test
 

@@ -225,6 +225,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 353 [A stale member's campaign ended an old disk's doubt](353-a-stale-campaign-ended-a-doubt.md)
 - 354 [A paused follower vouched for a leader that was long gone](354-a-paused-follower-vouched-for-a-leader.md)
 - 355 [An old disk's own uncommitted voter let a failed recovery in](355-an-uncommitted-voter-opened-the-door.md)
+- 357 [A put went to another cluster](357-a-put-went-to-another-cluster.md)
 
 ### Hangs, and shards that stopped
 

@@ -138,6 +138,14 @@ class OldDisksThatReturn(unittest.TestCase):
         cluster.restart_as(b"f")
         client.get("key")
 
+    def test_a_client_uses_no_cluster_that_it_meets_only_at_a_members_address(self):
+        for their_id in (b"e", b"01a0000000010000"):
+            ours, theirs = Cluster(self), Cluster(self)
+            theirs.restart_as(their_id)
+            ours.addresses[b"a"] = theirs.addresses[b"a"]
+            self.assertRaises(edkv.Unavailable, self.connect(ours).put, "key", "new")
+            self.assertEqual(theirs.applied, [])
+
     def test_a_client_follows_to_a_later_cluster_and_never_back(self):
         undated, earlier, later = b"f123456789abcdef", b"01a000000000ffff", b"01a0000000010000"
         cluster = Cluster(self)

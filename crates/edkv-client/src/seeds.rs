@@ -45,6 +45,6 @@ async fn fetch_map(seed: String, route: String, credentials: Credentials) -> io:
     let (nodes, shards) = (connection.nodes().await?, connection.shards().await?);
     let mut map =
         Map::new(nodes, shards).ok_or_else(|| io::Error::other("it described a cluster that cannot exist"))?;
-    map.described_by = connection.cluster_id().await?;
+    map.set_seed_cluster(connection.cluster_id().await?);
     Ok(map)
 }

@@ -70,9 +70,10 @@ class AsyncClient(WriteCommands):
                 raise ValueError(f"{seed!r} is not host:port")
         reply_timeout, suspect_after = min(reply_timeout, LONGEST_WAIT), min(suspect_after, LONGEST_WAIT)
         self._runtime = runtime = self._runtime_type()
-        served = Served()
+        seeds = seeds or ("127.0.0.1:7000",)
+        served = Served(seeds)
         self._pool = Pool(runtime, served, reply_timeout, suspect_after, password, tls_ca)
-        self._map = Map(runtime, seeds or ("127.0.0.1:7000",), self._pool, suspect_after, dial)
+        self._map = Map(runtime, seeds, self._pool, suspect_after, dial)
         self._router = Router(runtime, self._map, self._pool, served, timeout, reply_timeout, dial)
         self._timeout, self._longest_call = timeout, timeout + reply_timeout
         # The server-side timeout of a sync or fate. Kept below `reply_timeout`, so that a healthy node never seems

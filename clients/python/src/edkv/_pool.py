@@ -153,13 +153,13 @@ class Pool:
         *others, last = await name.addresses(self._runtime, min(self._reply_timeout, until - time.monotonic()))
         for route in others:
             try:
-                return await self._dial_at(route, int(port), host, give_up, until)
+                return await self._dial_at(address, route, int(port), host, give_up, until)
             except redis.RedisError as error:
                 if isinstance(error, redis.ResponseError | redis.AuthenticationError):
                     raise
-        return await self._dial_at(last, int(port), host, give_up, until)
+        return await self._dial_at(address, last, int(port), host, give_up, until)
 
-    async def _dial_at(self, route: str, port: int, name: str, give_up: GiveUp, until: float) -> Dialled:
+    async def _dial_at(self, address: str, route: str, port: int, name: str, give_up: GiveUp, until: float) -> Dialled:
         # TCP and TLS may each take the whole of the connect timeout.
         time_left = (until - time.monotonic()) / (2 if self._tls_ca else 1)
         if time_left <= 0:
@@ -188,6 +188,7 @@ class Pool:
             for reply in replies:
                 if isinstance(reply, redis.ResponseError):
                     raise reply
+            self._served.note_dial(address, cluster)
             self._served.check_cluster(cluster)
             if self.shard_count and cluster is not None and not self._served.is_current(cluster):
                 await self._check_shard_count(connection, give_up, until)

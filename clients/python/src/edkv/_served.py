@@ -5,6 +5,7 @@ them can tell.
 """
 
 import threading
+from collections.abc import Sequence
 
 import redis
 
@@ -18,8 +19,12 @@ def date_of(cluster: int) -> int:
 
 
 class Served:
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
+    def __init__(self, seeds: Sequence[str]) -> None:
+        self._lock, self._seeds = threading.Lock(), seeds
+        self._seeded: set[int] = set()
+        """The clusters that have been met at a seed. Any other is met only at a member's address, which may have gone
+        to it.
+        """
         self._cluster: int | None = None
         """The id of the latest cluster to answer a call. A seed does not decide, since a lone stray node can describe
         its cluster but cannot serve.
@@ -34,12 +39,18 @@ class Served:
     def is_current(self, cluster: int) -> bool:
         return cluster == self._cluster
 
+    def note_dial(self, address: str, cluster: int | None) -> None:
+        if cluster is not None and address in self._seeds:
+            self._seeded.add(cluster)
+
     def check_cluster(self, cluster: int | None, has_answered: bool = False) -> None:
         """Raises if a node of `cluster` may not answer. Only a later cluster, such as a restored one, replaces the one
         that has answered. A node that does not know `ED.ID` has given no id.
         """
         if cluster is None or cluster == self._cluster:
             return
+        if self._seeded and cluster not in self._seeded:
+            raise redis.ConnectionError(f"the node is of cluster {cluster:016x}, which is at none of the seeds")
         with self._lock:
             if self._cluster is None or date_of(cluster) > date_of(self._cluster):
                 if has_answered:

@@ -45,6 +45,12 @@ struct Shard {
 }
 
 impl Map {
+    /// Notes that a seed of `cluster` gave the first lists.
+    pub(crate) fn set_seed_cluster(&mut self, cluster: Option<u64>) {
+        self.described_by = cluster;
+        self.served.seeded.extend(cluster);
+    }
+
     pub(crate) fn keep_to_seed_cluster(&mut self) {
         self.served.only = self.described_by;
     }

@@ -196,6 +196,10 @@ impl Router {
         if let Some(link) = self.links.get_mut(id) {
             (link.cluster, link.ticket) = (cluster, ticket);
         }
+        if has_our_shards && cluster.is_some_and(|cluster| self.map.served.is_stranger(cluster)) {
+            // It may be a restore.
+            self.ask_seeds(Instant::now());
+        }
         let verdict = match has_our_shards {
             true => self.map.served.check_cluster(cluster),
             false => Err("the node's cluster has another number of shards; to use it, connect again".to_owned()),
@@ -326,6 +330,7 @@ impl Router {
     /// Merges a seed's map, unless the shard count differs, which means that the seed belongs to another cluster.
     pub(crate) fn learn_from_seed(&mut self, map: &Map, now: Instant) {
         if map.shard_count() == self.map.shard_count() {
+            self.map.served.seeded.extend(map.described_by);
             self.map.learn_nodes(map.nodes());
             self.learn_shards(map.shards(), None, now);
         }

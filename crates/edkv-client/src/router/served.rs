@@ -14,6 +14,8 @@ pub(super) struct Served {
     cluster: Option<u64>,
     /// The shards that have answered from a recovery's history. Their first history, which has the cluster's id, is over.
     recovered: BTreeSet<u32>,
+    /// The clusters that the seeds have described. Any other is met only at a member's address, which may have gone to it.
+    pub(super) seeded: BTreeSet<u64>,
     /// The one cluster that may answer, if no other may replace it.
     pub(super) only: Option<u64>,
 }
@@ -21,6 +23,11 @@ pub(super) struct Served {
 impl Served {
     pub(super) fn is_current(&self, cluster: u64) -> bool {
         self.cluster == Some(cluster)
+    }
+
+    /// Whether no seed has described `cluster`, although they do give ids.
+    pub(super) fn is_stranger(&self, cluster: u64) -> bool {
+        !self.is_current(cluster) && !self.seeded.is_empty() && !self.seeded.contains(&cluster)
     }
 
     /// Fails if a node of `cluster` may not answer. Only a later cluster, such as a restored one, replaces the one that has
@@ -32,7 +39,9 @@ impl Served {
         let is_replaced =
             |&(ours, theirs): &(u64, u64)| ours != theirs && date_of_cluster(theirs) <= date_of_cluster(ours);
         match self.cluster.zip(cluster).filter(is_replaced) {
-            None => Ok(()),
+            None => cluster.filter(|&theirs| self.is_stranger(theirs)).map_or(Ok(()), |theirs| {
+                Err(format!("the node is of cluster {theirs:016x}, which is at none of the seeds"))
+            }),
             Some((ours, theirs)) => Err(format!(
                 "the node is of cluster {theirs:016x}, and this client has used the later {ours:016x}; to go back, connect again"
             )),
@@ -48,7 +57,7 @@ impl Served {
         self.check_cluster(cluster).map_err(|why| ErrorReply::Unknown(why.into()))?;
         let answer = reply?;
         if cluster.is_some() && cluster != self.cluster {
-            *self = Self { cluster, only: self.only, ..Self::default() };
+            (self.cluster, self.recovered) = (cluster, BTreeSet::new());
         }
         match answer.receipt.zip(cluster) {
             Some((receipt, first)) if receipt.history != first => _ = self.recovered.insert(receipt.shard),

@@ -137,10 +137,15 @@ impl Router {
     /// Queries the seeds again, in case every known node has been replaced, or is partitioned from the replacements.
     /// This waits longer than a failover takes, so that a failover does not send every client to the seeds.
     fn fall_back_on_seeds(&mut self, now: Instant) {
-        let is_long_ago = |time: Instant| now - time >= FULL_REFRESH_INTERVAL;
         let waiting = self.queues.iter_mut().filter(|queue| !queue.is_empty());
         let stuck_since = waiting.map(|queue| *queue.stuck_since.get_or_insert(now)).min();
-        if stuck_since.is_some_and(is_long_ago) && self.seeds_asked_at.is_none_or(is_long_ago) {
+        if stuck_since.is_some_and(|since| now - since >= FULL_REFRESH_INTERVAL) {
+            self.ask_seeds(now);
+        }
+    }
+
+    pub(super) fn ask_seeds(&mut self, now: Instant) {
+        if self.seeds_asked_at.is_none_or(|asked_at| now - asked_at >= FULL_REFRESH_INTERVAL) {
             (self.seeds_asked_at, self.needs_seeds) = (Some(now), true);
         }
     }

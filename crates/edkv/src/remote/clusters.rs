@@ -22,13 +22,22 @@ pub(crate) struct Clusters(BTreeMap<u64, Vec<String>>);
 
 impl Clusters {
     pub(crate) async fn at(client: &Client, addresses: &[String], time_limit: Duration) -> Self {
+        Self::until(client, addresses, time_limit, usize::MAX).await
+    }
+
+    /// Stops asking once `enough` addresses are of one cluster.
+    pub(super) async fn until(client: &Client, addresses: &[String], time_limit: Duration, enough: usize) -> Self {
         let ask = async |address: &String| {
             let asking = async { client.connection_to(address).await?.cluster_id().await };
             Some((tokio::time::timeout(time_limit, asking).await.ok()?.ok()??, address.clone()))
         };
-        let answers: Vec<_> = stream::iter(addresses).map(ask).buffer_unordered(MAX_ASKING).collect().await;
+        let mut answers = stream::iter(addresses).map(ask).buffer_unordered(MAX_ASKING);
         let mut clusters = BTreeMap::from_iter(client.seed_cluster_id().map(|id| (id, Vec::new())));
-        answers.into_iter().flatten().for_each(|(id, address)| clusters.entry(id).or_default().push(address));
+        while clusters.values().all(|addresses| addresses.len() < enough)
+            && let Some(answer) = answers.next().await
+        {
+            answer.into_iter().for_each(|(id, address)| clusters.entry(id).or_default().push(address));
+        }
         Self(clusters)
     }
 

@@ -17,6 +17,9 @@ use crate::text::print;
 /// How long a silent address in `--addr` delays a command that asks them all for their cluster.
 const SEED_TIMEOUT: Duration = Duration::from_secs(1);
 
+const MIXED_ADDRESSES: &str =
+    "Stop the nodes of the cluster that is not in use, or leave them out of --addr. `edkv status` shows more.";
+
 /// Shown at the end of `--help`.
 pub(crate) const EXIT_CODES: &str = "\
 Exit codes:
@@ -72,9 +75,22 @@ pub(crate) struct Report {
 }
 
 impl Remote {
-    /// Connects, runs `work`, and prints the report.
+    /// Connects, runs `work`, and prints the report. If `--addr` names several clusters, it uses the one that a majority of
+    /// the addresses are of, or refuses.
     pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {
-        self.run_with(Options::default(), work)
+        self.run_with(Options::default(), async |client| {
+            let majority = self.addr.len() / 2 + 1;
+            let clusters = Clusters::until(&client, &self.addr, SEED_TIMEOUT, majority).await;
+            match clusters.commonest().filter(|(_, seeds)| seeds.len() >= majority) {
+                // A client may use the cluster of any of its seeds.
+                Some((_, seeds)) if seeds.len() < self.addr.len() => {
+                    return work(self.connect(seeds, Options::default()).await?).await;
+                }
+                Some(_) => {}
+                None => clusters.check_single(MIXED_ADDRESSES)?,
+            }
+            work(client).await
+        })
     }
 
     fn run_with(
@@ -92,9 +108,7 @@ impl Remote {
         work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
     ) -> anyhow::Result<ExitCode> {
         self.run_with(Options { keep_to_seed_cluster: true, ..Options::default() }, async |client| {
-            Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.check_single(
-                "Stop the nodes of the cluster that is not in use, or leave them out of --addr. `edkv status` shows more.",
-            )?;
+            Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.check_single(MIXED_ADDRESSES)?;
             work(client).await
         })
     }
@@ -105,11 +119,13 @@ impl Remote {
         &self,
         work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
     ) -> anyhow::Result<ExitCode> {
-        self.run(async |client| match Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.commonest() {
-            Some((id, seeds)) if client.seed_cluster_id() != Some(id) => {
-                work(self.connect(seeds, Options::default()).await?).await
+        self.run_with(Options::default(), async |client| {
+            match Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.commonest() {
+                Some((id, seeds)) if client.seed_cluster_id() != Some(id) => {
+                    work(self.connect(seeds, Options::default()).await?).await
+                }
+                _ => work(client).await,
             }
-            _ => work(client).await,
         })
     }
 

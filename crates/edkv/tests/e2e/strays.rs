@@ -1,13 +1,17 @@
 //! One node comes back on a disk of an earlier cluster. No command takes its word for the cluster in use.
 
+use std::sync::Arc;
+
 use anyhow::Result;
+use edkv_client::Client;
 use edkv_cluster::AdminOp;
-use edkv_lab::{Cluster, wait_for};
+use edkv_lab::{Cluster, PATIENCE, wait_for};
+use edkv_wire::resp::Reply;
 
 use crate::identity::delete_member_files;
 use crate::init::{edkv, is_empty, start_empty};
 use crate::recovery::start_listening;
-use crate::support::{Records, Router, address, small, start};
+use crate::support::{Records, Router, address, single, small, start};
 
 /// A cluster whose `c0` runs on the disk of an earlier cluster, which has the higher version of the placement.
 fn with_a_stray() -> Result<Cluster> {
@@ -74,9 +78,61 @@ fn a_recovery_does_not_give_an_empty_node_to_the_earlier_cluster() -> Result<()>
 
 /// Any seed may answer first, and a stray names the same addresses as the cluster in use.
 #[test]
-fn a_get_finds_the_cluster_that_serves_although_its_seed_is_a_stray() -> Result<()> {
+fn a_get_finds_the_cluster_that_serves_although_one_seed_is_a_stray() -> Result<()> {
     let cluster = with_a_stray()?;
     Router::new(&cluster).call(&["ED.SET", "trip", "paid", "DURABLE"])?;
-    assert!(edkv(&cluster, &["get", "trip", "--timeout=60s", &seeds(&cluster, &["c0"])], 0)?.contains("paid"));
+    for _ in 0..20 {
+        let all = seeds(&cluster, &["c0", "a0", "b0"]);
+        assert!(edkv(&cluster, &["get", "trip", "--timeout=60s", &all], 0)?.contains("paid"));
+    }
+    // The stray alone is like a node whose dead members' addresses have gone to a later cluster.
+    edkv(&cluster, &["get", "trip", "--timeout=2s", &seeds(&cluster, &["c0"])], 6).map(drop)
+}
+
+/// A client of `ours`, which finds `theirs` at the address of every member.
+async fn misled_client(ours: &Cluster, theirs: &Cluster) -> Result<Client> {
+    let taken = address(theirs, "a0");
+    let dial = Arc::new(move |_: &str| taken.clone());
+    let options = edkv_client::Options { dial, reply_timeout: PATIENCE, ..Default::default() };
+    Ok(Client::connect_with([address(ours, "a0")], options).await?)
+}
+
+#[tokio::test]
+async fn a_client_uses_no_cluster_that_it_meets_only_at_a_members_address() -> Result<()> {
+    let (earlier, later) = (start(single())?, start(single())?);
+    for (ours, theirs) in [(&earlier, &later), (&later, &earlier)] {
+        assert!(misled_client(ours, theirs).await?.command("SET", "trip", &[b"paid"]).await.is_err());
+        assert_eq!(Router::new(theirs).call(&["EXISTS", "trip"])?, Reply::Int(0));
+    }
     Ok(())
+}
+
+#[test]
+fn a_get_is_refused_if_its_addresses_are_split_between_two_clusters() -> Result<()> {
+    let (ours, theirs) = (start(single())?, start(single())?);
+    let both = format!("--addr={},{}", address(&ours, "a0"), address(&theirs, "a0"));
+    let refusal = wait_for("a refusal", || edkv(&ours, &["get", "trip", &both], 2))?;
+    assert!(refusal.contains("different clusters"), "{refusal}");
+    Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the put went to the other cluster")]
+async fn a_client_uses_no_other_cluster_that_has_taken_a_seeds_address() {
+    let run = async || -> Result<Reply> {
+        let (ours, theirs) = (start(single())?, start(single())?);
+        let seeds = [address(&ours, "a0"), address(&theirs, "a0")];
+        theirs.node("a0").pause();
+        let options = edkv_client::Options { timeout: PATIENCE, reply_timeout: PATIENCE, ..Default::default() };
+        let client = Client::connect_with(seeds, options).await?;
+        client.get("trip").await?;
+        theirs.node("a0").resume();
+        ours.kill_all();
+        // The first may be sent on the connection that has just broken.
+        for _ in 0..2 {
+            _ = client.command("SET", "trip", &[b"paid"]).await;
+        }
+        Router::new(&theirs).call(&["EXISTS", "trip"])
+    };
+    assert!(run().await.unwrap() == Reply::Int(0), "known issue: the put went to the other cluster");
 }

@@ -1,0 +1,37 @@
+# A put went to another cluster
+
+2027-01-06
+
+Found by a tester of the operator's tools, on real processes. For the command line, [an earlier fix](329-an-import-followed-to-another-cluster.md) had closed it, and a correction of that fix opened it again.
+
+## How it showed
+
+A dead member's address had gone to a node of another cluster with as many shards. During a restart of a second node, `edkv put --durable` was confirmed by that cluster, `get --durable` missed a synced key, and `del` deleted the other cluster's key.
+That happened in 6 rounds of 8, although `--addr` named only the right cluster's nodes.
+
+## The cause
+
+While a shard has no leader, a client asks the other replicas' addresses. Until its first answer it took any cluster that it met there, and afterwards any later one.
+
+## The fix
+
+Both clients use only a cluster that one of their seeds has described. The Rust client asks its seeds again as soon as it meets another.
+
+The commands on keys and receipts also compare the addresses in `--addr`. They use those of the cluster that has a majority, and refuse if several answer and none has.
+
+## The tests
+
+`a_client_uses_no_cluster_that_it_meets_only_at_a_members_address`, in Rust and in Python, and `a_get_is_refused_if_its_addresses_are_split_between_two_clusters` fail without the fix.
+
+One test demanded the fault: with a stray as its only seed, `edkv get` had to find the later cluster at the other members' addresses. No client can tell that from the case above.
+`a_get_finds_the_cluster_that_serves_although_one_seed_is_a_stray` replaces it. It has all three seeds, as the case behind the old test had, and runs the command 20 times.
+
+## The cost
+
+A client follows a restore only if a seed leads to the new cluster. Those five commands open more connections, and wait up to a second if no majority of `--addr` answers. A call on an open connection does no more work than before, and no format changed.
+
+## What is left
+
+If the address that goes to another cluster is a seed, a library client can still use that cluster. A later cluster at a seed is just what a restore looks like, and a new client has no ground to prefer either.
+Only [a fact from outside](168-quorums-that-return.md#what-is-left) could tell them apart. A vote among the seeds would make it rarer, and would fail whenever the right nodes are down or slow, which is when the client looks elsewhere.
+`a_client_uses_no_other_cluster_that_has_taken_a_seeds_address` is expected to fail.
