@@ -253,8 +253,11 @@ impl Shard {
         self.is_recovering() && 2 * absent.count() > target.members.len()
     }
 
+    /// An ack also makes a replica of another history give way. So a history that serves no client sends none: it may be
+    /// a recovery that failed, and whose one voter has returned.
     pub(super) fn on_gc_request(&mut self, now: Now, asker: NodeId) {
         if let Ok(receipt) = self.replica.serving(now.time)
+            && !self.is_under_replicated()
             && self.is_membership_committed()
             && self.replica.membership().member(asker).is_none()
             && self.is_change_on_all_voters(receipt.epoch, receipt.index)

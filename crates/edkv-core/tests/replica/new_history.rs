@@ -2,11 +2,11 @@
 
 use ed_raft::{HistoryId, NodeId, Refusal, Replica, Term};
 use edkv_core::recovery::QuorumStatus;
-use edkv_core::replica::{Budget, PeerMessage, StepError};
+use edkv_core::replica::{Budget, PeerMessage, StepError, Target};
 use edkv_log::{Batch, Recovered};
 use edkv_wire::resp::Writer;
 
-use crate::group::{Group, log_with};
+use crate::group::{Group, ids, log_with};
 
 impl Group {
     /// Every node is partitioned, so no replica knows a leader.
@@ -529,6 +529,30 @@ fn an_uncommitted_voter_does_not_let_an_old_disk_follow_a_recovery_that_can_be_c
         group.shards[0].receive(group.now, NodeId(1), last_append.unwrap());
         assert_eq!(group.shards[0].replica().leader(), None, "lifted: {is_lifted}");
     }
+}
+
+/// Node 0 began a recovery that failed, and returns with a placement that has none of the later history's nodes.
+#[test]
+fn a_recovery_that_serves_nobody_lets_no_other_history_be_set_aside() {
+    let mut failed = Group::leaderless(&[0, 1, 2], &[]);
+    failed.start(4, None);
+    failed.set_target(&[0, 3, 4], &[]);
+    failed.fence(&[0], 100);
+    failed.shards[0].force_new_history(failed.now, Term(100)).unwrap();
+    let mut group = Group::leaderless(&[0, 1, 2], &[]);
+    group.fence(&[1, 2], 50);
+    group.shards[1].force_new_history(group.now, Term(50)).unwrap();
+    group.reconnect(&[1, 2]);
+    group.set(group.serving()[0], b"trip", b"paid").unwrap();
+    while failed.now.time < group.now.time {
+        failed.tick();
+    }
+
+    std::mem::swap(&mut group.shards[0], &mut failed.shards[0]);
+    group.start(4, None);
+    group.announce(Target { members: ids(&[0, 3, 4]), revision: 2, ..Target::default() });
+    assert_eq!(group.reconnect(&[0]), [0; 0], "the synced put was set aside");
+    assert_eq!(group.served_history(), Some(50));
 }
 
 /// Node 1 was paused through the second recovery, and answers a query before it notices that its leader has gone.
