@@ -36,7 +36,7 @@ One more version of the placement, sent in full. No format changed.
 
 ## Later
 
-[228](228-which-recovery-was-abandoned.md) says why the exit stays.
+[228](228-which-recovery-was-abandoned.md) says why the exit stayed, and [359](359-an-earlier-recovery-had-the-later-placement.md) ends it while the operator's clock is right.
 
 ## Two recoveries with the same middle bits
 

@@ -2,7 +2,7 @@
 
 2027-01-06
 
-Found by reading the fix in [194](194-an-abandoned-placement-returned.md). Still open: `a_member_goes_on_although_an_abandoned_recovery_had_removed_it` is expected to fail.
+Found by reading the fix in [194](194-an-abandoned-placement-returned.md). [359](359-an-earlier-recovery-had-the-later-placement.md) later built the third idea below, and `a_member_goes_on_although_an_abandoned_recovery_had_removed_it` now passes.
 
 ## Two runs
 

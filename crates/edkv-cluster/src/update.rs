@@ -3,7 +3,7 @@
 //! Every node and group records the version in which it last changed. So one step of a move sends each node only tens
 //! of bytes, and one update applies to any version in its range.
 
-use edkv_wire::Version;
+use edkv_wire::{Version, date_of_cluster};
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, Placement, RemovedNode, Settings, ShardPlacement};
@@ -53,6 +53,13 @@ impl Placement {
     /// The [generation](Self::generation) of any placement that has this `version`.
     pub fn generation_of(version: u64) -> u64 {
         version >> (CHANGE_BITS + RANDOM_BITS)
+    }
+
+    /// The generation that a recovery at `unix_ms` must exceed. It grows as the root of the cluster's age, so that it takes
+    /// at most half of the [generations](Self::GENERATIONS). It rises every 16 s after a year, and every 50 s after ten.
+    pub fn generation_at(&self, unix_ms: u64) -> u64 {
+        let age = date_of_cluster(self.cluster_id.0).map_or(0, |date| unix_ms.saturating_sub(date));
+        age.saturating_mul(512).isqrt().min(Self::GENERATIONS / 2)
     }
 
     /// The first version after a recovery of the meta group in `generation`, or `None` if this placement already

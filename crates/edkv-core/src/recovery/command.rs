@@ -38,6 +38,8 @@ pub trait Environment {
     async fn pause(&mut self, span: Duration);
     /// The time since any fixed moment. Used only for timeouts.
     fn elapsed(&self) -> Duration;
+    /// The time of day, in Unix milliseconds. Used only to order the recoveries of the meta group.
+    fn unix_ms(&self) -> u64;
     /// A random number.
     fn entropy(&mut self) -> u64;
     /// Shows the operator what may be lost, and returns whether to continue. An empty plan only admits empty nodes.
@@ -307,7 +309,8 @@ impl<E: Environment> Command<E> {
             } else if !self.view.quorum_status(group).is_stuck() || !planned.is_as_shown(&self.view) {
                 return Err(Problem::Changed(group));
             }
-            let (generation, history) = (self.view.next_generation(group), HistoryId(self.environment.entropy()));
+            let generation = self.view.next_generation(group, self.environment.unix_ms());
+            let history = HistoryId(self.environment.entropy());
             let (asked, fenced) = (self.view.nodes_of(group), BTreeSet::new());
             attempts.push(Attempt { planned, generation, history, asked, fenced, is_committed: false });
         }

@@ -106,6 +106,10 @@ impl Environment for &mut Nodes {
         self.elapsed
     }
 
+    fn unix_ms(&self) -> u64 {
+        0
+    }
+
     fn entropy(&mut self) -> u64 {
         1
     }

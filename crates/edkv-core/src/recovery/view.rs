@@ -132,10 +132,14 @@ impl View {
     }
 
     /// A term later than every term, epoch and generation of `group` that any node reported.
-    pub(super) fn next_generation(&self, group: u32) -> Term {
+    ///
+    /// The meta group's generation decides between placements, and an earlier recovery may have reached only nodes that
+    /// are silent now. So that generation also grows with the time of day.
+    pub(super) fn next_generation(&self, group: u32, unix_ms: u64) -> Term {
         let terms = self.replicas(group).map(|(_, replica)| Term(replica.term));
         let epochs = self.nodes.values().filter_map(|node| node.epochs.get(group as usize).copied());
-        let placed = (group == self.placement.meta_group_number()).then(|| Term(self.placement.generation()));
+        let least = Term(self.placement.generation().max(self.placement.generation_at(unix_ms)));
+        let placed = (group == self.placement.meta_group_number()).then_some(least);
         terms.chain(epochs).chain(placed).fold(self.fence_generation(group), Term::max).next()
     }
 }

@@ -309,6 +309,10 @@ impl Environment for Shell<'_> {
         self.began.elapsed()
     }
 
+    fn unix_ms(&self) -> u64 {
+        std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    }
+
     fn entropy(&mut self) -> u64 {
         fastrand::u64(..)
     }

@@ -197,15 +197,25 @@ async fn a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_
 }
 
 /// The cluster is recovered from `a0`, and `abandoned` runs. Then `a0` is lost and `b0` is stopped. A recovery from `c0`,
-/// which was down all along, knows of none of that. `b0` has the higher version of the placement.
-fn with_an_abandoned_recovery(abandoned: impl FnOnce(&Cluster) -> Result<()>) -> Result<Cluster> {
+/// which was down all along, knows of none of that. If the operator's clock has gone back, `b0` has the higher version of
+/// the placement.
+fn with_an_abandoned_recovery(
+    has_clock_gone_back: bool,
+    abandoned: impl FnOnce(&Cluster) -> Result<()>,
+) -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    // This spare never runs. It only lends its clock to the operator.
+    let desk = cluster.node("b1");
     let recover = |source: &Node, empty: &Node| {
         empty.wipe_disk()?;
         empty.delete_marker()?;
         start_listening(&[source, empty])?;
-        edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)
+        let mut command = cluster.tool(&["recover", "--yes", "--timeout=60s"])?;
+        desk.preload_into(&mut command)?;
+        let output = command.output()?;
+        ensure!(output.status.success(), "{output:?}");
+        Ok(())
     };
     c0.kill();
     let term = || Ok(a0.status()?.meta_group.map_or(0, |it| it.term));
@@ -223,20 +233,21 @@ fn with_an_abandoned_recovery(abandoned: impl FnOnce(&Cluster) -> Result<()>) ->
         Ok(version)
     })?;
     cluster.kill_all();
+    desk.set_clock_offset(if has_clock_gone_back { -86_400 } else { 0 })?;
     recover(c0, a0)?;
     let pace = ["ED.PLACE", &serde_json::to_string(&AdminOp::Pace(7))?];
     wait_until("a new pace", || {
         [a0, c0].iter().try_for_each(|node| node.connect()?.call(&pace).map(drop))?;
         Ok(a0.placement()?.pace == 7 && c0.placement()?.pace == 7)
     })?;
-    ensure!(c0.placement()?.version < version, "the abandoned placement has the lower version");
+    ensure!(!has_clock_gone_back || c0.placement()?.version < version, "the abandoned placement has the lower version");
     Ok(cluster)
 }
 
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_node_that_returns_from_an_abandoned_recovery_undoes_nothing() -> Result<()> {
-    let cluster = with_an_abandoned_recovery(|_| Ok(()))?;
+    let cluster = with_an_abandoned_recovery(true, |_| Ok(()))?;
     let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
     router.save(&records)?;
     let b0 = cluster.node("b0");
@@ -246,22 +257,32 @@ fn a_node_that_returns_from_an_abandoned_recovery_undoes_nothing() -> Result<()>
     router.check(&records)
 }
 
+fn does_an_abandoned_removal_stop_a_member(has_clock_gone_back: bool) -> Result<bool> {
+    let cluster = with_an_abandoned_recovery(has_clock_gone_back, |cluster| {
+        cluster.admin(&AdminOp::Replace { old: "c0".to_owned(), new: cluster.start_spare("c")?.entry() })?;
+        wait_until("c0's removal", || Ok(cluster.node("b0").placement()?.has_removed("c0")))
+    })?;
+    let [b0, c0] = ["b0", "c0"].map(|id| cluster.node(id));
+    start_listening(&[b0])?;
+    let is_stopped = || c0.log().contains("node c0 has been removed");
+    wait_until("one placement to win", || Ok(is_stopped() || b0.placement()?.pace == 7))?;
+    Ok(is_stopped())
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_member_goes_on_although_an_abandoned_recovery_had_removed_it() {
+    assert!(!does_an_abandoned_removal_stop_a_member(false).unwrap(), "an abandoned placement stops a member");
+}
+
 #[test]
 #[ignore = "cargo xtask slow"]
 #[should_panic(expected = "known issue: an abandoned placement stops a member")]
-fn a_member_goes_on_although_an_abandoned_recovery_had_removed_it() {
-    let run = || -> Result<bool> {
-        let cluster = with_an_abandoned_recovery(|cluster| {
-            cluster.admin(&AdminOp::Replace { old: "c0".to_owned(), new: cluster.start_spare("c")?.entry() })?;
-            wait_until("c0's removal", || Ok(cluster.node("b0").placement()?.has_removed("c0")))
-        })?;
-        let [b0, c0] = ["b0", "c0"].map(|id| cluster.node(id));
-        start_listening(&[b0])?;
-        let is_stopped = || c0.log().contains("node c0 has been removed");
-        wait_until("one placement to win", || Ok(is_stopped() || b0.placement()?.pace == 7))?;
-        Ok(is_stopped())
-    };
-    assert!(!run().unwrap(), "known issue: an abandoned placement stops a member");
+fn an_abandoned_recoverys_placement_loses_although_the_operators_clock_has_gone_back() {
+    assert!(
+        !does_an_abandoned_removal_stop_a_member(true).unwrap(),
+        "known issue: an abandoned placement stops a member"
+    );
 }
 
 /// `a0` and `b0` get old disks from before the shards left them. The other nodes keep only their placement.

@@ -70,7 +70,8 @@ impl Node {
         self.set_disk_size(bytes, bytes.saturating_sub(self.disk_bytes()?))
     }
 
-    pub(super) fn preload_into(&self, command: &mut Command) -> Result<()> {
+    /// Gives `command` this node's faults, such as its wrong clock.
+    pub fn preload_into(&self, command: &mut Command) -> Result<()> {
         self.clock_offset_file()?;
         command.env("LD_PRELOAD", format!("/proc/{}/fd/{}", process::id(), LIBRARY.as_raw_fd()));
         command.env("EDKV_LAB_FAULTS", self.faults_dir());

@@ -180,6 +180,11 @@ impl Environment for Simulated {
         self.record.borrow().now - Time::ZERO
     }
 
+    /// The worst case: the operator's clock orders no two recoveries.
+    fn unix_ms(&self) -> u64 {
+        0
+    }
+
     fn entropy(&mut self) -> u64 {
         let history = self.rng.u64(..);
         self.record.borrow_mut().histories.push(history);
