@@ -66,6 +66,21 @@ fn a_follower_catches_up_under_full_load_and_holds_no_put() {
 
 #[test]
 #[ignore = "cargo xtask slow"]
+fn a_follower_catches_up_although_its_round_trip_has_grown() {
+    assert!(run(Scenario::LongerRoute).catch_up.is_some_and(|time| time < ms(6000)));
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: a longer route passes for a queue")]
+fn no_put_is_held_although_the_leaders_round_trips_have_grown() {
+    let outcome = run(Scenario::LongerRoutes);
+    assert_eq!(outcome.elections, 0);
+    assert_eq!((outcome.refused, outcome.throttled), (0, 0), "known issue: a longer route passes for a queue");
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
 fn a_zone_returns_with_no_needless_election_and_no_long_queue() {
     for scenario in [Scenario::ZoneReturn, Scenario::ZoneRebuilt] {
         let outcome = run(scenario);

@@ -26,7 +26,7 @@ pub struct FollowerState {
     pub in_flight_bytes: u64,
     /// The size of the entries after `sent`, or `None` if the follower needs a snapshot.
     pub unsent_bytes: Option<u64>,
-    /// The shortest response time seen.
+    /// The shortest response time since the follower was last away for a lease.
     pub round_trip: Duration,
     /// The send time of the latest message that the follower responded to.
     pub answered: Time,
@@ -47,7 +47,7 @@ pub(super) struct Progress {
     /// Until when the follower puts off any election. See [`Body::Receiving`](crate::Body::Receiving).
     pub(super) waits_until: Time,
     pub(super) phase: Phase,
-    /// The shortest response time seen.
+    /// The shortest response time since the follower was last away for a lease.
     pub(super) round_trip: Duration,
     /// The last matching index on the follower's disk: Raft's `matchIndex`.
     pub(super) flushed: Index,

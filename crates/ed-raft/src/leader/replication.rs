@@ -117,6 +117,10 @@ impl Leader {
             progress.first_seen_in_round = self.round;
         }
         if Some(response.round_id) >= progress.answered {
+            // A queue delays rounds, but only an outage loses them. The follower may have returned by a longer route.
+            if progress.answered.is_some_and(|last| response.round_id.sent - last.sent > core.config.lease) {
+                progress.round_trip = Duration::MAX;
+            }
             progress.disk_state = Some(sender.disk_state);
             progress.answered = Some(response.round_id);
             progress.phase = response.phase;

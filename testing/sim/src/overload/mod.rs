@@ -187,6 +187,7 @@ impl World {
                 self.nodes[node].go_on(io);
             }),
             Change::Sending(rate) => machine.sending.rate = Some(rate),
+            Change::Detour(detour) => machine.detour = detour,
             Change::Bursts(burst) => machine.sending.burst = burst,
             Change::Receiving(rate) => machine.receiving.rate = Some(rate),
             Change::Processor(rate, stolen) => nodes.for_each(|node| {

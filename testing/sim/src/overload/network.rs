@@ -55,6 +55,7 @@ pub(super) struct Machine {
     pub(super) sending: Queue,
     pub(super) receiving: Queue,
     pub(super) is_cut_off: bool,
+    pub(super) detour: Duration,
 }
 
 /// The counts are of bytes since the start of the run.
@@ -125,7 +126,7 @@ impl Network {
                 connection.sent += bytes;
                 self.peer_packets += u64::from(is_between_peers);
                 let left_at = self.machines[from].sending.pass(event_queue.now, bytes);
-                let delay = if is_between_peers { BETWEEN_ZONES } else { TO_A_CLIENT };
+                let delay = if is_between_peers { BETWEEN_ZONES + self.machines[from].detour } else { TO_A_CLIENT };
                 event_queue.plan(left_at + delay, Event::Arrived(Packet { route, bytes, end: connection.sent }));
             }
         }

@@ -36,6 +36,10 @@ pub enum Scenario {
     CatchUpBySnapshot,
     /// A follower that was away for a second returns to a leader whose link is too narrow for the load.
     CatchUpOverloaded,
+    /// A follower's round trip grows by 50 ms. Later it is away for a second, under a light load.
+    LongerRoute,
+    /// The leader's round trips grow by 120 ms, under a light load. Not yet handled well.
+    LongerRoutes,
     /// Links are too narrow for the load for 6 s, beside a follower whose own link stays far too narrow.
     OverloadEnds,
     /// Like `overload-ends`, but the quorum's link recovers to only a little more than the load.
@@ -99,6 +103,8 @@ pub(super) enum Change {
     /// After a rest, it can send at once what its rate allows in this time.
     Bursts(Duration),
     Receiving(Rate),
+    /// What it sends to other zones takes this much longer to arrive.
+    Detour(Duration),
     /// What each of its nodes' processors gets through, and the part of a core that other programs take.
     Processor(Rate, f32),
     /// It becomes the home of every shard.
@@ -316,6 +322,14 @@ impl Scenario {
             Self::CatchUpByLog => catch_up(48, Return),
             Self::CatchUpOverloaded => catch_up(30, Return),
             Self::CatchUpBySnapshot => catch_up(48, Wipe),
+            Self::LongerRoute => {
+                let changes = vec![(2000, 2, Detour(ms(50))), (3000, 2, Isolate), (4000, 2, Return)];
+                Plan { shards: 2, ..Plan::one_leader(2000, (4000, 24_000), changes) }
+            }
+            Self::LongerRoutes => {
+                let changes = (1..=12).map(|step| (1000 + 100 * step, 0, Detour(ms(10 * step)))).collect();
+                Plan { shards: 2, ..Plan::one_leader(2000, (10_000, 20_000), changes) }
+            }
             Self::OverloadEnds => overload_ends(2, 24, (10_000, 16_000)),
             Self::OverloadBarelyEnds => overload_ends(2, 12, (50_000, 56_000)),
             Self::SlowerVoter => overload_ends(8, 13, (32_000, 38_000)),
