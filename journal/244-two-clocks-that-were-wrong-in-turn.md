@@ -32,3 +32,17 @@ Each command compares the node's two clocks with their last readings. For a hear
 ## What is left
 
 A step that is smaller than the slack of the bounds, about 30 ms by default, is not noticed. Nor is one from before a voter's first report to this leader.
+
+## A step before the first report
+
+2027-01-06. Found by reading this page, and shown with real shards in a test.
+
+A leader had never heard one voter. That voter's first report had a wrong clock, and paired up with the last report of another, whose clock had just been corrected. The shard's time jumped by two hours.
+
+A first report now counts as a step, so that clock has no vote until the others have reported again. A new leader whose clocks disagree waits for that too.
+
+We first did so only for a clock that differs from the leader's. That left the bug among five, where the leader's clock may be wrong too. Our first version also made a new leader wait for a whole lease, which an older test caught.
+
+`a_wrong_clock_that_is_first_heard_just_as_another_is_corrected_moves_no_deadline` fails without the fix. `a_new_leader_with_a_wrong_clock_sets_no_late_deadline_when_it_first_hears_a_voter` guards the wait.
+
+The cost: beside a wrong clock, a new leader may serve a heartbeat later, or up to a lease later if a voter has just died. For that long after an election, `TIME` may give a node's own clock. Nothing was measured, and no format changed.

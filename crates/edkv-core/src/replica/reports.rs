@@ -59,6 +59,8 @@ pub(super) struct HeardClock {
     pub(super) at: Time,
     /// The clock was read after this time, which is long before `at` if the report has waited.
     pub(super) since: Time,
+    /// When the clock was first measured. It may have been set just before.
+    pub(super) first_at: Time,
     /// When a report last showed that the clock had been set.
     pub(super) stepped_at: Option<Time>,
     /// See [`Report::doubt_ms`].
@@ -198,7 +200,8 @@ impl Shard {
                 let is_steady = it.bounds.lasting(now.time - it.at, lease).overlaps(bounds);
                 if is_steady { it.stepped_at } else { Some(now.time) }
             });
-            Some(HeardClock { bounds, at: now.time, since, stepped_at, doubt_ms: report.doubt_ms })
+            let first_at = earlier.map_or(now.time, |it| it.first_at);
+            Some(HeardClock { bounds, at: now.time, since, first_at, stepped_at, doubt_ms: report.doubt_ms })
         });
         // A thread that has waited for the lock may bring older bounds, which would drift before the lease ends.
         let clock = earlier.into_iter().chain(measured).max_by_key(|clock| clock.at);

@@ -11,7 +11,8 @@
 //!
 //! Any other voter's clock may have been set since its last report too. So a clock that has just been set has no vote
 //! until the others have reported again: it and another could have been wrong at different times, and look like a
-//! majority. Meanwhile the leader keeps to the time on which a majority last agreed.
+//! majority. Meanwhile the leader keeps to the time on which a majority last agreed. A first report cannot show whether
+//! its clock has just been set, so it is treated likewise.
 
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub(super) struct MajorityClock {
     own_when_heard: Option<Now>,
     /// Whether this came from [`Self::held`].
     is_held: bool,
+    /// Whether another voter's clock has no vote until the rest have reported again.
+    awaits_reports: bool,
 }
 
 /// A lease assumes that clock rates differ by under a tenth, so each clock is within a sixteenth of the true rate.
@@ -130,6 +133,7 @@ impl MajorityClock {
         good_until: Time::NEVER,
         own_when_heard: None,
         is_held: false,
+        awaits_reports: false,
     };
 
     /// Combines voters' clocks, of which `votes` must agree on each end of the range. `own` says whether this
@@ -214,13 +218,13 @@ impl Shard {
     /// that it set now would stay late for good.
     fn awaits_first_clocks(&self) -> bool {
         let (now, patience) = (self.reports.latest, self.replica.config().lease.min(SILENCE));
-        let MajorityClock { earliest, latest, .. } = self.reports.majority_clock;
+        let MajorityClock { earliest, latest, awaits_reports, .. } = self.reports.majority_clock;
         let is_recent = |time: Option<Time>| time.is_some_and(|time| now.time - time < patience);
         // The last leader reported the majority's time, so its own wrong clock seems to have just been set.
         let is_awaited =
             |id| id != self.replica.id() && self.reports.clock_of(id).is_none_or(|it| is_recent(it.stepped_at));
         is_recent(self.reports.leading_since)
-            && self.replica.membership().voters().any(|voter| is_awaited(voter.id))
+            && (awaits_reports || self.replica.membership().voters().any(|voter| is_awaited(voter.id)))
             && latest.read(now).saturating_sub(earliest.read(now)) > HARMLESS_DOUBT_MS
     }
 
@@ -255,11 +259,13 @@ impl Shard {
         // The report that showed a step is itself from before `stepped_at`.
         let reports_before = |time: Option<Time>| heard.clone().filter(move |it| Some(it.since) <= time).count();
         let is_settled = |it: &HeardClock| {
-            it.stepped_at.is_none() || reports_before(it.stepped_at) == usize::from(Some(it.since) <= it.stepped_at)
+            let set_by = Some(it.stepped_at.unwrap_or(it.first_at));
+            reports_before(set_by) == usize::from(Some(it.since) <= set_by)
         };
         let own_is_settled = own_stepped_at.is_none() || reports_before(own_stepped_at) == 0;
-        let last = self.reports.majority_clock;
-        if !(own_is_settled && heard.clone().all(|it| is_settled(&it)))
+        let awaits_reports = !heard.clone().all(|it| is_settled(&it));
+        let last = MajorityClock { awaits_reports, ..self.reports.majority_clock };
+        if (awaits_reports || !own_is_settled)
             && let Some(then) = last.own_when_heard.filter(|_| last.has_majority && now <= last.good_until)
         {
             return if own_is_settled || last.is_held { last } else { last.held(then, lease) };
@@ -282,7 +288,7 @@ impl Shard {
                 clock.latest.low = clock.latest.low.max(bounds.low);
             }
         }
-        MajorityClock { at_ms: self.reports.latest.monotonic_ms(), good_until, own_when_heard, ..clock }
+        MajorityClock { at_ms: self.reports.latest.monotonic_ms(), good_until, own_when_heard, awaits_reports, ..clock }
     }
 }
 

@@ -124,6 +124,55 @@ fn a_clock_that_goes_wrong_just_as_another_is_corrected_moves_no_deadline() {
     }
 }
 
+/// Node 1 leads, and has no earlier report of node 2 to compare its first one with. Among five, its own clock is wrong too.
+#[test]
+fn a_wrong_clock_that_is_first_heard_just_as_another_is_corrected_moves_no_deadline() {
+    for (voters, skew) in [(3, TWO_HOURS), (3, -TWO_HOURS), (5, TWO_HOURS), (5, -TWO_HOURS)] {
+        let mut group = Group::new();
+        group.start(4, None);
+        while group.voters().len() < voters as usize {
+            group.set_target(&Vec::from_iter(0..voters), &[]);
+        }
+        group.cut_off.insert(2);
+        group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+        (0..2).for_each(|_| group.wait());
+        group.call(1, "SET before 1 EX 3600");
+        group.skews = [(0, skew), (1, if voters == 5 { skew } else { 0 })].into();
+        group.pass(Duration::from_millis(300));
+        group.cut_off = [0].into();
+        group.skews.extend([(0, 0), (2, skew)]);
+        for ms in 0..300 {
+            let time = group.shards[1].wall_time(group.clocks_of(1));
+            let case = format!("{voters} voters, skew {skew}, after {ms} ms");
+            assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms), "{case}");
+            group.tick();
+        }
+        assert_eq!(group.call(1, "EXISTS before"), "1");
+    }
+}
+
+/// The voter's clock has no vote at first. The leader must wait for that too.
+#[test]
+fn a_new_leader_with_a_wrong_clock_sets_no_late_deadline_when_it_first_hears_a_voter() {
+    for delay in 0..50 {
+        let mut group = Group::new();
+        group.skews.insert(1, TWO_HOURS);
+        group.wait();
+        group.cut_off.insert(2);
+        group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+        while group.shards[1].replica().leading().is_none() {
+            group.tick();
+        }
+        group.pass(Duration::from_millis(delay));
+        group.cut_off.clear();
+        while group.serving() != [1] {
+            group.tick();
+        }
+        let time = group.shards[1].wall_time(group.clocks_of(1));
+        assert!(time.latest_ms - time.earliest_ms <= SLACK_MS, "after {delay} ms: {time:?}");
+    }
+}
+
 /// Only one clock is wrong at a time: that of node 2 is corrected while the node is away.
 #[test]
 fn a_clock_that_is_no_longer_heard_shortens_no_life() {
