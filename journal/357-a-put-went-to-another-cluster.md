@@ -7,7 +7,7 @@ Found by a tester of the operator's tools, on real processes. For the command li
 ## How it showed
 
 A dead member's address had gone to a node of another cluster with as many shards. During a restart of a second node, `edkv put --durable` was confirmed by that cluster, `get --durable` missed a synced key, and `del` deleted the other cluster's key.
-That happened in 6 rounds of 8, although `--addr` named only the right cluster's nodes.
+That happened in 6 rounds of 8, although `--addr` named only the right cluster's nodes. A running Python client moved to the other cluster for good at one crash of a leader, and its syncs succeeded there.
 
 ## The cause
 
@@ -25,6 +25,7 @@ The commands on keys and receipts also compare the addresses in `--addr`. They u
 
 One test demanded the fault: with a stray as its only seed, `edkv get` had to find the later cluster at the other members' addresses. No client can tell that from the case above.
 `a_get_finds_the_cluster_that_serves_although_one_seed_is_a_stray` replaces it. It has all three seeds, as the case behind the old test had, and runs the command 20 times.
+In the Rust test `a_client_does_not_follow_to_a_cluster_with_another_number_of_shards`, only the members' addresses led to each new cluster. Now the seed does too, and the demands are the same.
 
 ## The cost
 

@@ -7,7 +7,7 @@ Found by a tester who attacked the fixes for recoveries, on real processes. [228
 ## How it showed
 
 The meta group was recovered twice, and the second recovery reached no node that knew of the first. The shard then moved to other nodes, and a put was synced. Two nodes of the first recovery returned, one of them on an old disk.
-Every node took their placement, the first history served again, and the later one was set aside. The status was healthy. That happened in four runs of four.
+Every node took their placement, the first history served again, and the later one was set aside. The status was healthy. That happened in four runs of four. A shard that had never been recovered lost a synced put in the same way.
 
 With one returning node, the drains since the second recovery were undone, and the meta group did not answer, because the placement no longer listed its leader.
 

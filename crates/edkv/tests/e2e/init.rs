@@ -188,7 +188,18 @@ async fn a_client_does_not_follow_to_a_cluster_with_another_number_of_shards() -
     let dialled = route.clone();
     let dial = Arc::new(move |_: &str| dialled.lock().unwrap().clone());
     let options = edkv_client::Options { dial, timeout: Duration::from_secs(3), ..Default::default() };
-    let client = Client::connect_with([address(&cluster, "a0")], options).await?;
+    // The seed leads to each new cluster too, as a load balancer would.
+    let (seed, balanced) = (tokio::net::TcpListener::bind("127.0.0.1:0").await?, route.clone());
+    let seed_address = seed.local_addr()?.to_string();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = seed.accept().await {
+            let node = balanced.lock().unwrap().clone();
+            tokio::spawn(async move {
+                tokio::io::copy_bidirectional(&mut near, &mut tokio::net::TcpStream::connect(node).await?).await
+            });
+        }
+    });
+    let client = Client::connect_with([seed_address], options).await?;
     for shards in [7, 8, 6, 7] {
         cluster = start(Options { shards, ..single() })?;
         *route.lock().unwrap() = address(&cluster, "a0");
