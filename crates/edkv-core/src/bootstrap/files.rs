@@ -15,7 +15,7 @@ use std::sync::Arc;
 use edkv_cluster::Placement;
 use edkv_log::{Disk, TempFile};
 use edkv_wire::Version;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use super::Stage;
@@ -53,6 +53,12 @@ pub fn load_placement(disk: &dyn Disk) -> io::Result<Option<Placement>> {
     }
     let sealed = Identity::load(disk)?.filter(|identity| matches!(identity.stage, Stage::Sealed(_)));
     Ok(sealed.map(|identity| Arc::unwrap_or_clone(identity.placement)))
+}
+
+/// The files that are there, and fail their checksums. A node starts without them, as long as one has a placement.
+pub fn damaged_files(disk: &dyn Disk) -> impl Iterator<Item = &'static str> {
+    let is_damaged = |name: &&str| disk.open(name).is_ok() && matches!(load::<IgnoredAny>(disk, name), Ok(None));
+    [IDENTITY, CLUSTER_META, UNLISTED].into_iter().filter(is_damaged)
 }
 
 /// Replaces the placement of a sealed node, atomically and durably.

@@ -68,7 +68,7 @@ pub enum Outcome {
     Created(ClusterId),
     /// Nothing was created, because these nodes are already sealed in the given clusters.
     Exists(BTreeMap<String, ClusterId>),
-    /// An unfinished init with another file or backup has claimed this node. Finish or cancel that init.
+    /// An unfinished init with another file, backup or cluster version has claimed this node. Finish or cancel that init.
     ClaimedOtherwise(String),
     /// This node has data of an unknown cluster.
     Unidentified(String),
@@ -175,7 +175,10 @@ impl Init {
 
     /// Chooses the next step from the stages that the nodes reported.
     fn begin(&mut self) -> Step {
-        let is_same_source = |other: Claim| (other.file, other.backup) == (self.claim.file, self.claim.backup);
+        let versions = self.versions.oldest..=self.versions.newest;
+        let is_same_source = |other: Claim| {
+            (other.file, other.backup) == (self.claim.file, self.claim.backup) && versions.contains(&other.version)
+        };
         let sealed = self.sealed();
         let claims = || self.stages.iter().filter_map(|(node, stage)| Some((node, stage.claim()?)));
         let unfinished = claims().filter(|(_, claim)| is_same_source(*claim)).map(|(_, claim)| claim.id);

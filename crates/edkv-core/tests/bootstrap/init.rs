@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ed_raft::{HistoryId, Status};
 use edkv_cluster::{ClusterFile, ClusterId};
 use edkv_core::bootstrap::{Init, Outcome, Stage};
-use edkv_wire::{date_of_cluster, dated_cluster_id};
+use edkv_wire::{Version, Versions, date_of_cluster, dated_cluster_id};
 
 use crate::fixture::{Machines, Run, backup, file, machines};
 
@@ -171,6 +171,19 @@ fn a_rerun_draws_a_new_id_if_the_first_node_was_sealed_and_wiped() {
     machines.get_mut("a0").unwrap().wipe();
     Run::new(&file, &[], 2).finish(&mut machines).unwrap();
     assert_ne!(assert_whole(&machines, 0), served);
+}
+
+#[test]
+fn an_init_for_an_older_version_does_not_finish_one_for_a_newer() {
+    let first = Versions { oldest: Version::FIRST, newest: Version::FIRST };
+    for steps in 0..STEPS {
+        let mut machines = machines(&three());
+        Run::new(&three(), &[], 1).advance_by(steps, &mut machines);
+        if machines["a0"].stage().claim().is_some_and(|claim| claim.version > Version::FIRST) {
+            let outcome = Run::of(Init::new(&three(), None, 2).within(first)).finish(&mut machines);
+            assert!(matches!(outcome, Some(Outcome::ClaimedOtherwise(_) | Outcome::Exists(_))), "{outcome:?}");
+        }
+    }
 }
 
 #[test]

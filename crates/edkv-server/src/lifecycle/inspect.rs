@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ed_raft::{Boot, Config, NodeId};
-use edkv_core::bootstrap::load_placement;
+use edkv_core::bootstrap::{damaged_files, load_placement};
 use edkv_core::replica::{Shard, Start};
 use edkv_log::RealDisk;
 use edkv_wire::status::ReplicaStatus;
@@ -25,7 +25,7 @@ pub struct Inspection {
     pub files: edkv_log::Report,
     /// Each replica, as it would be just after startup.
     pub replicas: Vec<ReplicaStatus>,
-    /// The error of each replica that would not start.
+    /// Each damaged file besides those, and the error of each replica that would not start.
     pub unreadable: Vec<String>,
     /// Backup files with the keys of replicas whose history a recovery replaced.
     pub superseded: Vec<PathBuf>,
@@ -49,6 +49,7 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
     };
 
     let (mut replicas, mut unreadable, mut exported) = (Vec::new(), Vec::new(), Vec::new());
+    unreadable.extend(damaged_files(&RealDisk::existing(data)?).map(|name| format!("the file `{name}`")));
     for group in log.groups() {
         let boot = Boot { disk_incarnation: log.incarnation, loss: log.loss, seed: clock::entropy() };
         let (node, config) = (node.unwrap_or_default(), Config::default());

@@ -145,7 +145,9 @@ async fn init(
             done(text, json!({ "cluster": name, "cluster_id": id, "created": false }))
         }
         Outcome::ClaimedOtherwise(node) => refused(
-            format!("node {node} is held by an init of another cluster file or backup, which did not finish"),
+            format!(
+                "node {node} is held by an init of another version, or another cluster file or backup, which did not finish"
+            ),
             "Run that one again to finish it, or `edkv init --cancel` to undo it.",
         ),
         Outcome::Unidentified(node) => refused(

@@ -139,3 +139,19 @@ fn a_sync_of_the_whole_history_fails_after_a_restore() -> Result<()> {
     router.save(&Records::small(1..100))?;
     router.sync_from(&marks)
 }
+
+#[test]
+fn an_inspection_reports_damage_to_either_copy_of_the_placement() -> Result<()> {
+    let cluster = start(crate::support::single())?;
+    cluster.admin(&edkv_cluster::AdminOp::Pace(3))?;
+    let data = cluster.node("a0").data_dir();
+    edkv_lab::wait_until("the placement to be saved", || Ok(data.join("cluster_meta").exists()))?;
+    cluster.stop_all()?;
+    for name in ["identity", "cluster_meta"] {
+        let intact = std::fs::read(data.join(name))?;
+        std::fs::write(data.join(name), &intact[..intact.len() / 2])?;
+        assert!(edkv(&cluster, &["inspect", text(&data)], "", 1)?.contains(&format!("Damaged: the file `{name}`")));
+        std::fs::write(data.join(name), intact)?;
+    }
+    edkv(&cluster, &["inspect", text(&data)], "", 0).map(drop)
+}
