@@ -62,3 +62,17 @@ chance. `SCAN`'s cursor has no bit to spare. What would end it is one order for 
 2027-01-06. We also weighed whether a leader could refuse every cursor that it has not given out itself. It would have to remember up to 2^20 positions for each shard, and the bug would only be rarer.
 Two leaders that know nothing of each other can give out the same number, and each must go on from it for its own client. The same number then has to mean the same place, which is the one order for all.
 A better mix of the history's bits would pass the test, and leave the chance at one in 2^20. Neither was built.
+
+## An attempt at one order for all
+
+2027-01-06
+
+We built the one form of it that changes no format: every store had the same seed, and every cursor the same name. The test then passed.
+
+But that seed is no secret. In 12 s, on one core, we found 511 long keys with one position. Keys that share a position must be in one step, so that step failed with too much work, and no scan of the shard could get past it.
+Whoever chooses key names could do that, so the change was taken out. A secret seed that travels in the log, in snapshots and in backups would not have this fault. It was not built.
+
+## A shard that is counted twice
+
+The argument about a missed shard holds here too. The new leader gets the same `DBSIZE` or `KEYS`, in the same state, whether or not the client has already counted the shard on the old one.
+If it has not, the reply must include the shard, or no count is ever whole. If it has, that same reply counts the shard twice.

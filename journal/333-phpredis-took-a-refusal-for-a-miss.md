@@ -27,3 +27,12 @@ answers it with a pause and a new map, so every full window would hurt their use
 ## The cost
 
 With the recipe, errors such as `WRONGTYPE` throw too.
+
+## An attempt without the recipe
+
+2027-01-06
+
+We then tried it: the node said `CLUSTERDOWN` in place of `TRYAGAIN` to every connection but those of our own clients. Stock phpredis threw, and its test passed.
+
+But both `every_library_leaves_a_partitioned_node` tests failed. After one full window, fred had not written again in 90 s. A window can fill with no fault at all, so the change was taken out.
+A reply that depends on the library was not built: the node would have to guess which one it is.

@@ -364,6 +364,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 230 [Deletes of keys used up a stuck disk](230-deletes-used-up-a-stuck-disk.md)
 - 228 [No node can tell which of two recoveries was abandoned](228-which-recovery-was-abandoned.md)
 - 287 [Known issues that had no test](287-known-issues-that-had-no-test.md)
+- 381 [An attempt at the delayed put that lands after another client's](381-a-delayed-put-of-another-client.md)
+- 382 [A backup need not check its follower's epoch](382-a-backup-and-its-followers-epoch.md)
 
 ### The tests and checks themselves
 
