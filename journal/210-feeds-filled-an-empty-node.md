@@ -76,3 +76,16 @@ Those cases are still open. A tester of the fixes showed the restart on real pro
 `a_follower_that_restarts_on_a_smaller_file_system_costs_the_feed_no_change` and `a_lone_node_whose_pool_is_full_for_a_while_costs_the_feed_no_change`.
 
 We have not tried a fix. A node could keep its recent size on disk. To set no limit for the first minutes after a start would be simpler, but would let feeds fill a follower whose disk has always been small.
+
+## The size now outlasts a restart
+
+2027-01-06. A node writes the size that its feeds go by to a file beside its freshness marker, and a start counts that size for 5 minutes.
+`a_follower_that_restarts_on_a_smaller_file_system_costs_the_feed_no_change` fails without that. It has moved to the slow tier, since it now watches for its whole minute.
+
+The cost: a restart no longer makes a smaller size count, and a new, smaller volume at the same path counts only 5 minutes after the last start. A follower can be full until then. Lower `feed.keep` if that matters.
+
+Two cases stay open.
+
+- A reboot removes the file: `a_follower_that_reboots_on_a_smaller_file_system_costs_the_feed_no_change`. A file in the data directory would last, but it needs room just when there is none. We did not build that.
+- For the lone node, we tried to drop the rule that takes the present size at once. Its test then passed, and `a_node_with_no_keys_takes_puts_although_its_feeds_are_set_larger_than_its_disk` failed, so we took that back.
+  The first test keeps the disk full for a minute, and the second wants a put within 10 s, so no delay suits both. To wait for a put that is really refused would pass both, but would help only a node that nobody writes to.

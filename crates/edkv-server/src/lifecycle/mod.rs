@@ -175,7 +175,9 @@ fn start(
     threads::spawn("memory".into(), Slice::BACKGROUND, move || monitor_for_ever(memory, cluster.shards, relocate))?;
     threads::spawn("garbage".into(), Slice::BACKGROUND, || memory.free_for_ever())?;
     let (reconciler, closer) = (recover(host, memory, options, &log_files, recovered)?, log_files.closer());
-    let disk_failure = Storage { cluster, replicas, workers, log, disk, metrics }.start(log_files)?;
+    // If the runtime directory cannot be used, opening the log has warned of that.
+    let size_file = Directories::of(options).member_file.open_sibling("size").ok();
+    let disk_failure = Storage { cluster, replicas, workers, log, disk, metrics }.start(log_files, size_file)?;
     let client_threads = EventLoop::start_many("client", options.threads.get(), Slice::URGENT)?;
     let (received, cores) = (leak(peer::ReceivedBytes::default()), options.cores);
     let replication = Replication { cluster, replicas, workers, control, log, disk, memory, metrics, received, cores };

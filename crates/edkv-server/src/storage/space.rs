@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use edkv_core::replica::{DiskRoom, Shard, Urgency};
-use edkv_log::{Log, Space};
+use edkv_log::{File, Log, Space};
 use edkv_wire::status::DiskStatus;
 
 use super::Storage;
@@ -59,15 +59,20 @@ pub(super) struct SpaceMonitor {
     /// When a review last found the disk full.
     full_at: Option<Instant>,
     recent_size: RecentSize,
+    /// Keeps the size that the feeds go by, `saved_size`, for the node's next start.
+    size_file: Option<Box<dyn File>>,
+    saved_size: u64,
 }
 
 impl SpaceMonitor {
-    pub(super) fn new(storage: Storage) -> Self {
+    pub(super) fn new(storage: Storage, size_file: Option<Box<dyn File>>) -> Self {
         storage
             .replicas
             .each_group(|shard| storage.disk.note_size(shard.number(), Some(shard.state_size())))
             .for_each(drop);
         let now = Instant::now();
+        let saved = size_file.as_ref().and_then(|file| file.read_all().ok()?.try_into().ok());
+        let saved_size = saved.map_or(0, u64::from_le_bytes);
         Self {
             storage,
             reviewed_at: now,
@@ -76,7 +81,9 @@ impl SpaceMonitor {
             bytes_since_busy: 0,
             bytes_since_review: 0,
             full_at: None,
-            recent_size: RecentSize::new(0, now),
+            recent_size: RecentSize { bytes: [saved_size, 0], period_began: now },
+            size_file,
+            saved_size,
         }
     }
 
@@ -132,7 +139,12 @@ impl SpaceMonitor {
         if has_fallen && disk.is_short.load(Relaxed) && (0..disk.sizes.len() as u32).any(refuses) {
             self.recent_size = RecentSize::new(bytes, self.reviewed_at);
         }
-        self.recent_size.note(bytes, self.reviewed_at)
+        let size = self.recent_size.note(bytes, self.reviewed_at);
+        if size != std::mem::replace(&mut self.saved_size, size) {
+            // If this fails, the next start only knows less.
+            drop(self.size_file.as_ref().map(|file| file.write_at(0, &size.to_le_bytes())));
+        }
+        size
     }
 
     fn publish(&mut self) {

@@ -147,7 +147,7 @@ fn keeps_changes_through(options: Options, node: &str, fault: fn(&Node) -> Resul
 }
 
 #[test]
-#[should_panic(expected = "known issue: a node that starts knows no other size")]
+#[ignore = "cargo xtask slow"]
 fn a_follower_that_restarts_on_a_smaller_file_system_costs_the_feed_no_change() {
     let restart = |node: &Node| {
         node.set_disk_size(64 << 20, 0)?;
@@ -155,7 +155,20 @@ fn a_follower_that_restarts_on_a_smaller_file_system_costs_the_feed_no_change() 
         node.start()
     };
     let is_kept = keeps_changes_through(led_by_a0(), "c0", restart).unwrap();
-    assert!(is_kept, "known issue: a node that starts knows no other size");
+    assert!(is_kept, "a node that starts knows no other size");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node that has rebooted knows no other size")]
+fn a_follower_that_reboots_on_a_smaller_file_system_costs_the_feed_no_change() {
+    let reboot = |node: &Node| {
+        node.set_disk_size(64 << 20, 0)?;
+        node.kill();
+        node.delete_marker()?;
+        node.start()
+    };
+    let is_kept = keeps_changes_through(led_by_a0(), "c0", reboot).unwrap();
+    assert!(is_kept, "known issue: a node that has rebooted knows no other size");
 }
 
 #[test]
