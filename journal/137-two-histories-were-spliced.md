@@ -54,3 +54,14 @@ If the old copy has stored nothing but terms and votes, the right disk still war
 - With the loss recorded but no warning, a tester found that the old copy too was called intact from its second start on, in 18 trials of 26. A missing warning is worse than a needless one.
 
 That tester also found an older fault. If the right disk is killed within about 50 ms of its start, and the disks are swapped back and forth again, shards can stay down though nothing was lost. Each start draws a new loss, and only the last two are told apart. No old value was served in 52 trials. We have not tried a fix, which would change the format of `owner`. The test is `the_right_disk_loses_no_shard_when_it_is_put_back_twice`.
+
+## A disk that is put back twice
+
+2027-01-06. `owner` now keeps what each of the last eight losses has spared, as long as each came from putting the disk back. A shard is spared if every loss since the one that it knows of has left it alone.
+That is what it would have concluded had it stored each in turn. Any other loss ends the list.
+
+`the_right_disk_loses_no_shard_when_it_is_put_back_twice` and `a_disk_that_is_put_back_again_has_lost_the_groups_of_each_loss_that_they_have_not_taken_into_account` fail without the fix.
+`a_disk_that_is_put_back_spares_no_group_a_real_loss_that_came_in_between` guards the other side. The cost is up to seven more headers in `owner`, which older builds ignore.
+
+A search for siblings found one. If the right disk's start is killed while it sets its files aside, the next start finds an interrupted repair. That counts as damage, and spares nothing.
+To tell it from real damage, a start would have to trust a directory whose files are half moved. We did not try that. The test is `the_right_disk_loses_no_shard_wherever_its_start_crashes`, and is expected to fail.

@@ -65,7 +65,7 @@ impl Displaced {
     }
 }
 
-/// What the latest known loss of a directory has left alone.
+/// What one known loss of a directory has left alone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Spared {
     /// The known loss before it.
@@ -74,8 +74,7 @@ pub(crate) struct Spared {
     pub(crate) written: Groups,
 }
 
-impl Spared {
-    pub(crate) fn includes(&self, group: Group, known_loss: Option<u64>) -> bool {
-        known_loss == self.earlier_loss && !self.written.contains(group)
-    }
+/// Whether every loss since `known_loss` has left `group` alone. `losses` begins with the latest, and has no gap.
+pub(crate) fn all_spare(losses: &[Spared], group: Group, known_loss: Option<u64>) -> bool {
+    losses.iter().take_while(|loss| !loss.written.contains(group)).any(|loss| loss.earlier_loss == known_loss)
 }

@@ -67,7 +67,7 @@ pub fn read(disk: Arc<dyn Disk>) -> Result<(Report, Recovered)> {
     // Without an owner file the incarnation is unknown, so use a value that no replica has stored.
     let (incarnation, loss, finding) = (report.incarnation.unwrap_or(u64::MAX), report.loss, report.damage.join("; "));
     let is_warning = !report.damage.is_empty();
-    let spared = scan.owner_file.as_ref().and_then(|file| file.spared.clone());
+    let spared = scan.owner_file.as_ref().map(|file| file.spared.clone()).unwrap_or_default();
     Ok((report, Recovered { incarnation, loss, spared, finding, is_warning, disk, scan }))
 }
 

@@ -32,6 +32,9 @@ use crate::{Batch, Error, FreshnessMarker, Log, Options, Owner, Recovered, Reser
 /// copy of some data.
 const MAX_RECENT_SETS: u32 = 2;
 
+/// For how many losses in a row the owner file keeps what they have left alone.
+const MAX_SPARING_LOSSES: usize = 8;
+
 /// A repair copies records in frames of about this size.
 const REPAIR_FRAME_BYTES: usize = 1 << 20;
 
@@ -59,7 +62,7 @@ pub fn open(
     let mut owner_file = verdict.to_owner_file(&scan, owner, &marker, run, &mut rng);
     let mut displaced = marker.read().and_then(|record| marker.displaced(record)).unwrap_or_default();
     if matches!(verdict, Verdict::Lost(_)) {
-        owner_file.spared = spared(&scan, &displaced);
+        owner_file.spared = spared(&scan, &displaced).unwrap_or_default();
     }
     match marker.read() {
         Some(record) if !holds(&scan, record) => displaced.push(record),
@@ -120,10 +123,12 @@ fn note_unmarked(disk: &dyn Disk, scan: &Scan, record: MarkerRecord, displaced: 
     Ok(())
 }
 
-/// What a new loss leaves alone, if the directory is intact and was displaced from this machine.
-fn spared(scan: &Scan, displaced: &Displaced) -> Option<Spared> {
-    let earlier_loss = scan.owner_file.as_ref().filter(|_| scan.damage.is_empty())?.loss;
-    Some(Spared { earlier_loss, written: displaced.written_since(|record| holds(scan, record))? })
+/// What a new loss leaves alone, if the directory is intact and was displaced from this machine. What the earlier ones
+/// left alone follows, since the node may have died before its groups had stored that they know of those.
+fn spared(scan: &Scan, displaced: &Displaced) -> Option<Vec<Spared>> {
+    let old = scan.owner_file.as_ref().filter(|_| scan.damage.is_empty())?;
+    let new = Spared { earlier_loss: old.loss, written: displaced.written_since(|record| holds(scan, record))? };
+    Some([new].into_iter().chain(old.spared.clone()).take(MAX_SPARING_LOSSES).collect())
 }
 
 /// How far a directory can be trusted.
@@ -187,7 +192,7 @@ impl Verdict {
             previous_marker_record: marker.read(),
             end: scan.end.position,
             repairing: lost.then(|| old.and_then(|old| old.repairing).unwrap_or_else(next_set)),
-            spared: old.and_then(|old| old.spared.clone()),
+            spared: old.map(|old| old.spared.clone()).unwrap_or_default(),
         }
     }
 

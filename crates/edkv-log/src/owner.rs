@@ -48,9 +48,10 @@ pub(crate) struct OwnerFile {
     pub(crate) end: Position,
     /// While a loss is being repaired, the number of the set that files are moved aside into.
     pub(crate) repairing: Option<u32>,
-    /// What `loss` has left alone, if anything. It follows the rest, in a header of its own.
+    /// What `loss` has left alone, if anything, and then what each loss before it has, with no gap. They follow the
+    /// rest, each in a header of its own.
     #[serde(skip)]
-    pub(crate) spared: Option<Spared>,
+    pub(crate) spared: Vec<Spared>,
 }
 
 impl OwnerFile {
@@ -66,8 +67,12 @@ impl OwnerFile {
     /// Returns `None` if the file is damaged.
     pub(crate) fn read(disk: &dyn Disk) -> Result<Option<OwnerFile>> {
         let bytes = disk.open(&Name::Owner.to_string())?.read_all()?;
-        let Some((file, length)) = file_header::unwrap(MAGIC, &bytes)? else { return Ok(None) };
-        let spared = file_header::unwrap(MAGIC, &bytes[length..])?.map(|(spared, _)| spared);
+        let Some((file, mut start)) = file_header::unwrap(MAGIC, &bytes)? else { return Ok(None) };
+        let mut spared = Vec::new();
+        while let Some((next, length)) = file_header::unwrap(MAGIC, &bytes[start..])? {
+            spared.push(next);
+            start += length;
+        }
         Ok(Some(OwnerFile { spared, ..file }))
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::checkpoint::Reader;
 use crate::disk::Disk;
-use crate::displaced::Spared;
+use crate::displaced::{Spared, all_spare};
 use crate::scan::Scan;
 use crate::{Group, Result};
 
@@ -19,7 +19,7 @@ pub struct Recovered {
     /// A random, non-zero id for the latest *known* loss of data: the directory was damaged, or lacked a flush that its
     /// marker recorded. A blank directory or a missing marker is not a known loss.
     pub loss: Option<u64>,
-    pub(crate) spared: Option<Spared>,
+    pub(crate) spared: Vec<Spared>,
     /// What was found and done, as a message for the operator.
     pub finding: String,
     /// Whether `finding` reports lost data, or that no marker can be kept.
@@ -33,7 +33,7 @@ impl Recovered {
     /// [`loss`](Self::loss) is. That is so for a disk that was put back, if the disks in its place stored only
     /// [minor records](crate::Batch::minor_record) of the group.
     pub fn loss_spares(&self, group: Group, known_loss: Option<u64>) -> bool {
-        self.spared.as_ref().is_some_and(|spared| spared.includes(group, known_loss))
+        all_spare(&self.spared, group, known_loss)
     }
 
     /// The groups that have a checkpoint or a record, in order.

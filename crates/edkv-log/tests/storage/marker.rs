@@ -151,7 +151,6 @@ fn the_right_disk_reports_no_loss_after_an_idle_start_on_an_old_copy() {
 
 /// No replica has stored the first loss's id, as when the node is killed just after its start.
 #[test]
-#[should_panic(expected = "known issue: only the last loss spares")]
 fn the_right_disk_loses_no_shard_when_it_is_put_back_twice() {
     let mut fixture = started();
     let mut other = fixture.disk.copy();
@@ -162,7 +161,65 @@ fn the_right_disk_loses_no_shard_when_it_is_put_back_twice() {
     }
     fixture.disk = other;
     let recovered = fixture.start().unwrap();
-    assert!(recovered.loss_spares(0, None), "known issue: only the last loss spares");
+    assert!(recovered.loss_spares(0, None), "only the last loss spares");
+}
+
+/// Starts on the fixture's disk, and logs a record of `group`.
+fn start_and_log(fixture: &mut Fixture, group: u32) {
+    let mut batch = Batch::new();
+    batch.record(group, |bytes| bytes.push(0));
+    fixture.start().unwrap();
+    fixture.log().write([&batch]).unwrap();
+}
+
+#[test]
+fn a_disk_that_is_put_back_again_has_lost_the_groups_of_each_loss_that_they_have_not_taken_into_account() {
+    let (mut fixture, mut losses) = (started(), Vec::new());
+    for group in [1, 2] {
+        let right = take(&mut fixture.disk);
+        start_and_log(&mut fixture, group);
+        fixture.disk = right;
+        losses.push(fixture.start().unwrap().loss);
+    }
+    for _ in 0..2 {
+        let recovered = fixture.start().unwrap();
+        let spared = |known_loss| [0, 1, 2].map(|group| recovered.loss_spares(group, known_loss));
+        assert_eq!([None, losses[0], Some(1)].map(spared), [[true, false, false], [true, true, false], [false; 3]]);
+    }
+}
+
+#[test]
+fn a_disk_that_is_put_back_spares_no_group_a_real_loss_that_came_in_between() {
+    let mut fixture = started();
+    let put_back = |fixture: &mut Fixture| {
+        let right = take(&mut fixture.disk);
+        fixture.start().unwrap();
+        fixture.disk = right;
+        fixture.start().unwrap()
+    };
+    let (first, copy) = (put_back(&mut fixture).loss, fixture.disk.copy());
+    fixture.put();
+    fixture.disk = copy;
+    let real = fixture.start().unwrap().loss;
+    let recovered = put_back(&mut fixture);
+    assert_eq!([None, first, real].map(|known_loss| recovered.loss_spares(0, known_loss)), [false, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an interrupted start counts as damage")]
+fn the_right_disk_loses_no_shard_wherever_its_start_crashes() {
+    for steps in 0.. {
+        let mut fixture = started();
+        let right = take(&mut fixture.disk);
+        fixture.start().unwrap();
+        fixture.disk = right;
+        fixture.disk.fail_after(steps);
+        if fixture.open().is_ok() {
+            break;
+        }
+        fixture.disk.crash();
+        assert!(fixture.start().unwrap().loss_spares(0, None), "known issue: an interrupted start counts as damage");
+    }
 }
 
 #[test]
