@@ -21,11 +21,20 @@ struct Reading {
     placement: Placement,
     is_durable: bool,
     mark: Receipt,
+    /// The meta group's commit index.
+    durable_index: u64,
+}
+
+/// An admin operation that a submission has stored, and the placement version that it made.
+pub struct Written {
+    op: AdminOp,
+    version: u64,
+    receipt: Receipt,
 }
 
 /// The result of submitting an admin operation.
 pub enum Outcome {
-    /// The operation is in force in this durable version.
+    /// The operation is in force in this durable version. A later version may have undone it.
     InForce(u64),
     /// The operation is not durable yet. Submit it again shortly.
     Pending,
@@ -34,25 +43,41 @@ pub enum Outcome {
 }
 
 /// Submits an admin operation, if this node leads the meta group.
-pub fn submit_admin_op(host: &impl Host, op: &AdminOp) -> Result<Outcome, Refusal> {
+///
+/// `written` is what this caller's earlier submissions have stored. If another operation has undone that since, it is not
+/// stored again, or the two would undo each other for ever. Within one epoch, no write is lost.
+pub fn submit_admin_op(host: &impl Host, op: &AdminOp, written: &mut Option<Written>) -> Result<Outcome, Refusal> {
     let reading = read(host)?;
-    Ok(match reading.placement.apply(op) {
-        Ok(Some(next)) => match check_size(&next) {
+    let epoch_of = |receipt: Receipt| (receipt.history, receipt.epoch);
+    let earlier = written.as_ref().filter(|it| it.op == *op && epoch_of(it.receipt) == epoch_of(reading.mark));
+    let earlier = earlier.map(|it| (it.version, it.receipt.index <= reading.durable_index));
+    let outcome = match (reading.placement.apply(op), earlier) {
+        (Ok(Some(_)), Some((version, true))) => Outcome::InForce(version),
+        (Ok(Some(_)), Some((_, false))) => Outcome::Pending,
+        (Ok(Some(next)), None) => match check_size(&next) {
             // Moves may have taken the placement past the limit, and the operator must be able to shrink it.
             Err(why) if matches!(op, AdminOp::Add(_) | AdminOp::Announce(_) | AdminOp::Replace { .. }) => {
                 Outcome::Refused(why.into())
             }
-            _ => write(host, reading.mark, &next).map(|()| Outcome::Pending)?,
+            _ => {
+                let receipt = write(host, reading.mark, &next)?;
+                *written = receipt.map(|receipt| Written { op: op.clone(), version: next.version, receipt });
+                Outcome::Pending
+            }
         },
         _ if !reading.is_durable => Outcome::Pending,
-        Ok(None) => {
+        (Ok(None), _) => {
             // The caller may next ask this node for that version of the placement.
             let version = reading.placement.version;
             host.learn(reading.placement);
             Outcome::InForce(version)
         }
-        Err(why) => Outcome::Refused(why),
-    })
+        (Err(why), _) => Outcome::Refused(why),
+    };
+    if !matches!(outcome, Outcome::Pending) {
+        *written = None;
+    }
+    Ok(outcome)
 }
 
 /// Fails if the meta group could not go on storing `placement`.
@@ -95,7 +120,7 @@ impl Planning {
 
 /// Runs the planner once. Returns the meta group's mark if there is nothing to do until that mark changes.
 fn plan(host: &impl Host, assessed_version: u64, health: &Health) -> Result<Option<Receipt>, Refusal> {
-    let Reading { placement, is_durable, mark } = read(host)?;
+    let Reading { placement, is_durable, mark, .. } = read(host)?;
     if !is_durable {
         return Ok(None);
     }
@@ -106,7 +131,7 @@ fn plan(host: &impl Host, assessed_version: u64, health: &Health) -> Result<Opti
         return Ok(None);
     }
     match placement.advance_repairing(health, |group, placed| finished_move(group) == Some(placed.revision)) {
-        Some(next) => write(host, mark, &next).map(|()| log_repairs(&placement, &next)).map(|()| None),
+        Some(next) => write(host, mark, &next).map(|_| log_repairs(&placement, &next)).map(|()| None),
         // Moves end, and room for those that wait appears, with no change to the meta group.
         None => Ok(placement.advance(|_, _| true).is_none().then_some(mark)),
     }
@@ -126,10 +151,10 @@ fn log_repairs(before: &Placement, after: &Placement) {
 
 fn read(host: &impl Host) -> Result<Reading, Refusal> {
     let mut reply = Writer::default();
-    let (is_durable, mark, generation) = visit(host, |meta_group| {
+    let (index, durable_index, mark, generation) = visit(host, |meta_group| {
         let (now, receipt) = (host.now(), run(meta_group, host.now(), &[b"get", KEY], &mut reply)?);
         let generation = meta_group.replica().committed_meta().recovery_generation().unwrap_or_default();
-        Ok((receipt.index <= meta_group.serving(now)?.index, meta_group.mark(now)?, generation))
+        Ok((receipt.index, meta_group.serving(now)?.index, meta_group.mark(now)?, generation))
     })?;
     let decode =
         |bytes: &[u8]| framing::decode::<Placement>(bytes).unwrap_or_else(|why| panic!("the stored placement {why}"));
@@ -140,23 +165,22 @@ fn read(host: &impl Host) -> Result<Reading, Refusal> {
     if let Some(recovered) = placement.reclaimed(stored.as_ref(), generation.0, mark.history) {
         return write(host, mark, &recovered).and(Err(Refusal::Settling));
     }
-    Ok(Reading { placement, is_durable, mark })
+    Ok(Reading { placement, is_durable: index <= durable_index, mark, durable_index })
 }
 
-/// Stores `placement` if the meta group is still at `mark`. Otherwise does nothing, and the caller's next read shows
-/// that.
-fn write(host: &impl Host, mark: Receipt, placement: &Placement) -> Result<(), Refusal> {
+/// Stores `placement` if the meta group is still at `mark`, and returns the write's receipt. Otherwise does nothing, and
+/// the caller's next read shows that.
+fn write(host: &impl Host, mark: Receipt, placement: &Placement) -> Result<Option<Receipt>, Refusal> {
     let (bytes, mut reply) = (encode(placement), Writer::default());
-    visit(host, |meta_group| {
-        if meta_group.mark(host.now())? == mark {
-            run(meta_group, host.now(), &[b"set", KEY, &bytes], &mut reply)?;
-        }
-        Ok(())
+    let receipt = visit(host, |meta_group| {
+        let is_at_mark = meta_group.mark(host.now())? == mark;
+        is_at_mark.then(|| run(meta_group, host.now(), &[b"set", KEY, &bytes], &mut reply)).transpose()
     })?;
     if let Ok(Some((Reply::Error(why), _))) = Reply::parse(reply.as_bytes()) {
         tracing::warn!("the meta group cannot store the placement: {why}");
+        return Ok(None);
     }
-    Ok(())
+    Ok(receipt)
 }
 
 fn encode(placement: &Placement) -> Vec<u8> {

@@ -48,13 +48,15 @@ impl Session {
     }
 
     /// `ED.PLACE operation`: replies with a placement version that includes the operation, or with `PENDING` if the
-    /// caller should send the operation again.
+    /// caller should send the operation again, best on the same connection.
     pub(super) fn place(&mut self, args: Args) -> Result<(), Stop> {
         let op: AdminOp =
             serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad operation: {error}")))?;
         self.audit(serde_json::to_string(&op).expect("an operation is plain data"));
-        let host = &self.context.host;
-        match self.unless_superseded(|| rebalance::submit_admin_op(host, &op)) {
+        let (host, mut written) = (&self.context.host, self.admin_op.take().map(|it| *it));
+        let outcome = self.unless_superseded(|| rebalance::submit_admin_op(host, &op, &mut written));
+        self.admin_op = written.map(Box::new);
+        match outcome {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),
             Ok(Outcome::Refused(why)) => return Err(bad_input(why.to_string())),

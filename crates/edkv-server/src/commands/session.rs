@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use ed_raft::Time;
 use edkv_core::flow::WriteRate;
+use edkv_core::rebalance::Written;
 use edkv_core::replica::Now;
 use edkv_store::{TooMuchWork, Work};
 use edkv_wire::resp::{Limits, ProtocolError, RequestParser, Skipped, Writer};
@@ -69,6 +70,8 @@ pub(crate) struct Session {
     // Off because the client must revoke its tickets, and resend one write in each new term. Turn it on in a client that
     // does both, as ours do. See journal/124-a-put-that-was-given-up-landed-later.md.
     pub(super) known_leads: Option<KnownLeads>,
+    /// What `ED.PLACE` has stored, while it replies `PENDING`.
+    pub(super) admin_op: Option<Box<Written>>,
     pub(super) block_limit: Duration,
     pub(super) write_rate: WriteRate,
     /// Whether a write has come since [`Self::take_has_written`].
@@ -116,6 +119,7 @@ impl Session {
             now,
             batch: Batch::default(),
             known_leads: None,
+            admin_op: None,
             block_limit: DEFAULT_BLOCK_LIMIT,
             write_rate: WriteRate::default(),
             has_written: false,

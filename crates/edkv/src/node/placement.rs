@@ -58,14 +58,21 @@ impl PlacementClient {
             _ => "Give it again to finish it, or the opposite operation to cancel it.",
         };
         let (op, deadline) = (serde_json::to_string(op).expect("it is plain data"), self.deadline());
-        let mut is_pending = false;
+        // The connection that was last told `PENDING`. Only on that one does the node know what it has stored for us.
+        let (mut is_pending, mut kept) = (false, None);
         while Instant::now() < deadline {
             // With a ticket, an attempt that the network delays cannot land after a later operation.
-            let attempt = async |node: &mut Connection| {
+            let attempt = async {
+                let mut node = match kept.take() {
+                    Some(node) => node,
+                    None => self.connect(&self.addresses[0]).await?,
+                };
                 node.call(&["ED.TICKET"]).await?;
-                node.call(&["ED.PLACE", &op]).await
+                let reply = node.call(&["ED.PLACE", &op]).await?;
+                kept = matches!(reply, Reply::Simple(_)).then_some(node);
+                io::Result::Ok(reply)
             };
-            let reply = self.ask(attempt).await;
+            let reply = timeout(NODE_TIMEOUT, attempt).await.unwrap_or_else(|late| Err(late.into()));
             is_pending = matches!(reply, Ok(Reply::Simple(_)));
             match reply {
                 Ok(Reply::Int(version)) => {
@@ -174,14 +181,15 @@ impl PlacementClient {
         address: &str,
         question: impl AsyncFnOnce(&mut Connection) -> io::Result<T>,
     ) -> io::Result<T> {
-        let asking = async {
-            let mut node = self.client.connection_to(address).await?;
-            match node.cluster_id().await? {
-                Some(id) if !is_ours(&self.client, ClusterId(id)) => Err(io::Error::other("it is of another cluster")),
-                _ => question(&mut node).await,
-            }
-        };
-        timeout(NODE_TIMEOUT, asking).await?
+        timeout(NODE_TIMEOUT, async { question(&mut self.connect(address).await?).await }).await?
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<Connection> {
+        let mut node = self.client.connection_to(address).await?;
+        match node.cluster_id().await? {
+            Some(id) if !is_ours(&self.client, ClusterId(id)) => Err(io::Error::other("it is of another cluster")),
+            _ => Ok(node),
+        }
     }
 }
 

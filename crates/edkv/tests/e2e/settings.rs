@@ -341,3 +341,17 @@ fn an_order_that_no_majority_confirms_is_unknown_and_shows_as_pending_until_it_i
     assert!(!is_pending()?);
     Ok(())
 }
+
+/// A flush outlasts the pause between a command's attempts, so the others' attempts come before it ends.
+#[test]
+fn commands_that_give_one_setting_different_values_at_once_all_succeed() -> Result<()> {
+    let cluster = start(Options { timing: Timing { lease: Duration::from_secs(10), ..small().timing }, ..small() })?;
+    cluster.nodes().iter().try_for_each(|node| node.set_flushes(Flushes::Slow(Duration::from_millis(100))))?;
+    let a0 = &address(&cluster, "a0");
+    std::thread::scope(|scope| {
+        let set = |entries| scope.spawn(move || succeed(a0, &format!("config set window.entries {entries}")));
+        Vec::from_iter((101..107).map(set)).into_iter().try_for_each(|it| it.join().expect("no panic").map(drop))
+    })?;
+    assert!(succeed(a0, "config")?.contains("window.entries = 10"));
+    Ok(())
+}

@@ -175,7 +175,7 @@ impl Cluster {
     pub(super) fn give_admin_op(&mut self) {
         let Some(op) = &self.op else { return };
         let is_setting = matches!(op, AdminOp::Set { .. });
-        let outcomes: Vec<_> = self.awake().filter_map(|(_, node)| submit_admin_op(node, op).ok()).collect();
+        let outcomes: Vec<_> = self.awake().filter_map(|(_, node)| submit_admin_op(node, op, &mut None).ok()).collect();
         for outcome in outcomes {
             match outcome {
                 Outcome::Pending => continue,

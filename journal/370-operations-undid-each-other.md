@@ -1,0 +1,26 @@
+# Admin operations that ran at once undid each other
+
+2027-01-06
+
+Found by a tester of the operator's tools, on real processes.
+
+## How it showed
+
+Three or more `edkv config set` commands gave one setting different values at once. The setting went back and forth until they timed out, and exited with 5.
+
+## The cause
+
+A command repeats its operation until the durable placement agrees with it. If another command had changed the setting meanwhile, the repeat stored the operation again. Nothing remembered that it had been stored.
+
+## The fix
+
+A command keeps the connection that was told `PENDING`, and the node remembers there what it has stored. If that has since been undone, the node does not store it again. It replies with that write's version once the write is durable.
+So each command takes effect once, and the last one stands. In a new epoch, or on a new connection, the operation is stored again, as before.
+
+## The test
+
+`commands_that_give_one_setting_different_values_at_once_all_succeed` times out without the fix.
+
+## The cost
+
+None that we know of. A repeat saves a connection, and no format changed. The simulator's operator keeps no connection, so it does not try the new rule.
