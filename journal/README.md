@@ -350,6 +350,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 308 [A node with an outdated `max_memory` cut the feed](308-an-outdated-limit-cut-the-feed.md)
 - 309 [A leader lost puts when its standard error blocked](309-a-blocked-log-stopped-a-leader.md)
 - 370 [Admin operations that ran at once undid each other](370-operations-undid-each-other.md)
+- 371 [`edkv status` asked for a node that was running](371-status-asked-for-a-running-node.md)
 - 278 [The audit log could miss the end of an init](278-the-audit-log-missed-a-seal.md)
 - 361 [An init took another version than it was given](361-an-init-took-another-version.md)
 - 362 [`edkv inspect` passed a damaged placement](362-inspect-passed-a-damaged-placement.md)

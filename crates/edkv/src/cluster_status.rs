@@ -173,10 +173,28 @@ impl ClusterStatus {
         replica.problem.clone().filter(|_| !is_misled())
     }
 
+    /// Advice for `group`, which no replica serves.
+    fn advice(&self, group: u32) -> String {
+        // A voter that counts as missing although its replica has answered holds another history.
+        let is_down = |id: &&String| self.replicas(group).all(|replica| replica.node.id != **id);
+        match self.quorum_status(group) {
+            QuorumStatus::Waiting(missing) if !missing.iter().all(|id| is_down(&id)) => {
+                let down: Vec<_> = missing.iter().filter(is_down).cloned().collect();
+                let start = if down.is_empty() { String::new() } else { format!(" Start {}.", down.join(" and ")) };
+                format!(
+                    "its running replicas hold different histories, as when a node has missed a recovery.{start} If this \
+                    lasts, find out which history served last, and name a node that has it: `edkv recover --prefer NODE`. \
+                    That may lose synced puts."
+                )
+            }
+            quorum_status => advice(quorum_status),
+        }
+    }
+
     /// Every problem found, each with advice for the operator.
     pub(crate) fn problems(&self) -> Vec<String> {
         let unserved = (0..self.shards).filter(|&shard| self.leader(shard).is_none());
-        let advised = unserved.map(|shard| (shard, advice(self.quorum_status(shard))));
+        let advised = unserved.map(|shard| (shard, self.advice(shard)));
         let mut problems: Vec<_> = gather(advised).map(|advice| format!("Nobody serves {advice}")).collect();
         if self.leader(self.shards).is_none() {
             let advice = match self.quorum_status(self.shards) {
@@ -185,7 +203,7 @@ impl ClusterStatus {
                     If not, `edkv recover` rebuilds it from the placement that every node keeps."
                         .into()
                 }
-                quorum_status => advice(quorum_status),
+                _ => self.advice(self.shards),
             };
             problems
                 .push(format!("Nobody leads the meta group, so nodes cannot be added, removed or repaired: {advice}"));
@@ -239,7 +257,7 @@ impl ClusterStatus {
     }
 }
 
-/// Advice for a group that no replica serves.
+/// The advice that a group's condition alone gives, if no replica serves the group.
 fn advice(quorum_status: QuorumStatus) -> String {
     match quorum_status {
         QuorumStatus::Led | QuorumStatus::LosingQuorum => {
@@ -335,5 +353,33 @@ impl Node {
 
     fn groups(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.replicas().chain(self.status.iter().flat_map(|status| &status.meta_group))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The advice for a shard of three unverified replicas. A node with no history is down.
+    fn advice_for(histories: [Option<&str>; 3]) -> String {
+        let ids = ["a0", "b0", "c0"].map(str::to_owned);
+        let node = |(id, history): (&String, Option<&str>)| {
+            let (history, voters) = (history.map(str::to_owned), ids.to_vec());
+            let replicas = vec![ReplicaStatus { history: history.clone(), voters, ..ReplicaStatus::default() }];
+            let status = history.map(|_| NodeStatus { cluster_id: Some("1".into()), replicas, ..Default::default() });
+            let info = NodeInfo { id: id.clone(), zone: id[..1].into(), address: String::new() };
+            Node { info, status, error: None, impostor: None }
+        };
+        ClusterStatus::of(ids.iter().zip(histories).map(node).collect(), 1).problems().remove(0)
+    }
+
+    #[test]
+    fn nobody_is_asked_to_start_a_node_that_runs_with_another_history() {
+        let advice = advice_for([Some("1"), Some("2"), Some("1")]);
+        assert!(advice.contains("`edkv recover --prefer NODE`") && !advice.contains("Start"), "{advice}");
+        let advice = advice_for([Some("1"), Some("2"), None]);
+        assert!(advice.contains("`edkv recover --prefer NODE`") && advice.contains("Start c0."), "{advice}");
+        let advice = advice_for([Some("1"), None, None]);
+        assert!(!advice.contains("--prefer") && advice.contains("Start b0 and c0."), "{advice}");
     }
 }
