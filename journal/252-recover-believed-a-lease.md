@@ -46,4 +46,4 @@ The false report had also been seen just after empty nodes were admitted. We did
 The cost is one more round of `ED.STATUS`. A command that cannot reach most of a healthy shard's nodes now takes that long, and exits with 1.
 
 A tester who attacked this found that the check asked nodes at the addresses that they advertise, and not at those in `--addr`. Behind a tunnel or a port mapping, a recovery succeeded and exited with 1. It now tries both.
-The tester's case passes. The project has no test of it yet.
+The tester's case passes. `a_recovery_confirms_a_quorum_at_the_addresses_that_it_was_given` fails without the fix.

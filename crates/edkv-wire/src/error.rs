@@ -70,7 +70,7 @@ impl fmt::Display for Loss {
         }
         write!(
             f,
-            "a failover cut epoch {epoch} of shard {} short: everything up to index {last_index} is safe, \
+            "a failover or a recovery cut epoch {epoch} of shard {} short: everything up to index {last_index} is safe, \
              and whatever that epoch acknowledged after it is gone for good",
             resume.shard
         )

@@ -39,7 +39,7 @@ class Lost(Error):
 
     def __str__(self) -> str:
         return "; ".join(
-            f"a failover erased whatever shard {loss.resume.shard} acknowledged in epoch {loss.epoch} "
+            f"a failover or a recovery erased whatever shard {loss.resume.shard} acknowledged in epoch {loss.epoch} "
             f"after index {loss.last_index}"
             if loss.epoch
             else f"shard {loss.resume.shard} was restored from a backup, or lost writes in a forgotten epoch"

@@ -27,7 +27,7 @@ Exit codes:
   1  failed: the message says how far it got
   2  bad input: nothing changed
   3  no such key
-  4  lost: a failover erased something that was asked about
+  4  lost: a failover or a recovery erased something that was asked about
   5  unknown: the write or the order may or may not take effect
   6  unavailable: nothing changed, and it is safe to try again
   7  (status) every shard serves, but some node is down or not ready, or some copy is missing

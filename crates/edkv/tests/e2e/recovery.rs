@@ -2,6 +2,7 @@
 //! every step.
 
 use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_cluster::AdminOp;
@@ -12,7 +13,7 @@ use edkv_wire::status::ReplicaStatus;
 use edkv_wire::{Receipt, key_for_shard};
 
 use crate::backups::{check_disowned, edkv};
-use crate::support::{Process, Records, Router, bulk, led_by_a0, losing, receipt, single, small, start};
+use crate::support::{EDKV, Process, Records, Router, address, bulk, led_by_a0, losing, receipt, single, small, start};
 
 fn wait_for_advice(cluster: &Cluster, advice: &str) -> Result<()> {
     wait_for(advice, || {
@@ -136,6 +137,38 @@ fn a_recovery_does_not_say_that_all_is_well_while_no_shard_has_a_leader() -> Res
     wait_for_advice(&cluster, "enough replicas are running")?;
     let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--wait=1s"], "", 1)?;
     assert!(printed.contains("no quorum could be confirmed for shards 0-5 and the meta group"), "{printed}");
+    Ok(())
+}
+
+/// As behind a tunnel or a port mapping: b0 and c0 listen at the spares' addresses, and nothing answers at their own.
+#[test]
+fn a_recovery_confirms_a_quorum_at_the_addresses_that_it_was_given() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let [a0, b1, c1] = ["a0", "b1", "c1"].map(|id| address(&cluster, id));
+    for (node, listen) in [(cluster.node("b0"), &b1), (cluster.node("c0"), &c1)] {
+        let mut serve = Command::new(EDKV);
+        serve.args(["serve", "--threads", "1", "--node", node.id(), "--cluster"]).arg(cluster.file_path());
+        serve.arg("--data").arg(node.data_dir()).arg("--runtime-dir").arg(node.runtime_dir());
+        serve.args(["--listen-client", listen, "--listen-peer", &node.addresses().listen_peer.to_string()]);
+        node.kill();
+        node.start_stand_in(&mut serve)?;
+    }
+    wait_for("the command to find every quorum", || {
+        let printed = edkv(&cluster, &["recover", "--wait=5s", &format!("--addr={a0},{b1},{c1}")], "", 1)?;
+        ensure!(printed.contains("no shard has lost its quorum"), "{printed}");
+        Ok(())
+    })
+}
+
+#[test]
+fn the_loss_that_a_sync_reports_after_a_recovery_names_a_recovery() -> Result<()> {
+    let cluster = start(small())?;
+    cluster.kill_all();
+    wipe(&[cluster.node("b0"), cluster.node("c0")])?;
+    start_listening(&[cluster.node("a0")])?;
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s"], "", 0)?;
+    let Reply::Error(error) = Router::new(&cluster).call(&["ED.SYNC", "trip"])? else { bail!("the sync succeeded") };
+    assert!(error.to_string().starts_with("LOST") && error.to_string().contains("a recovery"), "{error}");
     Ok(())
 }
 
