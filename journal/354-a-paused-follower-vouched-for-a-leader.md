@@ -25,4 +25,4 @@ Only the leader itself says so, and only while it has a lease.
 
 A returning replica of a replaced history must reach the leader, and may give way one lease later.
 
-A leader whose clock was stopped during a pause still believes in its lease. By reading, it could do the same harm. That is [the known issue](../README.md#known-issues) of stopped clocks, and was not tried.
+A leader whose clock was stopped during a pause still believes in its lease. It could do the same harm, until [363](363-a-stopped-clock-vouched-for-a-leader.md).

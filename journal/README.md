@@ -228,6 +228,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 357 [A put went to another cluster](357-a-put-went-to-another-cluster.md)
 - 358 [A failed recovery dismissed the replicas of the next](358-a-failed-recovery-dismissed-the-next.md)
 - 359 [An earlier recovery had the later placement](359-an-earlier-recovery-had-the-later-placement.md)
+- 363 [A stopped clock vouched for a leader](363-a-stopped-clock-vouched-for-a-leader.md)
 
 ### Hangs, and shards that stopped
 

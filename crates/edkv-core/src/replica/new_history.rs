@@ -16,7 +16,10 @@
 
 use std::collections::BTreeMap;
 
-use ed_raft::{Boot, Entry, Header, HistoryId, Index, Membership, NodeId, Payload, Replica, Stored, Term, Time};
+use ed_raft::{
+    Barrier, BarrierState, Boot, Entry, Header, HistoryId, Index, Membership, NodeId, Payload, Replica, Stored, Term,
+    Time,
+};
 use edkv_cluster::Placement;
 use edkv_store::{Snapshot, Store, Work};
 use edkv_wire::Receipt;
@@ -34,7 +37,8 @@ pub struct HistoryInfo {
     asked_by: Option<HistoryId>,
     history: HistoryId,
     generation: Term,
-    /// Whether the sender leads under a lease. A follower's word is no proof, since it may have just woken from a pause.
+    /// Whether the sender leads under a lease, and a quorum has confirmed that since an earlier query. A follower's word
+    /// is no proof, since it may have just woken from a pause. Nor is a lease alone, since a clock may stop in a pause.
     has_leader: bool,
 }
 
@@ -43,6 +47,8 @@ pub struct HistoryInfo {
 pub(super) struct HistorySearch {
     next_query: Time,
     answers: BTreeMap<NodeId, HistoryInfo>,
+    /// On a leader: for each node that has asked, its history, and a barrier that was set at that query.
+    barriers: BTreeMap<NodeId, (Option<HistoryId>, Barrier)>,
 }
 
 /// A snapshot of a shard's keys, to be read without the shard's lock.
@@ -208,10 +214,24 @@ impl Shard {
         let Some(history) = committed_meta.history().filter(|&ours| Some(ours) != asked_by) else { return };
         if !self.is_fenced() {
             let generation = committed_meta.recovery_generation().unwrap_or_default();
-            let has_leader = self.has_leader() && self.replica.serving(now.time).is_ok();
+            let has_leader =
+                self.has_leader() && self.replica.serving(now.time).is_ok() && self.is_confirmed_to(from, asked_by);
             let info = HistoryInfo { asked_by, history, generation, has_leader };
             self.output.peer_messages.push((from, PeerMessage::HistoryInfo(info)));
         }
+    }
+
+    /// Whether the barrier of an earlier query has passed. Sets the next, unless that one is still waiting.
+    fn is_confirmed_to(&mut self, asker: NodeId, asked_by: Option<HistoryId>) -> bool {
+        let earlier = self.search.barriers.get(&asker).filter(|(history, _)| *history == asked_by);
+        let state = earlier.map_or(BarrierState::Void, |&(_, barrier)| self.replica.barrier_state(barrier));
+        if state != BarrierState::Waiting
+            && let Ok(barrier) = self.replica.barrier()
+        {
+            self.search.barriers.insert(asker, (asked_by, barrier));
+            self.schedule(Urgency::Immediate);
+        }
+        state == BarrierState::Passed
     }
 
     /// Supersedes this replica if a majority of the shard's nodes report another history that outranks this one. A

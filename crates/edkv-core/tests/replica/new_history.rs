@@ -586,6 +586,45 @@ fn a_recovered_history_does_not_yield_to_the_leader_that_a_paused_follower_remem
     assert_ne!(group.served_history(), Some(100));
 }
 
+/// Node 1 led the first recovery's history. Its clock stood still through the second, so it believes in its lease.
+#[test]
+fn a_recovered_history_does_not_yield_to_a_leader_whose_clock_had_stopped() {
+    let mut group = Group { stored: Some(Batch::new()), ..Group::before_the_first_tick(0) };
+    group.wait();
+    group.cut_off.extend(0..3);
+    group.set_target(&[0, 1, 2], &[]);
+    group.fence(&[0, 1, 2], 100);
+    group.shards[1].force_new_history(group.now, Term(100)).unwrap();
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    group.reconnect(&[0, 1, 2]);
+    assert_eq!((group.serving(), group.served_history()), (vec![1], Some(100)));
+    let copy = log_with(HistoryId(0), &[0, 1, 2], &group.stored.take().unwrap());
+    let (paused, stopped_at) = (std::mem::replace(&mut group.shards[1], Group::new().shards.remove(3)), group.now);
+
+    group.cut_off.extend(0..3);
+    group.wait();
+    group.fence(&[0, 2], 200);
+    group.shards[2].force_new_history(group.now, Term(200)).unwrap();
+    group.reconnect(&[0, 2]);
+    group.set(group.serving()[0], b"trip", b"paid").unwrap();
+    group.wait();
+
+    group.start(0, Some(&copy));
+    (0..3).for_each(|_| group.wait());
+    assert_eq!(group.shards[2].replica().leader(), None);
+    let now = std::mem::replace(&mut group.now, stopped_at);
+    (group.shards[1], group.undelivered) = (paused, Some(Vec::new()));
+    for _ in 0..2 {
+        group.shards[1].receive(stopped_at, NodeId(2), PeerMessage::HistoryQuery(Some(HistoryId(200))));
+        group.turn(1);
+    }
+    let answers = group.undelivered.take().unwrap().into_iter();
+    let answers = Vec::from_iter(answers.filter(|(_, _, message)| matches!(message, PeerMessage::HistoryInfo(_))));
+    assert_eq!(answers.len(), 2);
+    answers.into_iter().for_each(|(from, _, answer)| group.shards[2].receive(now, from, answer));
+    assert!(!group.shards[2].is_superseded(), "the synced put was set aside");
+}
+
 /// Node 2 holds an earlier recovery that failed, and so objects to any doubted fence.
 #[test]
 fn a_source_that_restarted_behind_its_fence_finishes_the_history_that_it_is_then_told_to_begin() {
