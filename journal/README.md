@@ -369,6 +369,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 287 [Known issues that had no test](287-known-issues-that-had-no-test.md)
 - 381 [An attempt at the delayed put that lands after another client's](381-a-delayed-put-of-another-client.md)
 - 382 [A backup need not check its follower's epoch](382-a-backup-and-its-followers-epoch.md)
+- 364 [Why a shard needs every replica after a power cut](364-why-a-power-cut-needs-every-replica.md)
 
 ### The tests and checks themselves
 
