@@ -237,6 +237,18 @@ impl Plan {
         Self { zones: 5, home_zones: 5, value_bytes: 10, clients: quiet(640, 20), ..plan }
     }
 
+    /// A light load on two shards, while the leader's routes grow longer step by step, or else one follower's at once.
+    fn detoured(is_leader: bool) -> Self {
+        let detour = |ms| Change::Detour(Duration::from_millis(ms));
+        let (measured, changes) = match is_leader {
+            true => ((10_000, 20_000), (1..=12).map(|step| (1000 + 100 * step, 0, detour(10 * step))).collect()),
+            false => {
+                ((4000, 24_000), vec![(2000, 2, detour(50)), (3000, 2, Change::Isolate), (4000, 2, Change::Return)])
+            }
+        };
+        Self { shards: 2, ..Self::one_leader(2000, measured, changes) }
+    }
+
     fn calm() -> Self {
         let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
         Self { home_zones: 3, value_bytes: 250, clients, ..Self::one_leader(0, (1000, 2000), Vec::new()) }
@@ -322,14 +334,7 @@ impl Scenario {
             Self::CatchUpByLog => catch_up(48, Return),
             Self::CatchUpOverloaded => catch_up(30, Return),
             Self::CatchUpBySnapshot => catch_up(48, Wipe),
-            Self::LongerRoute => {
-                let changes = vec![(2000, 2, Detour(ms(50))), (3000, 2, Isolate), (4000, 2, Return)];
-                Plan { shards: 2, ..Plan::one_leader(2000, (4000, 24_000), changes) }
-            }
-            Self::LongerRoutes => {
-                let changes = (1..=12).map(|step| (1000 + 100 * step, 0, Detour(ms(10 * step)))).collect();
-                Plan { shards: 2, ..Plan::one_leader(2000, (10_000, 20_000), changes) }
-            }
+            Self::LongerRoute | Self::LongerRoutes => Plan::detoured(self == Self::LongerRoutes),
             Self::OverloadEnds => overload_ends(2, 24, (10_000, 16_000)),
             Self::OverloadBarelyEnds => overload_ends(2, 12, (50_000, 56_000)),
             Self::SlowerVoter => overload_ends(8, 13, (32_000, 38_000)),
