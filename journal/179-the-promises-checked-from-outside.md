@@ -190,7 +190,53 @@ The 108 cases from the audit of `89a44e3` ran on the same build. 106 passed, and
 ## `3630f012`, with seed 74216234
 
 A release build ran all 39 scenarios once, in five groups side by side. **38 kept every rule, none broke one, and `mix-moves-3` ended in an error.** It drained a node just as it filled the disk of that zone's only other node.
-edkv refused for lack of room, as documented, and the scenario did not expect that. So `mix-moves-3` has no result for this build, and the scenario is not mended yet. [One later fix](355-an-uncommitted-voter-opened-the-door.md) was not in this build.
+edkv refused for lack of room, as documented, and the scenario did not expect that. So `mix-moves-3` has no result for this build, and the scenario was [mended later](#changes-to-the-check). [One later fix](355-an-uncommitted-voter-opened-the-door.md) was not in this build.
+
+## Changes to the check
+
+These were made by someone who wrote none of edkv's code. The judge did not change.
+
+- `mix-moves` now expects a drain to be refused for lack of room, but only if another node's disk was full while the command ran, or under 2 s before.
+- Each run's line has the proxy's longest lag, and when it began. The judge never sees that, so it excuses nothing.
+- The shim says why, if it aborts a node because the real disk refused a write. That came after the run below.
+- Three scenarios were added, so a whole run has 42. CI runs none of them.
+
+| Scenario | The faults | `89a44e3`, with seed 80001 |
+|---|---|---|
+| `clocks-in-turn` | One clock is corrected just as the next goes wrong in the same way. | **Synced keys expired early** |
+| `full-start` | A leader's disk fills, and the node starts again before there is room. | **No durable write for 14 s, and the node exited** |
+| `lease-changes` | The lease is raised and lowered, and no put may be lost. | Kept. [Its bug](152-a-change-of-lease-lost-puts.md) showed on nearly idle shards |
+
+On `f7bfb8bc`, each was kept with three replicas and seeds 80001 to 80003, and with five and seed 80004. In that run of `full-start-5`, under a load of 90, a shard paused for 6.5 s of the 10 allowed.
+A build from between [the fix for clocks in turn](244-two-clocks-that-were-wrong-in-turn.md) and [the next](326-a-new-leader-had-heard-two-clocks.md) kept `clocks-in-turn` too.
+A fourth scenario, of handovers beside a wrong clock, was dropped. All ten runs of its two forms were kept, even the three on builds that had the bug.
+
+## `f7bfb8bc`, with seed 547824935
+
+A release build ran all 42 scenarios once, in three groups side by side, on a machine with a load of 37 to 55. The clients made 16,177,326 calls, and failures lost 39,973 unsynced writes.
+No client stalled for over 0.18 s, and every rule was exercised. **40 kept every rule, and two broke some.** Neither of those lost an acknowledged put. Both are open.
+
+**`racing-moves-5` broke A1, A3, A5 and O2.** A zone was cut off for 2.3 s during 96 moves. Leaders then gave up 517 times, and 54 s after the fault no shard of 64 served.
+The proxy was behind nearly all the time: by 0.1 s at first, and later by up to 0.68 s, against a lease of 0.2 s.
+
+It ran three more times with that seed, on crowded cores and with a proxy that counted bytes, and **failed each time.** On five cores it broke A1 and O2, and healed. On two it did not heal, twice.
+The proxy got about a fifth of a core there, and carried 2 to 3 MB a second before the trouble and 10 to 17 during most of it. In the run that looked, about two thirds of that was zeros.
+So a starved proxy starts it, and the nodes then add several times the usual traffic. That fits [what is left of the storm of probes](260-probes-kept-an-idle-cluster-down.md#what-is-left).
+Whether the cluster would heal without the probes was not tried.
+
+**`sick-disk-3` broke A4, and so D6, A2 and A3.** A node with no fault died of `SIGABRT`, 0.55 s after it took a shard from the leader with the slow disk. The proxy was on time. **The cause was not found.**
+The node logged no panic, and its clients lost their answers all at once. The only silent abort that reading found is the shim's, when the real disk refuses a write.
+But that disk had about 30 GB free soon afterwards, and no other node said that it was full. The scenario's first seconds then ran 219 times with that seed, and the whole of it once. No node died. That clears nothing.
+
+Two earlier failures ran again with their seeds, once each.
+
+| Scenario | Result |
+|---|---|
+| `mix-moves-3`, seed 74216234 | Kept. The same drain was refused, and the record was judged this time. |
+| `slow-handovers-5`, seed 728923 | Kept, with no put lost. The proxy's longest lag was 0.07 s. That does not explain the 160 puts of `bea7b81f`. |
+
+Each promise that the list marks as not checked has a row in [the check's README](../testing/promises/README.md#what-the-scenarios-do-not-check), and every test that is named there exists. They were not run here.
+Nine of them run only in `cargo xtask compat`. B9, B10 and B11 have no test, and parts of F3 and S5 were checked [by hand](#by-hand) on an earlier build only.
 
 ## In CI
 
