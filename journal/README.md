@@ -306,6 +306,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 329 [An import followed an address into another cluster](329-an-import-followed-to-another-cluster.md)
 - 350 [One slow handover strands fred](350-a-slow-handover-strands-fred.md)
 - 380 [node-redis reordered calls that were not awaited](380-node-redis-reordered-calls.md)
+- 400 [An import from a source that was loading missed a database](400-an-import-from-a-loading-source.md)
+- 401 [An import that could not run `EXISTS` deleted nothing](401-an-import-without-exists.md)
 
 ### Security
 

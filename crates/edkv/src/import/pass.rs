@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use futures_util::future::{join_all, try_join_all};
 use indicatif::ProgressBar;
@@ -17,6 +17,8 @@ use super::{Fault, MAX_CLOCK_SKEW_MS, Policy, unix_ms};
 
 /// The most bytes of values that are being copied at a time. A larger collection is copied alone.
 const BYTES_IN_FLIGHT: usize = 4 * MAX_VALUE_BYTES;
+/// The words of a `NOPERM` that forbids a key. One that forbids the command says "permissions to run".
+const KEY_IS_FORBIDDEN: &str = "permissions to access";
 
 /// What a pass found in one shard.
 #[derive(Default)]
@@ -175,7 +177,8 @@ impl Pass<'_> {
         let mut extra = BTreeSet::new();
         let if_absent = async |key: Vec<u8>| match masters[self.source.owner_of(&key)].call("EXISTS", &key, &[]).await {
             // The user may not read the key, so the key is not this import's concern.
-            Err(Fault::Skipped(_)) => Ok::<_, Fault>(None),
+            Err(Fault::Skipped(why)) if why.contains(KEY_IS_FORBIDDEN) => Ok::<_, Fault>(None),
+            Err(Fault::Skipped(why)) => Err(anyhow!("cannot tell which keys the source lacks: {why}").into()),
             reply => Ok((integer(&reply?)? == 0).then_some(key)),
         };
         let check = async |keys: Vec<Vec<u8>>| {

@@ -308,6 +308,8 @@ async fn describe(connection: &mut Connection, address: &str) -> Result<Master> 
 
 async fn state_of(connection: &mut Connection, info: &str) -> Result<String> {
     ensure!(field(info, "role") != Some("slave"), "it is a replica, and may be behind; import from its master");
+    // `INFO` is answered meanwhile, but lists only the databases that have been loaded.
+    ensure!(field(info, "loading") != Some("1"), "it is still loading its data; wait until that has ended");
     let calls = |command| field(info, &format!("cmdstat_{command}")).and_then(|counts| counts.split(',').next());
     // A master that was a replica for a while has another's keys, the same run id, and a new replication id.
     let run = format!("{} {:?} {:?}", run_id(info)?, field(info, "master_replid"), FLUSHES.map(calls));

@@ -432,3 +432,57 @@ fn a_value_that_expires_while_it_is_copied_still_replaces_the_old_value() -> Res
     }
     Ok(())
 }
+
+/// While Redis loads its data, `INFO` lists only the databases that it has reached.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_source_that_is_still_loading_is_refused() -> Result<()> {
+    let cluster = start(single())?;
+    let redis = Redis::single(&cluster, REDIS, &["--rdbcompression", "no"])?;
+    (0..1000).try_for_each(|n| redis.call(&["SET", &n.to_string(), &"x".repeat(1024)]).map(drop))?;
+    for command in [&["SELECT", "3"][..], &["SET", "elsewhere", "3"], &["SAVE"]] {
+        redis.servers[0].call(command)?;
+    }
+    drop(redis);
+    let slow = ["--key-load-delay", "100000", "--loading-process-events-interval-bytes", "1024"];
+    let redis = Redis::single(&cluster, REDIS, &slow)?;
+    let server = &redis.servers[0];
+    // An import that did not refuse would miss database 3, if the loading ended before its first scan.
+    Import::start(&cluster, &redis, &[])?.expect(1)?.says("it is still loading its data");
+
+    server.call(&["CONFIG", "SET", "key-load-delay", "0"])?;
+    wait_until("Redis to load its data", || Ok(server.text(&["INFO"])?.contains("\nloading:0")))?;
+    Import::start(&cluster, &redis, &[])?.expect(1)?.names(&[("3\t\"elsewhere\"", "only one database")]);
+    redis.check_copied(&cluster, &[])
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_that_refuses_exists_fails_the_import() -> Result<()> {
+    a_refusal_of_exists_fails_the_import(REDIS)
+}
+
+/// Valkey words its refusals differently.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_valkey_that_refuses_exists_fails_the_import() -> Result<()> {
+    a_refusal_of_exists_fails_the_import(VALKEY)
+}
+
+fn a_refusal_of_exists_fails_the_import(program: &str) -> Result<()> {
+    let cluster = start(single())?;
+    let (redis, mut router) = (Redis::single(&cluster, program, &[])?, Router::new(&cluster));
+    redis.call(&["SET", "ours:kept", "x"])?;
+    for key in ["ours:stale", "theirs"] {
+        router.call(&["SET", key, "x"])?;
+    }
+    redis.call(&["ACL", "SETUSER", "default", "-exists"])?;
+    Import::start(&cluster, &redis, &["--delete"])?.expect(1)?.says("'exists'");
+    assert_eq!(key_count(&cluster)?, 3);
+
+    // A key that the user may not read is still none of the import's concern.
+    redis.call(&["ACL", "SETUSER", "default", "+exists", "resetkeys", "~ours:*"])?;
+    Import::start(&cluster, &redis, &["--delete"])?.expect(0)?.says("Deleted 1 keys");
+    assert_eq!((router.call(&["EXISTS", "ours:stale"])?, key_count(&cluster)?), (Reply::Int(0), 2));
+    Ok(())
+}
