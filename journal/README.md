@@ -357,6 +357,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 278 [The audit log could miss the end of an init](278-the-audit-log-missed-a-seal.md)
 - 361 [An init took another version than it was given](361-an-init-took-another-version.md)
 - 362 [`edkv inspect` passed a damaged placement](362-inspect-passed-a-damaged-placement.md)
+- 402 [A stop just after a move reports a loss that has not happened](402-a-stop-just-after-a-move.md): open.
 
 ### Limits, and whether they can be lifted
 

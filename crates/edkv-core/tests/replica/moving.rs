@@ -1,5 +1,7 @@
 //! How fast a move copies, and when a replica may be deleted. These are the cases that the simulator seldom reaches.
 
+use std::time::Duration;
+
 use ed_raft::NodeId;
 use edkv_core::replica::Target;
 
@@ -125,4 +127,33 @@ fn a_deleted_replica_has_nothing_to_flush() {
     group.set_target(&[0, 1, 3], &[2]);
     group.set_target(&[0, 1, 3], &[]);
     assert_eq!((group.shards[2].is_gone(), group.shards[2].usage().unflushed), (true, 0));
+}
+
+/// The successor removes the old leader at once, and sends it nothing more.
+#[test]
+#[should_panic(expected = "known issue: the old leader never hears that its last put has committed")]
+fn a_lone_replica_that_stops_just_after_a_move_reports_no_loss() {
+    let mut group = Group::new();
+    group.set_target(&[0], &[1, 2]);
+    assert_eq!(group.voters(), [0]);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(3)));
+    group.slow_disks.insert(0, Duration::from_millis(5));
+    group.announce(Target { members: ids(&[3]), leaving: ids(&[0]), revision: 2, ..Target::default() });
+    group.start(3, None);
+    group.shards[3].set_home(NodeId(3));
+    for _ in 0..10_000 {
+        _ = group.set(0, b"driver", b"here");
+        group.tick();
+        if group.shards[3].finished_move().is_some() {
+            break;
+        }
+    }
+    assert_eq!(group.shards[3].finished_move(), Some(2));
+    group.shards[0].retire();
+    group.wait();
+    let status = group.shards[0].stop_status();
+    assert!(
+        status.has_retired && status.unconfirmed == 0,
+        "known issue: the old leader never hears that its last put has committed"
+    );
 }
