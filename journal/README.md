@@ -308,6 +308,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 380 [node-redis reordered calls that were not awaited](380-node-redis-reordered-calls.md)
 - 400 [An import from a source that was loading missed a database](400-an-import-from-a-loading-source.md)
 - 401 [An import that could not run `EXISTS` deleted nothing](401-an-import-without-exists.md)
+- 403 [A durable write that spans a recovery is not called rejected](403-a-durable-write-across-a-recovery.md): a lead, and no bug.
 
 ### Security
 

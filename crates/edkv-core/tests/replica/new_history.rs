@@ -2,7 +2,7 @@
 
 use ed_raft::{HistoryId, NodeId, Refusal, Replica, Term};
 use edkv_core::recovery::QuorumStatus;
-use edkv_core::replica::{Budget, PeerMessage, StepError, Target};
+use edkv_core::replica::{Budget, DurabilityQuery, PeerMessage, StepError, Target, Wait};
 use edkv_log::{Batch, Recovered};
 use edkv_wire::resp::Writer;
 
@@ -810,6 +810,25 @@ fn a_stop_reports_the_unconfirmed_writes_of_a_replica_that_is_superseded_or_dele
             let status = group.shards[0].stop_status();
             assert_eq!((status.has_retired, status.unconfirmed), (true, u64::from(is_stopping)));
         }
+    }
+}
+
+/// The recovery keeps the write. So its client must hear `UNKNOWN`, and never an error that means that nothing changed.
+#[test]
+fn a_durable_write_that_spans_a_recovery_gets_no_verdict() {
+    let mut group = Group::new();
+    group.cut_off.extend(0..3);
+    let (set, args) = (edkv_store::lookup(b"set").unwrap(), [&b"set"[..], b"trip", b"paid"]);
+    let receipt = group.shards[0].execute(group.now, &mut Writer::default(), |keys, out| keys.run(set, &args, out));
+    let mut wait = Wait::new(DurabilityQuery::Durable(receipt.unwrap()));
+    group.set_target(&[0, 1, 2], &[]);
+    group.fence(&[0, 1, 2], 100);
+    group.shards[0].force_new_history(group.now, Term(100)).unwrap();
+    (0..3).for_each(|_| _ = group.reconnect(&[0, 1, 2]));
+    assert_eq!((group.served_history(), group.shards[0].store().len()), (Some(100), 1));
+    for _ in 0..1000 {
+        assert_eq!(group.shards[0].ask(group.now, &mut wait), Ok(None));
+        group.tick();
     }
 }
 
