@@ -82,7 +82,8 @@ We have not tried a fix. A node could keep its recent size on disk. To set no li
 2027-01-06. A node writes the size that its feeds go by to a file beside its freshness marker, and a start counts that size for 5 minutes.
 `a_follower_that_restarts_on_a_smaller_file_system_costs_the_feed_no_change` fails without that. It has moved to the slow tier, since it now watches for its whole minute.
 
-The cost: a restart no longer makes a smaller size count, and a new, smaller volume at the same path counts only 5 minutes after the last start. A follower can be full until then. Lower `feed.keep` if that matters.
+The cost: a restart no longer makes a smaller size count. A follower whose data was copied to a smaller volume can be full until 5 minutes after its last start. Lower `feed.keep` if that matters.
+A tester of the fix found that a blank volume was not rebuilt for as long. A start on a blank directory now forgets the size: `a_follower_on_a_new_and_smaller_volume_is_rebuilt_at_once`.
 
 Two cases stay open.
 

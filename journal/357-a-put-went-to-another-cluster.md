@@ -31,6 +31,14 @@ In the Rust test `a_client_does_not_follow_to_a_cluster_with_another_number_of_s
 
 A client follows a restore only if a seed leads to the new cluster. Those five commands open more connections, and wait up to a second if no majority of `--addr` answers. A call on an open connection does no more work than before, and no format changed.
 
+## What the fix broke
+
+A tester who attacked it found two new faults, on real processes. Both are fixed.
+
+- The commands read their password again when they connected a second time, and a pipe was empty by then. They now read it once: `a_command_takes_its_password_from_a_pipe`.
+- If a seed's name led first to a stray, the Python client never saw the cluster that served, and refused it for good. It now dials the seed again, by any route: `test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray`.
+  By reading, the Rust client would do the same if the stray always answered first. It now also asks a random one of the name's addresses. That has no test.
+
 ## What is left
 
 If the address that goes to another cluster is a seed, a library client can still use that cluster. A later cluster at a seed is just what a restore looks like, and a new client has no ground to prefer either.

@@ -21,7 +21,7 @@ A node that took the old placement forgot that it had deleted its replica after 
 Only the time of day tells the two orders apart. So the meta group's generation is now also above a number that grows with the cluster's age, by the clock of the machine that runs `edkv recover`.
 That number is the root of the age, since a generation has only 26 bits. It rises every 16 s after a year, and every 50 s after ten.
 
-A wrong clock leaves the order as arbitrary as it was. The generation still exceeds every term that the command sees, and no rule of a shard's own recovery uses the clock.
+The generation still exceeds every term that the command sees, and no rule of a shard's own recovery uses the clock.
 
 ## The tests
 
@@ -32,8 +32,17 @@ Two tests need the wrong order, and now get it by setting the operator's clock b
 
 ## The cost
 
-The meta group's term jumps at a recovery, by up to some millions. No format changed, and no put or sync does more work.
+The meta group's term jumps at a recovery, by up to some millions. The status's `placement_version` can then exceed what a JavaScript number holds exactly. No format changed, and no put or sync does more work.
 
 ## What is left
 
-The order can still be wrong if the clock went back between the recoveries, if they fall within one step, or if the cluster's id has no date. All that is told above can then happen, and 228 says why no rule of the nodes prevents it.
+A tester who attacked the fix lost the synced put again, with the same faults and one of these more:
+
+- The clock of `edkv init`, or of an earlier recovery, had been ahead. The generation then does not follow the clock until the clock has caught up.
+- The two recoveries came within one step, or within a few steps after yet another recovery.
+- The first recovery's clock was ahead of the second's, or the second was run with an older build.
+
+Where the second recovery had seen more terms, the old rule was right by luck, and a wrong clock, a tie or an older build now makes the order wrong. We keep the fix, since the old rule failed with right clocks and any time between.
+The test that is expected to fail shows the wrong order, and a member that stops. No test in the project goes on to the loss.
+
+228 says why no rule of the nodes can find the order. Two things were not built: a check of the command's clock against the nodes', and a roll call for every replica that a placement of another generation starts.

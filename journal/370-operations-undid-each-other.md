@@ -15,7 +15,7 @@ A command repeats its operation until the durable placement agrees with it. If a
 ## The fix
 
 A command keeps the connection that was told `PENDING`, and the node remembers there what it has stored. If that has since been undone, the node does not store it again. It replies with that write's version once the write is durable.
-So each command takes effect once, and the last one stands. In a new epoch, or on a new connection, the operation is stored again, as before.
+So the commands end, and the last one stands. In a new epoch, or on a new connection, the operation is stored again, as before. A tester saw six commands make up to nine versions, where they had made over 150.
 
 ## The test
 
@@ -24,3 +24,8 @@ So each command takes effect once, and the last one stands. In a new epoch, or o
 ## The cost
 
 None that we know of. A repeat saves a connection, and no format changed. The simulator's operator keeps no connection, so it does not try the new rule.
+
+## What the fix broke
+
+A tester who attacked it sent an operation on one connection, and its repeat on another. Much later, the first connection gave the same order again, and was told that it was in force, although it had been undone.
+The node now remembers only on a connection with a ticket, which any later operation makes stale. `an_operation_is_not_taken_for_the_repeat_of_one_that_its_connection_sent_long_ago` fails without that.

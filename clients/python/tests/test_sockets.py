@@ -146,6 +146,23 @@ class OldDisksThatReturn(unittest.TestCase):
             self.assertRaises(edkv.Unavailable, self.connect(ours).put, "key", "new")
             self.assertEqual(theirs.applied, [])
 
+    def test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray(self):
+        ours, stray, look_up = Cluster(self), Cluster(self), socket.getaddrinfo
+        stray.id, stray.addresses, port = b"e", ours.addresses, int(ours.seed.rpartition(":")[2])
+        listener = socket.create_server(("127.0.0.2", port))
+        self.addCleanup(listener.close)
+        self.addCleanup(listener.shutdown, socket.SHUT_RDWR)
+        threading.Thread(target=stray._accept, args=(b"b", listener), daemon=True).start()
+
+        def resolve(host, *args, **keywords):
+            routes = ("127.0.0.2", "127.0.0.1") if host == "seed" else (host,)
+            return [found for route in routes for found in look_up(route, *args, **keywords)]
+
+        self.enterContext(mock.patch("socket.getaddrinfo", resolve))
+        with edkv.Client(f"seed:{port}", timeout=PATIENCE, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
+            client.put("key", "new")
+        self.assertEqual((ours.applied, stray.applied), ([b"new"], []))
+
     def test_a_client_follows_to_a_later_cluster_and_never_back(self):
         undated, earlier, later = b"f123456789abcdef", b"01a000000000ffff", b"01a0000000010000"
         cluster = Cluster(self)

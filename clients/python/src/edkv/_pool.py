@@ -5,6 +5,7 @@ exclusive use of a connection, so a waiting sync blocks no other call.
 """
 
 import math
+import random
 import threading
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -131,6 +132,11 @@ class Pool:
             for dialled in connections:
                 await dialled.connection.close()
 
+    async def doubt_seed(self, seed: str) -> None:
+        """A seed may lead to several nodes, and its open connection to a stray. So dial it again, by any route."""
+        if self._served.has_met_stranger:
+            await self.close(seed)
+
     async def _reuse(self, address: str) -> Dialled | None:
         """Returns an idle connection that is still open. A write sent on a closed connection would fail as
         `Unknown`.
@@ -150,7 +156,8 @@ class Pool:
         host, _, port = address.rpartition(":")
         host = host.strip("[]")
         name = self._names.setdefault(host, Name(host))
-        *others, last = await name.addresses(self._runtime, min(self._reply_timeout, until - time.monotonic()))
+        routes = await name.addresses(self._runtime, min(self._reply_timeout, until - time.monotonic()))
+        *others, last = random.sample(routes, len(routes)) if self._served.has_met_stranger else routes
         for route in others:
             try:
                 return await self._dial_at(address, route, int(port), host, give_up, until)

@@ -25,6 +25,8 @@ class Served:
         """The clusters that have been met at a seed. Any other is met only at a member's address, which may have gone
         to it.
         """
+        self.has_met_stranger = False
+        """Whether such another cluster has been refused since the last call was answered."""
         self._cluster: int | None = None
         """The id of the latest cluster to answer a call. A seed does not decide, since a lone stray node can describe
         its cluster but cannot serve.
@@ -47,9 +49,12 @@ class Served:
         """Raises if a node of `cluster` may not answer. Only a later cluster, such as a restored one, replaces the one
         that has answered. A node that does not know `ED.ID` has given no id.
         """
+        if has_answered:
+            self.has_met_stranger = False
         if cluster is None or cluster == self._cluster:
             return
         if self._seeded and cluster not in self._seeded:
+            self.has_met_stranger = True
             raise redis.ConnectionError(f"the node is of cluster {cluster:016x}, which is at none of the seeds")
         with self._lock:
             if self._cluster is None or date_of(cluster) > date_of(self._cluster):

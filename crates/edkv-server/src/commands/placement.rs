@@ -55,7 +55,8 @@ impl Session {
         self.audit(serde_json::to_string(&op).expect("an operation is plain data"));
         let (host, mut written) = (&self.context.host, self.admin_op.take().map(|it| *it));
         let outcome = self.unless_superseded(|| rebalance::submit_admin_op(host, &op, &mut written));
-        self.admin_op = written.map(Box::new);
+        // Without a ticket, nothing shows that the next operation is a repeat, and not a new order.
+        self.admin_op = written.filter(|_| self.known_leads.is_some()).map(Box::new);
         match outcome {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),

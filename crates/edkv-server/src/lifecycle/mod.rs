@@ -174,9 +174,12 @@ fn start(
     let relocate = |shard, from| replicas.with_shard(shard, |shard| shard.relocate(from)).flatten();
     threads::spawn("memory".into(), Slice::BACKGROUND, move || monitor_for_ever(memory, cluster.shards, relocate))?;
     threads::spawn("garbage".into(), Slice::BACKGROUND, || memory.free_for_ever())?;
+    let is_blank = recovered.groups().next().is_none();
     let (reconciler, closer) = (recover(host, memory, options, &log_files, recovered)?, log_files.closer());
     // If the runtime directory cannot be used, opening the log has warned of that.
     let size_file = Directories::of(options).member_file.open_sibling("size").ok();
+    // A blank directory may be on a new volume.
+    drop(size_file.as_ref().filter(|_| is_blank).map(|file| file.write_at(0, &0u64.to_le_bytes())));
     let disk_failure = Storage { cluster, replicas, workers, log, disk, metrics }.start(log_files, size_file)?;
     let client_threads = EventLoop::start_many("client", options.threads.get(), Slice::URGENT)?;
     let (received, cores) = (leak(peer::ReceivedBytes::default()), options.cores);

@@ -78,13 +78,13 @@ impl Remote {
     /// Connects, runs `work`, and prints the report. If `--addr` names several clusters, it uses the one that a majority of
     /// the addresses are of, or refuses.
     pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {
-        self.run_with(Options::default(), async |client| {
+        self.run_with(Options::default(), async |client, options| {
             let majority = self.addr.len() / 2 + 1;
             let clusters = Clusters::until(&client, &self.addr, SEED_TIMEOUT, majority).await;
             match clusters.commonest().filter(|(_, seeds)| seeds.len() >= majority) {
                 // A client may use the cluster of any of its seeds.
                 Some((_, seeds)) if seeds.len() < self.addr.len() => {
-                    return work(self.connect(seeds, Options::default()).await?).await;
+                    return work(Client::connect_with(seeds, options).await?).await;
                 }
                 Some(_) => {}
                 None => clusters.check_single(MIXED_ADDRESSES)?,
@@ -93,13 +93,18 @@ impl Remote {
         })
     }
 
+    /// `work` also gets the options with which to connect again. The credentials are read once, since they may be in a pipe.
     fn run_with(
         &self,
         options: Options,
-        work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
+        work: impl AsyncFnOnce(Client, Options) -> Result<Report, Failure>,
     ) -> anyhow::Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        conclude(runtime.block_on(async { work(self.connect(&self.addr, options).await?).await }), self.json)
+        let run = async {
+            let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..options };
+            work(Client::connect_with(&self.addr, options.clone()).await?, options).await
+        };
+        conclude(runtime.block_on(run), self.json)
     }
 
     /// Like [`Self::run`], for a command that changes or copies a whole cluster. Refuses if `--addr` names several.
@@ -107,7 +112,7 @@ impl Remote {
         &self,
         work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
     ) -> anyhow::Result<ExitCode> {
-        self.run_with(Options { keep_to_seed_cluster: true, ..Options::default() }, async |client| {
+        self.run_with(Options { keep_to_seed_cluster: true, ..Options::default() }, async |client, _| {
             Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.check_single(MIXED_ADDRESSES)?;
             work(client).await
         })
@@ -119,19 +124,14 @@ impl Remote {
         &self,
         work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
     ) -> anyhow::Result<ExitCode> {
-        self.run_with(Options::default(), async |client| {
+        self.run_with(Options::default(), async |client, options| {
             match Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.commonest() {
                 Some((id, seeds)) if client.seed_cluster_id() != Some(id) => {
-                    work(self.connect(seeds, Options::default()).await?).await
+                    work(Client::connect_with(seeds, options).await?).await
                 }
                 _ => work(client).await,
             }
         })
-    }
-
-    async fn connect(&self, seeds: &[String], options: Options) -> Result<Client, Failure> {
-        let options = Options { timeout: self.timeout, credentials: self.credentials.load()?, ..options };
-        Ok(Client::connect_with(seeds, options).await?)
     }
 }
 

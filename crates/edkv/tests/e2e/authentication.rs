@@ -260,3 +260,17 @@ fn a_node_does_not_listen_beyond_loopback_in_the_open_unless_it_is_told_to() -> 
     }
     Ok(())
 }
+
+/// With several addresses the command connects twice, and a pipe can be read only once.
+#[test]
+fn a_command_takes_its_password_from_a_pipe() -> Result<()> {
+    let cluster = with_passwords()?;
+    let addresses = format!("--addr={0},{0},{0}", cluster.node("a0").addresses().client);
+    let (reader, mut writer) = std::io::pipe()?;
+    std::io::Write::write_all(&mut writer, b"sesame\n")?;
+    drop(writer);
+    let get = ["get", "trip", "--timeout=60s", "--password-file=/dev/stdin", &addresses];
+    let output = cluster.tool(&get)?.stdin(reader).output()?;
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    Ok(())
+}

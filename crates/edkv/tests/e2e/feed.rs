@@ -159,6 +159,19 @@ fn a_follower_that_restarts_on_a_smaller_file_system_costs_the_feed_no_change() 
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
+fn a_follower_on_a_new_and_smaller_volume_is_rebuilt_at_once() -> Result<()> {
+    let cluster = start(with_feed(128 << 20, led_by_a0()))?;
+    let (node, mut router) = (cluster.node("c0"), Router::new(&cluster));
+    (0..1200).try_for_each(|_| router.call(&["SET", "trip", &"x".repeat(100_000)]).map(drop))?;
+    node.kill();
+    node.wipe_disk()?;
+    node.set_disk_size(128 << 20, 0)?;
+    node.start()?;
+    cluster.wait_ready()
+}
+
+#[test]
 #[should_panic(expected = "known issue: a node that has rebooted knows no other size")]
 fn a_follower_that_reboots_on_a_smaller_file_system_costs_the_feed_no_change() {
     let reboot = |node: &Node| {
