@@ -46,3 +46,15 @@ We first did so only for a clock that differs from the leader's. That left the b
 `a_wrong_clock_that_is_first_heard_just_as_another_is_corrected_moves_no_deadline` fails without the fix. `a_new_leader_with_a_wrong_clock_sets_no_late_deadline_when_it_first_hears_a_voter` guards the wait.
 
 The cost: beside a wrong clock, a new leader may serve a heartbeat later, or up to a lease later if a voter has just died. For that long after an election, `TIME` may give a node's own clock. Nothing was measured, and no format changed.
+
+## A step during a long silence
+
+2027-01-06. Found by reading, and shown with real shards in a test.
+
+The allowance for drift grows by a sixteenth of a silence. So a voter that returned after 20 s with an error of a second seemed steady, and paired up with a clock that had just been corrected.
+
+A report after more than a lease of silence now counts as a first one.
+
+`a_clock_that_was_set_during_a_long_silence_does_not_pair_with_one_that_was_just_corrected` and `a_clock_that_was_set_during_a_long_silence_makes_no_majority_of_five` fail without the fix.
+
+The cost: a returning voter's clock gets its vote a heartbeat later. No format changed.

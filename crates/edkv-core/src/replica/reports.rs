@@ -59,7 +59,8 @@ pub(super) struct HeardClock {
     pub(super) at: Time,
     /// The clock was read after this time, which is long before `at` if the report has waited.
     pub(super) since: Time,
-    /// When the clock was first measured. It may have been set just before.
+    /// When the clock was first measured, or first after a silence, whose allowance for drift can hide a step. It may
+    /// have been set just before.
     pub(super) first_at: Time,
     /// When a report last showed that the clock had been set.
     pub(super) stepped_at: Option<Time>,
@@ -200,7 +201,7 @@ impl Shard {
                 let is_steady = it.bounds.lasting(now.time - it.at, lease).overlaps(bounds);
                 if is_steady { it.stepped_at } else { Some(now.time) }
             });
-            let first_at = earlier.map_or(now.time, |it| it.first_at);
+            let first_at = earlier.filter(|it| now.time - it.at <= lease).map_or(now.time, |it| it.first_at);
             Some(HeardClock { bounds, at: now.time, since, first_at, stepped_at, doubt_ms: report.doubt_ms })
         });
         // A thread that has waited for the lock may bring older bounds, which would drift before the lease ends.

@@ -259,7 +259,7 @@ impl Shard {
         // The report that showed a step is itself from before `stepped_at`.
         let reports_before = |time: Option<Time>| heard.clone().filter(move |it| Some(it.since) <= time).count();
         let is_settled = |it: &HeardClock| {
-            let set_by = Some(it.stepped_at.unwrap_or(it.first_at));
+            let set_by = it.stepped_at.max(Some(it.first_at));
             reports_before(set_by) == usize::from(Some(it.since) <= set_by)
         };
         let own_is_settled = own_stepped_at.is_none() || reports_before(own_stepped_at) == 0;

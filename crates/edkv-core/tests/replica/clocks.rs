@@ -530,3 +530,51 @@ fn a_leader_that_hears_nobody_and_never_heard_one_voter_sets_no_early_deadline()
     group.wait();
     assert_eq!(group.call(1, "EXISTS during"), "1");
 }
+
+impl Group {
+    /// Corrects the clock of `first` as it falls silent, and lets `second` be heard with the same error.
+    fn assert_no_early_time_as_clocks_take_turns(&mut self, leader: u32, first: u32, second: u32, skew: i64) {
+        assert_eq!(self.call(leader, "SET before 1 EX 3600"), "OK");
+        self.skews.insert(first, skew);
+        self.pass(Duration::from_millis(300));
+        self.cut_off = [first].into();
+        self.skews.remove(&first);
+        self.skews.insert(second, skew);
+        for ms in 0..300 {
+            self.tick();
+            let time = self.shards[leader as usize].wall_time(self.clocks_of(leader));
+            assert!((time.earliest_ms..=time.latest_ms).contains(&self.now.unix_ms), "skew {skew}, after {ms} ms");
+        }
+        self.cut_off.clear();
+        self.wait();
+        assert_eq!(self.call(leader, "EXISTS before"), "1");
+        self.assert_expiry_is_late_by_at_most(leader, SLACK_MS);
+    }
+}
+
+/// The allowance for drift since the last report is larger than the step.
+#[test]
+fn a_clock_that_was_set_during_a_long_silence_does_not_pair_with_one_that_was_just_corrected() {
+    for skew in [1000, -1000] {
+        let mut group = Group::new();
+        group.cut_off.insert(2);
+        group.pass(Duration::from_secs(20));
+        group.assert_no_early_time_as_clocks_take_turns(0, 1, 2, skew);
+    }
+}
+
+/// Only two clocks are wrong at a time, and the leader's is one of them.
+#[test]
+fn a_clock_that_was_set_during_a_long_silence_makes_no_majority_of_five() {
+    for skew in [1000, -1000] {
+        let mut group = Group::new();
+        group.start(4, None);
+        group.set_target(&[0, 1, 2, 3, 4], &[]);
+        group.wait();
+        assert_eq!(group.voters().len(), 5);
+        group.cut_off.insert(2);
+        group.skews.insert(0, skew);
+        group.pass(Duration::from_secs(20));
+        group.assert_no_early_time_as_clocks_take_turns(0, 1, 2, skew);
+    }
+}
