@@ -384,6 +384,9 @@ impl Session {
         let outcome = match found.and_then(|command| self.check_rights(command)) {
             Ok(command) if self.transaction.is_open() && !command.has(table::IMMEDIATE) => self.enqueue(command, args),
             Ok(command) => self.execute_command(command, args),
+            Err(Stop::Error(why)) if self.transaction.is_open() && args[0].eq_ignore_ascii_case(b"exec") => {
+                Err(self.reject_exec(why))
+            }
             Err(stop) => {
                 // A web page can make a browser send HTTP to loopback. Close before the body is run as commands.
                 self.is_closing = args[0] == b"POST" || args[0].eq_ignore_ascii_case(b"host:");

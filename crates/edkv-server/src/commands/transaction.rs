@@ -186,6 +186,12 @@ impl Session {
         outcome
     }
 
+    /// A client takes any reply to `EXEC` for the end of its transaction.
+    pub(super) fn reject_exec(&mut self, why: ErrorReply) -> Stop {
+        self.end_transaction();
+        ErrorReply::Other(format!("EXECABORT Transaction discarded because of: {why}").into()).into()
+    }
+
     fn run_queued(&mut self, queued: &[Queued]) -> Result<(), Stop> {
         self.require_permit(
             self.transaction.keyless > MOST_LIGHT_KEYLESS || self.transaction.watch_work.should_pause(),

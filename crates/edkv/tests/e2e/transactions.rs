@@ -49,6 +49,22 @@ fn a_watch_notices_a_write_under_another_leader_and_a_transaction_is_lost_whole(
     Ok(())
 }
 
+/// ioredis can send such an `EXEC`, and would take `QUEUED` for the answer to every later command.
+#[test]
+fn an_exec_that_is_rejected_ends_the_transaction_and_its_watches() -> Result<()> {
+    let cluster = start(single())?;
+    let mut connection = cluster.node("a0").connect()?;
+    for command in [&["WATCH", "seat"][..], &["MULTI"], &["SET", "seat", "queued"]] {
+        connection.call(command)?;
+    }
+    let reply = connection.call(&["EXEC", "now"])?;
+    assert!(matches!(&reply, Reply::Error(error) if error.to_string().starts_with("EXECABORT")), "{reply:?}");
+    assert_eq!(connection.call(&["GET", "seat"])?, Reply::Nil);
+    // A watch would tie the connection to its slot.
+    assert_eq!(exec(&mut connection, &["GET fare"])?, Reply::Array(vec![Reply::Nil]));
+    Ok(())
+}
+
 /// Libraries send a transaction again after `MOVED`, `TRYAGAIN` or `CLUSTERDOWN`, and leave out its `WATCH`.
 #[test]
 fn a_watched_transaction_that_the_shard_refuses_is_aborted() -> Result<()> {
