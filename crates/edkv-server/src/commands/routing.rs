@@ -185,7 +185,10 @@ impl Session {
         let is_replica = placement.group(shard).is_held_by(self.cluster.me.number);
         match leader.or((!is_replica).then(|| placement.home_node(shard))) {
             Some(node) if node.number != self.cluster.me.number => {
-                ErrorReply::Moved { slot, address: node.client.clone() }
+                // Redis writes an IPv6 address without brackets. Our clients compare the address with `ED.NODES`'s.
+                let address =
+                    if self.block_limit.is_zero() { node.client.clone() } else { node.client.replace(['[', ']'], "") };
+                ErrorReply::Moved { slot, address }
             }
             _ => ErrorReply::ClusterDown(format!("shard {shard} has no leader; `edkv status` says why").into()),
         }

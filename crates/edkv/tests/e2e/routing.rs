@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_cluster::AdminOp;
+use edkv_cluster::{AdminOp, NodeEntry};
 use edkv_lab::{Cluster, Node, Options, State, Threads, wait_for};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, SLOTS, key_for_shard, slot};
@@ -33,6 +33,28 @@ fn check_all_name_the_leaders(cluster: &Cluster) -> Result<()> {
             let reply = node.connect()?.call(&["GET", &key])?;
             ensure!(reply == expected, "{} answers {reply:?}, not {expected:?}", node.id());
         }
+    }
+    Ok(())
+}
+
+/// Redis's libraries take all before the last colon for the host. Our clients compare the address with `ED.NODES`'s.
+#[test]
+fn moved_gives_an_ipv6_address_as_redis_does() -> Result<()> {
+    let cluster = start(Options { shards: 2, replicas: 1, nodes_per_zone: 2, ..small() })?;
+    let asked = cluster.home_node(2);
+    let shard = (0..2).find(|&shard| cluster.home_node(shard).id() != asked.id()).context("one node has all")?;
+    let (away, key) = (cluster.home_node(shard), key_for_shard(shard, 2));
+    away.stop()?;
+    cluster.admin(&AdminOp::Add(NodeEntry { client: "[::1]:7000".to_owned(), ..away.entry() }))?;
+    for (hold, address) in [("200", "::1:7000"), ("0", "[::1]:7000")] {
+        let moved = Reply::Error(ErrorReply::Moved { slot: slot(key.as_bytes()), address: address.to_owned() });
+        wait_for(&format!("a redirection to {address}"), || {
+            let mut connection = asked.connect()?;
+            connection.call(&["ED.HOLD", hold])?;
+            let reply = connection.call(&["GET", &key])?;
+            ensure!(reply == moved, "{reply:?}");
+            Ok(())
+        })?;
     }
     Ok(())
 }
