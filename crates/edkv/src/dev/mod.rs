@@ -14,8 +14,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use edkv_cluster::{Feed, Timing};
-use edkv_lab::{Cluster, Node, Options, Rtt, State, Threads};
+use edkv_cluster::{Feed, NodeState, Timing};
+use edkv_lab::{Cluster, Node, Options, Rtt, State, Threads, wait_for};
 
 use self::action::Action;
 use self::console::{Request, say};
@@ -102,6 +102,7 @@ fn run_cluster(args: Args) -> Result<()> {
     say(format!("starting {} nodes, with their data and logs in {}", cluster.nodes().len(), cluster.dir().display()));
     cluster.init(&[])?;
     cluster.wait_ready()?;
+    wait_for("the nodes to learn each other's addresses", || check_addresses(&cluster))?;
     let requests = console::open(cluster.dir(), || say(welcome(&cluster)))?;
 
     let last_request = serve_requests(&cluster, &requests)?;
@@ -113,6 +114,20 @@ fn run_cluster(args: Args) -> Result<()> {
     let is_clean = outcome.is_ok();
     last_request.answer(outcome.map(|()| farewell));
     anyhow::ensure!(is_clean, "a node did not stop cleanly");
+    Ok(())
+}
+
+/// After a start on another port, nodes give out the old addresses until the meta group has taken the new ones.
+fn check_addresses(cluster: &Cluster) -> Result<()> {
+    let members = cluster.members();
+    for node in members.iter().filter(|node| node.state() == State::Running) {
+        let placement = node.placement()?;
+        for listed in &placement.nodes {
+            let is_current =
+                listed.state == NodeState::Dead || listed.client == cluster.node(&listed.id).entry().client;
+            ensure!(is_current, "{} has an old address for {}", node.id(), listed.id);
+        }
+    }
     Ok(())
 }
 

@@ -130,6 +130,26 @@ fn it_runs_without_input_and_keeps_its_data_from_one_run_to_the_next() -> Result
 }
 
 #[test]
+fn it_is_ready_on_another_port_only_once_every_node_gives_out_the_new_addresses() -> Result<()> {
+    let (old, mut site) = (Site::new()?, Site::new()?);
+    let (mut dev, _output) = old.start(Stdio::null())?;
+    old.order("quit")?;
+    assert!(dev.wait_for_exit()?.success());
+
+    site.dir = old.dir;
+    let _dev = site.start(Stdio::null())?;
+    let ports = site.port..site.port + 3;
+    for port in ports.clone() {
+        let nodes = Connection::open((Ipv4Addr::LOCALHOST, port).into(), PATIENCE)?.call(&["ED.NODES"])?;
+        let entry = |(zone, port)| {
+            Reply::Array(vec![bulk(&format!("{zone}0")), bulk(zone), bulk(&format!("127.0.0.1:{port}"))])
+        };
+        assert_eq!(nodes, Reply::Array(["a", "b", "c"].into_iter().zip(ports.clone()).map(entry).collect()));
+    }
+    Ok(())
+}
+
+#[test]
 fn its_nodes_and_their_markers_go_with_it_even_when_it_is_killed() -> Result<()> {
     let site = Site::new()?;
     let dev = site.start(Stdio::null())?;

@@ -1,0 +1,25 @@
+# `edkv dev` was ready before its nodes knew their new addresses
+
+2027-01-06
+
+Found by hand, on real processes.
+
+## How it showed
+
+Just after `edkv dev --port N` on old data had said `ready`, `edkv status` called every node down, and suggested `edkv recover --empty`.
+
+## The cause
+
+Nodes serve as soon as they reach each other, and announce their new addresses twice a second. Until the meta group has taken those, `ED.NODES` and `MOVED` give the old ones, where nobody listens.
+
+## The fix
+
+`edkv dev` says `ready` only once every node's placement has every node's client address.
+
+## The test
+
+`it_is_ready_on_another_port_only_once_every_node_gives_out_the_new_addresses` fails without the fix.
+
+## The cost
+
+Such a start takes up to about a second longer. A cluster that is started by other means, with every address changed, still has that second.
