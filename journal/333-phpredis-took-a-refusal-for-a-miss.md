@@ -36,3 +36,16 @@ We then tried it: the node said `CLUSTERDOWN` in place of `TRYAGAIN` to every co
 
 But both `every_library_leaves_a_partitioned_node` tests failed. After one full window, fred had not written again in 90 s. A window can fill with no fault at all, so the change was taken out.
 A reply that depends on the library was not built: the node would have to guess which one it is.
+
+## Other replies, tried later
+
+Three replies were tried in place of `TRYAGAIN`, for connections without `ED.HOLD 0`. Seven libraries with default settings wrote to one node, whose flushes hung for 0.7 s and then for 3 s. Each reply had one run.
+
+| Reply | phpredis | fred | The others |
+|---|---|---|---|
+| `TRYAGAIN` | Returns `false` | Fails the call, and goes on | Go on |
+| `CLUSTERDOWN` | Throws | Never writes again, after the short stall | Go on. redis-py's longer gap grew from 2.9 s to 3.7 s |
+| `CLUSTERDOWN_TRYAGAIN` | Throws | Never writes again, after the short stall | redis-py, ioredis and redis-rs no longer retry |
+| `MOVED`, to the same node | Tries again. With no timeout, a call waits as long as the stall | Wrote nothing in the 8 s after the long stall | Go on |
+
+Each ends phpredis's wrong answer, and each lets one full window on a healthy cluster stop fred. phpredis 5.3 does not name itself, so a node cannot keep a reply for it alone. None was kept, and the known issue stays.
