@@ -23,3 +23,7 @@ Nodes serve as soon as they reach each other, and announce their new addresses t
 ## The cost
 
 Such a start takes up to about a second longer. A cluster that is started by other means, with every address changed, still has that second.
+
+## What is left
+
+A node from `edkv dev add` is in no cluster file, and keeps its old address. Its shards then wait for it, so such a cluster does not become ready on another port.

@@ -305,6 +305,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 336 [A planned restart made redis-py repeat answered writes](336-a-restart-repeated-answered-writes.md)
 - 329 [An import followed an address into another cluster](329-an-import-followed-to-another-cluster.md)
 - 350 [One slow handover strands fred](350-a-slow-handover-strands-fred.md)
+- 390 [phpredis committed a transaction without its `WATCH`](390-phpredis-lost-its-watch.md)
+- 391 [A rejected `EXEC` left its transaction open](391-a-rejected-exec-left-multi-open.md)
+- 392 [`MOVED` gave an IPv6 address in brackets](392-moved-had-brackets.md)
 - 380 [node-redis reordered calls that were not awaited](380-node-redis-reordered-calls.md)
 - 400 [An import from a source that was loading missed a database](400-an-import-from-a-loading-source.md)
 - 401 [An import that could not run `EXISTS` deleted nothing](401-an-import-without-exists.md)
@@ -359,6 +362,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 361 [An init took another version than it was given](361-an-init-took-another-version.md)
 - 362 [`edkv inspect` passed a damaged placement](362-inspect-passed-a-damaged-placement.md)
 - 402 [A stop just after a move reports a loss that has not happened](402-a-stop-just-after-a-move.md): open.
+- 393 [`edkv dev` was ready before its nodes knew their new addresses](393-dev-was-ready-too-soon.md)
 
 ### Limits, and whether they can be lifted
 

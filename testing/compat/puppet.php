@@ -1,5 +1,5 @@
 <?php
-// Lets a test drive phpredis: each line names a method and its arguments. See crates/edkv/tests/e2e/libraries.rs.
+// Lets a test drive phpredis: each line names a method, or `swap`, and its arguments. See crates/edkv/tests/e2e/libraries.rs.
 
 require __DIR__ . "/recipes/phpredis.php";
 
@@ -9,7 +9,12 @@ $redis = new $class(null, ["$host:$port"]);
 while ($line = fgets(STDIN)) {
     $words = explode(" ", trim($line));
     try {
-        echo var_export($redis->{$words[0]}(...array_slice($words, 1)), true), "\n";
+        if ($words[0] === "swap") {
+            echo $redis->multi()->set($words[1], $words[2])->exec() === [true] ? "won\n" : "aborted\n";
+        } else {
+            $result = $redis->{$words[0]}(...array_slice($words, 1));
+            echo $result === $redis ? "queued" : var_export($result, true), "\n";
+        }
     } catch (RedisClusterException $error) {
         echo "error {$error->getMessage()}\n";
     }

@@ -7,6 +7,8 @@
 final class CheckedCluster
 {
     private RedisCluster $redis;
+    // Each watched key, with the connection that has its watch.
+    private array $watches = [];
 
     // Takes the arguments of `new RedisCluster`.
     public function __construct(...$arguments)
@@ -22,6 +24,42 @@ final class CheckedCluster
             throw new RedisClusterException($error);
         }
         return $result === $this->redis ? $this : $result;
+    }
+
+    public function watch(...$keys)
+    {
+        $result = $this->__call("watch", $keys);
+        foreach ($keys as $key) {
+            $this->watches[] = [$key, $this->connectionFor($key)];
+        }
+        return $result;
+    }
+
+    public function unwatch()
+    {
+        $this->watches = [];
+        return $this->__call("unwatch", []);
+    }
+
+    // A watch lives in one connection. After a change of leader phpredis would send the transaction on another, where it
+    // would commit unchecked. From `multi` on, it follows no redirection.
+    public function multi(...$arguments)
+    {
+        foreach ($this->watches as [$key, $connection]) {
+            if ($this->connectionFor($key) !== $connection) {
+                $this->watches = [];
+                $this->redis->close(); // Ends the watches that are left on the old connection.
+                throw new RedisClusterException("the watch on $key has been lost, so start again");
+            }
+        }
+        $this->watches = [];
+        return $this->__call("multi", $arguments);
+    }
+
+    // The id and both addresses. A node that restarts uses its ids again.
+    private function connectionFor($key)
+    {
+        return array_slice(explode(" ", $this->__call("rawCommand", [(string) $key, "CLIENT", "INFO"])), 0, 3);
     }
 
     // PHP would pass these cursors to `__call` by value.

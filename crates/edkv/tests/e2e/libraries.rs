@@ -231,6 +231,45 @@ fn ioredis_keeps_a_watch_without_its_recipe() {
 
 #[test]
 #[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the transaction commits unchecked")]
+fn valkey_glide_keeps_a_watch() {
+    let script = "
+import sys
+from glide_sync import *
+Logger.set_logger_config(LogLevel.OFF)
+seeds = [NodeAddress(sys.argv[1], int(sys.argv[2]))]
+glide = GlideClusterClient.create(GlideClusterClientConfiguration(seeds, request_timeout=60_000))
+orders = {
+    'watch': lambda: glide.watch(['seat']),
+    'get': lambda: glide.get('seat').decode(),
+    'swap': lambda: glide.exec(ClusterBatch(True).set('seat', 'mine'), True) and 'won',
+}
+for line in sys.stdin:
+    try:
+        print(orders[line.strip()](), flush=True)
+    except GlideError as error:
+        print('error', repr(error), flush=True)
+";
+    let commits = || -> Result<bool> {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let mut puppet = Puppet::script(&cluster, "python3", &["-c", script])?;
+        // Until the library has mended its map, it sends the transaction to the old leader, which aborts it.
+        for zone in ["b", "c", "a"].into_iter().cycle().take(30) {
+            wait_for("a watch", || puppet.expect("watch", "OK"))?;
+            move_lead(&cluster, zone)?;
+            Router::new(&cluster).call(&["SET", "seat", "rival"])?;
+            wait_for("the next leader", || puppet.expect("get", "rival"))?;
+            if puppet.ask("swap")? == "won" {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    };
+    assert!(!commits().unwrap(), "known issue: the transaction commits unchecked");
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
 #[should_panic(expected = "known issue: the pipeline is reordered")]
 fn redis_py_keeps_a_pipeline_in_order_without_its_recipe() {
     let is_reordered = || -> Result<bool> {
@@ -385,7 +424,7 @@ fn redis_py_applies_a_write_once_although_its_connection_breaks() {
     assert!(!is_repeated().unwrap(), "known issue: the write is applied twice");
 }
 
-fn move_lead(cluster: &Cluster, zone: &str) -> Result<()> {
+pub(crate) fn move_lead(cluster: &Cluster, zone: &str) -> Result<()> {
     cluster.admin(&AdminOp::Home { shards: vec![0], zone: zone.to_owned() })?;
     wait_until("the handover", || Ok(cluster.wait_for_leader(0)?.id().starts_with(zone)))
 }
@@ -583,6 +622,65 @@ fn the_phpredis_recipe_throws_for_a_refusal() -> Result<()> {
 #[should_panic(expected = "known issue: a refusal passes for an answer")]
 fn phpredis_throws_for_a_refusal_without_its_recipe() {
     assert!(refused_setnx("RedisCluster").unwrap() != "false", "known issue: a refusal passes for an answer");
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_phpredis_recipe_commits_no_watched_transaction_on_another_connection() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut puppet = Puppet::script(&cluster, "php", &["puppet.php", "CheckedCluster"])?;
+    let win = |puppet: &mut Puppet| {
+        wait_for("an unopposed swap", || {
+            puppet.expect("watch seat", "true").and(puppet.expect("swap seat held", "won"))
+        })
+    };
+    // With no zone the leader stays, and the library connects again.
+    for (zone, watches_again) in [(Some("b"), false), (Some("a"), true), (None, false)] {
+        win(&mut puppet)?;
+        wait_for("a watch", || puppet.expect("watch seat", "true"))?;
+        zone.map_or_else(|| puppet.expect("close", "true"), |zone| move_lead(&cluster, zone))?;
+        Router::new(&cluster).call(&["SET", "seat", "rival"])?;
+        wait_for("the next leader", || puppet.expect("get seat", "'rival'"))?;
+        if watches_again {
+            wait_for("a watch", || puppet.expect("watch seat", "true"))?;
+        }
+        ensure!(puppet.ask("swap seat mine")? != "won", "the transaction commits unchecked, with the zone {zone:?}");
+        wait_for("the rival's value", || puppet.expect("get seat", "'rival'"))?;
+    }
+    win(&mut puppet)
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the command runs outside its transaction")]
+fn phpredis_keeps_a_command_in_its_transaction_although_its_connection_breaks() {
+    // On a busy machine the other master can refuse the command.
+    let is_kept = (0..10).all(|_| seat_after_a_broken_transaction("set a mine").unwrap() == Reply::Nil);
+    assert!(is_kept, "known issue: the command runs outside its transaction");
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn phpredis_keeps_a_raw_command_in_its_transaction_although_its_connection_breaks() -> Result<()> {
+    assert_eq!(seat_after_a_broken_transaction("rawCommand a SET a mine")?, Reply::Nil);
+    Ok(())
+}
+
+/// The key `a` after phpredis has queued `order`, and no `EXEC`. The lead has gone to the only other master.
+fn seat_after_a_broken_transaction(order: &str) -> Result<Reply> {
+    let cluster = start(Options { shards: 2, leader_zones: vec!["b".to_owned(), "a".to_owned()], ..losing() })?;
+    let (old, next) = (cluster.home_node(1), cluster.home_node(0));
+    let mut puppet = wait_for("an open transaction on the leader", || {
+        cluster.wait_ready()?;
+        let mut puppet = Puppet::script(&cluster, "php", &["puppet.php", "CheckedCluster"])?;
+        ["multi", "get a"].into_iter().try_for_each(|order| puppet.expect(order, "queued")).map(|()| puppet)
+    })?;
+    cluster.admin(&AdminOp::Home { shards: vec![1], zone: next.zone().to_owned() })?;
+    wait_until("the handover", || Ok(cluster.wait_for_leader(1)?.id() == next.id()))?;
+    old.stop()?;
+    cluster.wait_for_leader(1)?;
+    puppet.ask(order)?;
+    Router::new(&cluster).call(&["GET", "a"])
 }
 
 /// What a PHP class makes of a `SETNX` of a free key while the window is full.

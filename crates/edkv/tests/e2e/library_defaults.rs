@@ -13,14 +13,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::{AdminOp, Timing};
-use edkv_lab::{Cluster, Flushes, Options, wait_for, wait_until};
+use edkv_lab::{Cluster, Flushes, Options, PATIENCE, wait_for, wait_until};
 use edkv_torture::check::check;
 use edkv_torture::load::{Load, Workload};
 use edkv_wire::key_for_shard;
-use fred::prelude::{ClientLike, KeysInterface};
+use fred::prelude::{ClientLike, KeysInterface, TransactionInterface};
 use redis::AsyncCommands;
 use tokio::sync::oneshot;
 
+use crate::libraries::move_lead;
 use crate::support::{Process, ROOT, Router, address, dir_in_memory, holds_within, led_by_a0, losing, small, start};
 
 const LIBRARIES: [&str; 7] = ["redis-py", "ioredis", "node-redis", "redis-rs", "valkey-glide", "fred", "phpredis"];
@@ -89,6 +90,35 @@ fn fred_writes_again_after_a_slow_handover() {
         Ok(holds_within(5, || set().map(|()| true)))
     };
     assert!(writes_again().unwrap(), "known issue: fred never writes again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: fred commits unchecked")]
+fn fred_keeps_a_watch() {
+    let commits = || -> Result<bool> {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let config = fred::prelude::Config::from_url(&format!("redis-cluster://{}", address(&cluster, "a0")))?;
+        let client = fred::prelude::Builder::from_config(config).build()?;
+        let attempt = async {
+            client.init().await?;
+            client.watch("seat").await?;
+            move_lead(&cluster, "b")?;
+            wait_until(
+                "a0 to know the leader",
+                || Ok(cluster.node("a0").shards()?[0].leader.as_deref() == Some("b0")),
+            )?;
+            Router::new(&cluster).call(&["SET", "seat", "rival"])?;
+            ensure!(client.get::<String, _>("seat").await? == "rival");
+            let transaction = client.multi();
+            transaction.set::<(), _, _>("seat", "mine", None, None, false).await?;
+            Ok(!transaction.exec::<fred::prelude::Value>(true).await?.is_null())
+        };
+        runtime.block_on(async { tokio::time::timeout(PATIENCE, attempt).await })?
+    };
+    // On a busy machine a refusal can end an attempt.
+    let has_committed = (0..10).any(|_| commits().inspect_err(|error| println!("{error:#}")).unwrap_or(false));
+    assert!(!has_committed, "known issue: fred commits unchecked");
 }
 
 /// Prints the figures for `docs/guide/redis-clients.md`: the longest time for which some shard accepted no write from a
