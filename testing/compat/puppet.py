@@ -45,6 +45,9 @@ def obey(order, key=None, *rest):
             return redis.pipeline().execute_command(key, *rest).execute()[0]
         case "tally":
             return redis.pipeline().incr(key).execute_command("ED.SYNC", key, "TIMEOUT", 60_000).execute()[0]
+        case "renew":
+            redis.pipeline().execute_command("FLUSHALL").set(key, *rest).execute()
+            return redis.get(key)
         case "size":
             return redis.dbsize()
         case "haul":

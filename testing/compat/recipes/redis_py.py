@@ -94,10 +94,14 @@ class OneAfterAnother(PipelineStrategy):
         """redis-py reads nothing until it has sent everything, and a node stops reading while its replies go unread.
 
         redis-py would then time out, and send it all again. So a piece is small, or is one command.
+
+        A command on every shard goes alone too, since its refusal holds back the later commands of only one shard.
         """
         pieces, size = [], PIECE_BYTES
         for command in stack:
             more = sum(len(self.cluster.encoder.encode(arg)) + 12 for arg in command.args)
+            if command.args[0].upper() in FOR_EVERY_MASTER:
+                more += PIECE_BYTES
             if size + more > PIECE_BYTES:
                 pieces.append([])
                 size = 0

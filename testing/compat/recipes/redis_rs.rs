@@ -43,6 +43,10 @@ impl ConnectionLike for Connection {
         offset: usize,
         count: usize,
     ) -> RedisFuture<'a, Vec<Value>> {
+        if pipeline.cmd_iter().any(is_barred_from_transactions) {
+            let why = "send WATCH by itself, and use `atomic` for a transaction";
+            return Box::pin(async move { Err((ErrorKind::Client, why).into()) });
+        }
         if pipeline.is_transaction() {
             return Box::pin(async move {
                 let node = self.1.lock().await.watching.take();
@@ -66,6 +70,12 @@ impl ConnectionLike for Connection {
     fn get_db(&self) -> i64 {
         self.0.get_db()
     }
+}
+
+/// Inside a transaction these fail or end it early, and the other commands are applied all the same.
+fn is_barred_from_transactions(command: &Cmd) -> bool {
+    let Some(Arg::Simple(name)) = command.args_iter().next() else { return false };
+    ["WATCH", "MULTI", "EXEC", "DISCARD"].iter().any(|barred| name.eq_ignore_ascii_case(barred.as_bytes()))
 }
 
 /// A watch lives in one connection. After a change of leader redis-rs would send the transaction on another, where it

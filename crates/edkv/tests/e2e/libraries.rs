@@ -25,6 +25,7 @@
 //! | `find pattern` | counts the keys that match, on all the nodes that the library takes for masters |
 //! | `piped command ...` | redis-py only: sends the command in a pipeline |
 //! | `tally key` | redis-py only: adds 1 to the key and syncs, in one pipeline |
+//! | `renew key value` | redis-py only: `FLUSHALL` and then sets the key, in one pipeline, and gets it afterwards |
 //! | `size` | redis-py only: the library's own `dbsize` |
 //! | `haul key` | redis-py only: adds 1 to the key, in a pipeline with 64 MB of replies and then 60 MB of requests |
 //! | `cover key other` | redis-py only: sets the key and syncs the other in one pipeline, and gives both receipts |
@@ -476,6 +477,24 @@ fn a_redis_rs_pipeline_does_not_end_a_watch() -> Result<()> {
     puppet.expect("swap seat mine", "aborted")
 }
 
+/// Inside the recipe's own transaction such a command would fail, and the rest would still be applied.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_redis_rs_pipeline_with_a_command_of_transactions_applies_nothing() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "b0"), None, None))?;
+    for pipeline in [
+        redis::pipe().cmd("multi").set("seat", "mine").cmd("exec"),
+        redis::pipe().cmd("WATCH").arg("seat").set("seat", "mine"),
+        redis::pipe().atomic().cmd("WATCH").arg("seat").set("seat", "mine"),
+    ] {
+        assert!(runtime.block_on(pipeline.exec_async(&mut redis)).is_err());
+        assert_eq!(Router::new(&cluster).call(&["GET", "seat"])?, Reply::Nil);
+    }
+    Ok(())
+}
+
 /// A frozen node closes no connection. node-redis is not tested, because it has no setting that makes it abandon such a
 /// node.
 #[test]
@@ -722,6 +741,25 @@ fn a_redis_py_pipeline_keeps_to_one_node_for_each_shard() -> Result<()> {
         Ok((put.parse().context(said.clone())?, sync.parse()?))
     })?;
     ensure!(put.index <= sync.index, "the sync at {sync} has overtaken the put at {put}");
+    Ok(())
+}
+
+/// One shard refuses the `FLUSHALL`, and the other would take the put. On a busy machine this may miss a bug.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_refused_flushall_erases_no_later_put_of_its_redis_py_pipeline() -> Result<()> {
+    let cluster =
+        start(Options { shards: 2, replicas: 1, window: Window { entries: 20, ..losing().window }, ..losing() })?;
+    let (node, mut puppet) = (cluster.node("a0"), Puppet::seeded(&cluster, "a0", "python3", &["puppet.py"])?);
+    let (mut filler, order) = (node.connect()?, format!("renew {} kept", key_for_shard(1, 2)));
+    wait_for("a pipeline to succeed", || puppet.expect(&order, "kept"))?;
+    node.set_flushes(Flushes::Hung)?;
+    while !is_refusal(&filler.call(&["SET", &key_for_shard(0, 2), "1"])?) {}
+    writeln!(puppet.orders, "{order}")?;
+    thread::sleep(Duration::from_millis(700));
+    node.set_flushes(Flushes::Normal)?;
+    let said = puppet.hear()?;
+    ensure!(said == "kept" || said.starts_with("error"), "redis-py said {said:?}");
     Ok(())
 }
 
