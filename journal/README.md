@@ -229,6 +229,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 358 [A failed recovery dismissed the replicas of the next](358-a-failed-recovery-dismissed-the-next.md)
 - 359 [An earlier recovery had the later placement](359-an-earlier-recovery-had-the-later-placement.md)
 - 363 [A stopped clock vouched for a leader](363-a-stopped-clock-vouched-for-a-leader.md)
+- 365 [Slow heartbeats outlasted a new leader's wait for clocks](365-slow-heartbeats-outlasted-the-wait-for-clocks.md)
 
 ### Hangs, and shards that stopped
 

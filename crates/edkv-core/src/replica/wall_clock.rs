@@ -217,7 +217,9 @@ impl Shard {
     /// Whether a new leader cannot tell which clock is wrong, and a late voter's reports may soon settle that. A deadline
     /// that it set now would stay late for good.
     fn awaits_first_clocks(&self) -> bool {
-        let (now, patience) = (self.reports.latest, self.replica.config().lease.min(SILENCE));
+        // Only heartbeats bring reports meanwhile, and a clock may need three before it has a vote.
+        let (now, config) = (self.reports.latest, self.replica.config());
+        let patience = config.lease.min(SILENCE + 3 * config.heartbeat);
         let MajorityClock { earliest, latest, awaits_reports, .. } = self.reports.majority_clock;
         let is_recent = |time: Option<Time>| time.is_some_and(|time| now.time - time < patience);
         // The last leader reported the majority's time, so its own wrong clock seems to have just been set.

@@ -173,6 +173,29 @@ fn a_new_leader_with_a_wrong_clock_sets_no_late_deadline_when_it_first_hears_a_v
     }
 }
 
+/// A leader that waits for clocks takes no calls, so only its heartbeats bring reports.
+#[test]
+fn a_new_leader_with_slow_heartbeats_sets_no_late_deadline_beside_a_wrong_clock() {
+    let mut group = Group::new();
+    let config =
+        ed_raft::Config { lease: Duration::from_secs(10), heartbeat: Duration::from_secs(2), ..Default::default() };
+    group.shards.iter_mut().for_each(|shard| shard.configure(config.clone()));
+    group.skews.insert(1, TWO_HOURS);
+    group.pass(Duration::from_secs(30));
+    group.cut_off.insert(2);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    while group.shards[1].replica().leading().is_none() {
+        group.tick();
+    }
+    group.pass(Duration::from_millis(20));
+    group.cut_off.clear();
+    while group.serving() != [1] {
+        group.tick();
+    }
+    let time = group.shards[1].wall_time(group.clocks_of(1));
+    assert!(time.latest_ms - time.earliest_ms < 10_000, "{time:?}");
+}
+
 /// Only one clock is wrong at a time: that of node 2 is corrected while the node is away.
 #[test]
 fn a_clock_that_is_no_longer_heard_shortens_no_life() {
