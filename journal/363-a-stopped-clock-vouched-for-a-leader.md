@@ -2,7 +2,7 @@
 
 2027-01-06
 
-Found by reading [the fix for a paused follower](354-a-paused-follower-vouched-for-a-leader.md). It was shown in a test, and not on real processes.
+Found by reading [the fix for a paused follower](354-a-paused-follower-vouched-for-a-leader.md). A tester who attacked the fix then showed the bug on real processes, in three runs of three. With the fix, ten runs of ten kept the put.
 
 ## How it showed
 

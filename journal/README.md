@@ -401,3 +401,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 276 [Tests took a slow flush for a failure](276-tests-took-a-slow-flush-for-a-failure.md)
 - 277 [The benchmark's searches failed its moves](277-the-benchmarks-searches-failed-its-moves.md)
 - 356 [One mutant was caught only by luck](356-a-mutant-was-caught-only-by-luck.md)
+- 366 [Torture at full load, after the fixes](366-torture-at-full-load-after-the-fixes.md)
