@@ -112,6 +112,7 @@ impl Shard {
             self.leader_transfer.homecoming.is_due(now.time) && !self.would_be_outrun(self.reports.loads(home)[1]);
         if !is_overloaded
             || !is_due
+            || !self.may_try_handover(now)
             || self.short_disk_of(home).is_some()
             || now.time >= self.leader_transfer.drain_until
         {
@@ -251,12 +252,11 @@ impl Shard {
     }
 
     fn should_give_up_the_lead(&mut self, now: Now) -> bool {
-        let LeaderTransfer { home, last_handover, stage, blocks_move_since, .. } = self.leader_transfer;
+        let LeaderTransfer { home, stage, blocks_move_since, .. } = self.leader_transfer;
         if stage != Stage::Running || self.is_closing() {
             return true;
         }
-        let pause = self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
-        let may_try = last_handover.is_none_or(|last| now.time >= last + pause);
+        let may_try = self.may_try_handover(now);
         if may_try && self.should_leave_short_disk(now) {
             return true;
         }
@@ -267,6 +267,12 @@ impl Shard {
                     && !self.would_be_outrun(self.reports.loads(home)[1])
                     && self.flushes_promptly(now, home))
         })
+    }
+
+    /// Whether the pause after this replica's last handover is over.
+    fn may_try_handover(&self, now: Now) -> bool {
+        let pause = self.replica.config().lease * LEASES_BETWEEN_HANDOVERS;
+        self.leader_transfer.last_handover.is_none_or(|last| now.time >= last + pause)
     }
 
     /// Whether the other voters could elect one of themselves while a successor with this `load` stores its own vote.

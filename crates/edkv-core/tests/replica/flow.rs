@@ -335,3 +335,22 @@ fn a_quiet_client_does_not_wait_for_a_new_home() {
     run(&mut group, 2000, &mut [(&mut flood, 200), (&mut quiet, 1)]);
     assert_eq!((quiet.throttled, quiet.refused), (0, 0));
 }
+
+/// Node 0 has just handed over, and will not do so again for five leases.
+#[test]
+fn writers_do_not_wait_for_a_new_home_during_the_pause_between_handovers() {
+    let (mut group, mut flood) = (with_narrow_disks(&[1, 2]), Client::default());
+    let config = ed_raft::Config { lease: Duration::from_secs(2), ..Default::default() };
+    group.shards.iter_mut().for_each(|shard| shard.configure(config.clone()));
+    for home in [1, 0] {
+        group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(home)));
+        while group.serving() != [home] {
+            group.tick();
+        }
+    }
+    run(&mut group, 2000, &mut [(&mut flood, 200)]);
+    let before = std::mem::take(&mut flood.taken);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(ed_raft::NodeId(1)));
+    run(&mut group, 2000, &mut [(&mut flood, 200)]);
+    assert!(flood.taken > before / 4 * 3, "{before} puts before the change of home, and {} after", flood.taken);
+}
