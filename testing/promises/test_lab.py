@@ -17,7 +17,7 @@ class TestErrands(unittest.TestCase):
         drain = Errand(("node", "drain", "b1"), 10, 11, 2, NO_ROOM)
         for full in ("b0", 9, 12), ("b0", 10.5, 10.6), ("b0", 7, 8.1):
             self.assertTrue(drain.is_expected([full]), full)
-        for full in ("b1", 9, 12), ("b0", 11.1, 12), ("b0", 7, 7.9):
+        for full in ("b1", 9, 12), ("a0", 9, 12), ("b0", 11.1, 12), ("b0", 7, 7.9):
             self.assertFalse(drain.is_expected([full]), full)
         self.assertFalse(drain.is_expected([]))
 
