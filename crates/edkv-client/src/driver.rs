@@ -53,7 +53,6 @@ impl Driver {
             if needs_seeds {
                 for seed in next_seeds.by_ref().take(SEEDS_AT_ONCE.min(seeds.len())) {
                     maps.spawn(seeds::ask(seed.clone(), credentials.clone(), SEED_TIMEOUT));
-                    maps.spawn(seeds::ask_any(seed.clone(), credentials.clone(), SEED_TIMEOUT));
                 }
             }
             tokio::select! {

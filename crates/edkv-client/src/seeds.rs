@@ -26,16 +26,6 @@ pub(crate) async fn ask(seed: String, credentials: Credentials, time_limit: Dura
     map.await.map_err(|error| io::Error::other(format!("{seed}: {error}")))
 }
 
-/// Like [`ask`], at a random one of the seed's addresses, if it has several. The first to answer may always be a stray.
-pub(crate) async fn ask_any(seed: String, credentials: Credentials, time_limit: Duration) -> io::Result<Map> {
-    within(time_limit, async {
-        let routes = resolve_recent(&seed).await?;
-        let route = fastrand::choice(&routes).filter(|_| routes.len() > 1).ok_or(io::ErrorKind::NotFound)?;
-        fetch_map(seed.clone(), route.to_string(), credentials).await
-    })
-    .await
-}
-
 /// Runs all attempts in parallel, so that a silent node causes no delay.
 async fn first_success(
     attempts: impl Iterator<Item = impl Future<Output = io::Result<Map>> + Send + 'static>,

@@ -1,6 +1,8 @@
 //! `ED.PLACEMENT` and `ED.PLACE`, by which `edkv node` and `edkv config` read and change the placement, in JSON. Also
 //! `ED.INIT`, which acts only on a node that is not yet in a cluster (see `lifecycle/startup/`).
 
+use std::time::Duration;
+
 use edkv_cluster::AdminOp;
 use edkv_core::bootstrap::{Request, Stage};
 use edkv_core::framing;
@@ -23,6 +25,9 @@ pub(crate) fn init_request(node: &str, args: Args) -> Result<Request, ErrorReply
 pub(crate) fn init_reply(stage: Stage) -> Vec<u8> {
     postcard::to_stdvec(&stage).expect("plain data can be written to memory")
 }
+
+/// After this long, the same operation on the same connection is a new order.
+const REPEAT_WITHIN: Duration = Duration::from_secs(1);
 
 impl Session {
     /// `ED.INIT node request`. This node is already in a cluster, so it only replies with the cluster's id.
@@ -53,10 +58,11 @@ impl Session {
         let op: AdminOp =
             serde_json::from_slice(args[1]).map_err(|error| bad_input(format!("bad operation: {error}")))?;
         self.audit(serde_json::to_string(&op).expect("an operation is plain data"));
-        let (host, mut written) = (&self.context.host, self.admin_op.take().map(|it| *it));
+        let (host, now) = (&self.context.host, crate::clock::now().time);
+        let mut written = self.admin_op.take().filter(|it| now - it.1 < REPEAT_WITHIN).map(|it| it.0);
         let outcome = self.unless_superseded(|| rebalance::submit_admin_op(host, &op, &mut written));
         // Without a ticket, nothing shows that the next operation is a repeat, and not a new order.
-        self.admin_op = written.filter(|_| self.known_leads.is_some()).map(Box::new);
+        self.admin_op = written.filter(|_| self.known_leads.is_some()).map(|it| Box::new((it, now)));
         match outcome {
             Ok(Outcome::InForce(version)) => self.out().int(version as i64),
             Ok(Outcome::Pending) => self.out().simple("PENDING"),

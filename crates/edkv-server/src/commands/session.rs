@@ -70,8 +70,8 @@ pub(crate) struct Session {
     // Off because the client must revoke its tickets, and resend one write in each new term. Turn it on in a client that
     // does both, as ours do. See journal/124-a-put-that-was-given-up-landed-later.md.
     pub(super) known_leads: Option<KnownLeads>,
-    /// What `ED.PLACE` has stored, while it replies `PENDING`.
-    pub(super) admin_op: Option<Box<Written>>,
+    /// What `ED.PLACE` has stored, while it replies `PENDING`, and when it last did.
+    pub(super) admin_op: Option<Box<(Written, Time)>>,
     pub(super) block_limit: Duration,
     pub(super) write_rate: WriteRate,
     /// Whether a write has come since [`Self::take_has_written`].

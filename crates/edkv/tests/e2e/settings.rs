@@ -359,13 +359,21 @@ fn commands_that_give_one_setting_different_values_at_once_all_succeed() -> Resu
 /// A pool may send the repeat of an operation on another connection, so that this one never hears the end.
 #[test]
 fn an_operation_is_not_taken_for_the_repeat_of_one_that_its_connection_sent_long_ago() -> Result<()> {
-    let cluster = start(crate::support::single())?;
-    let node = cluster.node("a0");
-    let (mut connection, pace) = (node.connect()?, ["ED.PLACE", &serde_json::to_string(&AdminOp::Pace(5))?]);
-    wait_until("a first PENDING", || Ok(connection.call(&pace)?.as_str() == Some("PENDING")))?;
-    cluster.admin(&AdminOp::Pace(5))?;
-    cluster.admin(&AdminOp::Pace(6))?;
-    wait_until("a version", || Ok(connection.call(&pace)?.as_int::<u64>().is_some()))?;
-    assert_eq!(node.placement()?.pace, 5);
+    for has_tickets in [false, true] {
+        let cluster = start(crate::support::single())?;
+        let node = cluster.node("a0");
+        let (mut connection, pace) = (node.connect()?, ["ED.PLACE", &serde_json::to_string(&AdminOp::Pace(5))?]);
+        let mut order = || {
+            has_tickets.then(|| connection.call(&["ED.TICKET"])).transpose()?;
+            connection.call(&pace)
+        };
+        wait_until("a first PENDING", || Ok(order()?.as_str() == Some("PENDING")))?;
+        cluster.admin(&AdminOp::Pace(5))?;
+        cluster.admin(&AdminOp::Pace(6))?;
+        // With a ticket, the node expects a repeat for a second.
+        std::thread::sleep(Duration::from_secs(has_tickets.into()));
+        wait_until("a version", || Ok(order()?.as_int::<u64>().is_some()))?;
+        assert_eq!(node.placement()?.pace, 5, "tickets: {has_tickets}");
+    }
     Ok(())
 }
