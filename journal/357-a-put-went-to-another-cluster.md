@@ -36,8 +36,10 @@ A client follows a restore only if a seed leads to the new cluster. Those five c
 A tester who attacked it found two new faults, on real processes. Both are fixed.
 
 - The commands read their password again when they connected a second time, and a pipe was empty by then. They now read it once: `a_command_takes_its_password_from_a_pipe`.
-- If a seed's name led first to a stray, the Python client never saw the cluster that served, and refused it for good. It now dials the seed again, by any route: `test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray`.
-  By reading, the Rust client would do the same if the stray always answered first. It now also asks a random one of the name's addresses. That has no test.
+- If a seed's name led first to a stray, the Python client never saw the cluster that served, and refused it for good. It now asks all the name's addresses, and accepts a cluster that has most of them: `test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray`.
+
+Our first answer to that, in both clients, was to try a random one of the name's addresses. The next tester found that clients then left their own cluster for one that had a single address: `test_a_client_uses_no_cluster_that_has_only_the_last_address_of_its_seed`.
+We took it back. So by reading, the Rust client cannot be used while a stray always answers first behind its only seed, nor the Python client while a load balancer keeps it on a stray. They fail, and give no wrong answer.
 
 ## What is left
 

@@ -146,22 +146,37 @@ class OldDisksThatReturn(unittest.TestCase):
             self.assertRaises(edkv.Unavailable, self.connect(ours).put, "key", "new")
             self.assertEqual(theirs.applied, [])
 
-    def test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray(self):
-        ours, stray, look_up = Cluster(self), Cluster(self), socket.getaddrinfo
-        stray.id, stray.addresses, port = b"e", ours.addresses, int(ours.seed.rpartition(":")[2])
-        listener = socket.create_server(("127.0.0.2", port))
-        self.addCleanup(listener.close)
-        self.addCleanup(listener.shutdown, socket.SHUT_RDWR)
-        threading.Thread(target=stray._accept, args=(b"b", listener), daemon=True).start()
+    def name_three(self, first, second, third):
+        """Returns a seed whose name has three addresses, at which these clusters answer."""
+        routes, port, look_up = ("127.0.0.2", "127.0.0.3", "127.0.0.4"), first.seed.split(":")[1], socket.getaddrinfo
+        for route, cluster in zip(routes, (first, second, third), strict=True):
+            listener = socket.create_server((route, int(port)))
+            self.addCleanup(listener.close)
+            self.addCleanup(listener.shutdown, socket.SHUT_RDWR)
+            threading.Thread(target=cluster._accept, args=(b"b", listener), daemon=True).start()
 
         def resolve(host, *args, **keywords):
-            routes = ("127.0.0.2", "127.0.0.1") if host == "seed" else (host,)
-            return [found for route in routes for found in look_up(route, *args, **keywords)]
+            return [it for route in (routes if host == "seed" else [host]) for it in look_up(route, *args, **keywords)]
 
         self.enterContext(mock.patch("socket.getaddrinfo", resolve))
-        with edkv.Client(f"seed:{port}", timeout=PATIENCE, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
+        return f"seed:{port}"
+
+    def test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray(self):
+        ours, stray = Cluster(self), Cluster(self)
+        stray.id, stray.addresses = b"e", ours.addresses
+        seed = self.name_three(stray, ours, ours)
+        with edkv.Client(seed, timeout=PATIENCE, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
             client.put("key", "new")
         self.assertEqual((ours.applied, stray.applied), ([b"new"], []))
+
+    def test_a_client_uses_no_cluster_that_has_only_the_last_address_of_its_seed(self):
+        ours, theirs = Cluster(self), Cluster(self)
+        theirs.restart_as(b"01a0000000010000")
+        ours.addresses[b"a"] = theirs.addresses[b"a"]
+        seed = self.name_three(ours, ours, theirs)
+        with edkv.Client(seed, timeout=12, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
+            self.assertRaises(edkv.Unavailable, client.put, "key", "new")
+        self.assertEqual(theirs.applied, [])
 
     def test_a_client_follows_to_a_later_cluster_and_never_back(self):
         undated, earlier, later = b"f123456789abcdef", b"01a000000000ffff", b"01a0000000010000"

@@ -149,7 +149,7 @@ class Map:
             seeds = list(itertools.islice(self._next_seeds, self._seeds_at_once))
 
         async def ask(seed: str) -> None:
-            await self._pool.doubt_seed(seed)
+            await self._pool.survey(seed, self._is_too_long, until)
             with suppress(Unanswered):
                 self._learn(await self._describe(seed, None, self._is_too_long, until), doubted)
 

@@ -5,11 +5,11 @@ exclusive use of a connection, so a waiting sync blocks no other call.
 """
 
 import math
-import random
 import threading
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import redis
@@ -132,10 +132,23 @@ class Pool:
             for dialled in connections:
                 await dialled.connection.close()
 
-    async def doubt_seed(self, seed: str) -> None:
-        """A seed may lead to several nodes, and its open connection to a stray. So dial it again, by any route."""
-        if self._served.has_met_stranger:
-            await self.close(seed)
+    async def survey(self, seed: str, give_up: GiveUp, until: float) -> None:
+        """A seed's name may lead first to a stray. So a cluster at most of the name's addresses counts as met there."""
+        host, _, port = seed.rpartition(":")
+        host, name, found = host.strip("[]"), self._names.get(host.strip("[]")), list[int | None]()
+        if not (name and self._served.has_met_stranger):
+            return
+
+        async def ask(route: str) -> None:
+            with suppress(redis.RedisError):
+                await (await self._dial_at(found.append, route, int(port), host, give_up, until)).connection.close()
+
+        with suppress(redis.RedisError):
+            routes = set(await name.addresses(self._runtime, min(self._reply_timeout, until - time.monotonic())))
+            await self._runtime.in_parallel(ask, list(routes))
+            for cluster in set(found):
+                if 2 * found.count(cluster) > len(routes):
+                    self._served.note_dial(seed, cluster)
 
     async def _reuse(self, address: str) -> Dialled | None:
         """Returns an idle connection that is still open. A write sent on a closed connection would fail as
@@ -156,17 +169,20 @@ class Pool:
         host, _, port = address.rpartition(":")
         host = host.strip("[]")
         name = self._names.setdefault(host, Name(host))
-        routes = await name.addresses(self._runtime, min(self._reply_timeout, until - time.monotonic()))
-        *others, last = random.sample(routes, len(routes)) if self._served.has_met_stranger else routes
+        *others, last = await name.addresses(self._runtime, min(self._reply_timeout, until - time.monotonic()))
+        note = partial(self._served.note_dial, address)
         for route in others:
             try:
-                return await self._dial_at(address, route, int(port), host, give_up, until)
+                return await self._dial_at(note, route, int(port), host, give_up, until)
             except redis.RedisError as error:
                 if isinstance(error, redis.ResponseError | redis.AuthenticationError):
                     raise
-        return await self._dial_at(address, last, int(port), host, give_up, until)
+        return await self._dial_at(note, last, int(port), host, give_up, until)
 
-    async def _dial_at(self, address: str, route: str, port: int, name: str, give_up: GiveUp, until: float) -> Dialled:
+    async def _dial_at(
+        self, note: Callable[[int | None], None], route: str, port: int, name: str, give_up: GiveUp, until: float
+    ) -> Dialled:
+        """Gives `note` the id of the node's cluster, before that cluster is checked."""
         # TCP and TLS may each take the whole of the connect timeout.
         time_left = (until - time.monotonic()) / (2 if self._tls_ca else 1)
         if time_left <= 0:
@@ -195,7 +211,7 @@ class Pool:
             for reply in replies:
                 if isinstance(reply, redis.ResponseError):
                     raise reply
-            self._served.note_dial(address, cluster)
+            note(cluster)
             self._served.check_cluster(cluster)
             if self.shard_count and cluster is not None and not self._served.is_current(cluster):
                 await self._check_shard_count(connection, give_up, until)
