@@ -27,3 +27,5 @@ Such a start takes up to about a second longer. A cluster that is started by oth
 ## What is left
 
 A node from `edkv dev add` is in no cluster file, and keeps its old address. Its shards then wait for it, so such a cluster does not become ready on another port.
+
+A tester of the fix found that it also waited, in vain, for a node that had been removed while it was down. It no longer does: `it_is_ready_on_another_port_although_a_node_was_removed_while_it_was_down`.

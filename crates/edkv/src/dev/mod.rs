@@ -119,8 +119,8 @@ fn run_cluster(args: Args) -> Result<()> {
 
 /// After a start on another port, nodes give out the old addresses until the meta group has taken the new ones.
 fn check_addresses(cluster: &Cluster) -> Result<()> {
-    let members = cluster.members();
-    for node in members.iter().filter(|node| node.state() == State::Running) {
+    let (members, current) = (cluster.members(), cluster.current_placement()?);
+    for node in members.iter().filter(|node| node.state() == State::Running && !current.has_removed(node.id())) {
         let placement = node.placement()?;
         for listed in &placement.nodes {
             let is_current =

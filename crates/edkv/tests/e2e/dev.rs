@@ -150,6 +150,28 @@ fn it_is_ready_on_another_port_only_once_every_node_gives_out_the_new_addresses(
 }
 
 #[test]
+#[ignore = "cargo xtask slow"]
+fn it_is_ready_on_another_port_although_a_node_was_removed_while_it_was_down() -> Result<()> {
+    let (old, mut site) = (Site::new()?, Site::new()?);
+    let (mut dev, _output) = old.start(Stdio::null())?;
+    let operate = |verb| {
+        let address = format!("--addr=127.0.0.1:{}", old.port);
+        let output = Command::new(EDKV).args(["node", verb, "a1", "--timeout=60s", &address]).output()?;
+        ensure!(output.status.success(), "{output:?}");
+        Ok(())
+    };
+    old.order("add a")?;
+    wait_for("the drain", || operate("drain"))?;
+    old.order("kill a1")?;
+    wait_for("the removal", || operate("remove"))?;
+    old.order("quit")?;
+    dev.wait_for_exit()?;
+
+    site.dir = old.dir;
+    site.start(Stdio::null()).map(drop)
+}
+
+#[test]
 fn its_nodes_and_their_markers_go_with_it_even_when_it_is_killed() -> Result<()> {
     let site = Site::new()?;
     let dev = site.start(Stdio::null())?;
