@@ -37,3 +37,13 @@ Calls on one tag take a round trip each. These times are from three runs of a de
 
 A call's timeout begins when its turn comes. A sync through a key of another tag, and a command that is sent straight to a node, can now pass calls that wait, as with [ioredis](237-a-sync-overtook-its-put.md).
 The recipe uses private parts of node-redis 6.4.
+
+## Two faults of the fix
+
+2027-01-06. Found by a tester of the clients, on real processes.
+
+- Each call without a key kept a list of all unfinished calls, so 5,000 `PING`s at once took 28 s and 1.5 GB. Such a call now stands for those that it waits for. They take 1.7 s and 140 MB, and still a round trip each.
+- With `rejectInFlight`, a call that was sent times out with `TimeoutReadError`, which the recipe took for an answer. So 20 `SET`s of one key, with a deadline of 0.5 s, failed one by one in 9.6 s. They now fail with the first.
+  `MaxCommandRedirectionsError` counts likewise. That was found by reading, and has no test.
+
+`many_node_redis_calls_without_a_key_fit_in_a_small_heap` and `node_redis_calls_fail_with_the_unanswered_one_that_they_wait_for` fail without these changes.

@@ -41,3 +41,18 @@ A planned stop in the middle of a transaction was enough, in 3 runs of 4. The no
 `rawCommand` never tries another node, so a transaction that is made of those is safe.
 
 `phpredis_keeps_a_command_in_its_transaction_although_its_connection_breaks` is expected to fail, and `phpredis_keeps_a_raw_command_in_its_transaction_although_its_connection_breaks` passes.
+
+## A late reply passed for the next one
+
+2027-01-06. Found by a tester of the clients, on real processes.
+
+The leader was paused for 1.5 s, and a watched `multi` timed out. From then on each `get` returned the previous call's reply, with no error.
+phpredis 5.3.7 leaves its connection open when a `rawCommand` times out. That was already so for `ED.SYNC`, and the fix above added such a call to `multi`.
+After a timeout inside a transaction, the object also stayed in it, so later calls returned the object and applied nothing. And a watch that could not be checked was kept, so every later transaction asked its dead node.
+
+The recipe now closes its connections whenever phpredis throws, and when `unwatch` returns `false`. If that interrupts a transaction, every call but `discard` throws. `multi` forgets the watches before it checks them.
+
+`the_phpredis_recipe_takes_no_late_reply_for_the_next_one` and `the_phpredis_recipe_throws_until_a_failed_transaction_is_discarded` fail with the old recipe.
+`the_phpredis_recipe_forgets_a_watch_that_it_could_not_check` fails if only its part of the fix is taken out. The old recipe passed it, by taking the late reply.
+
+The cost: new connections after each such exception, and the loss of their watches, which `multi` reports.

@@ -93,6 +93,17 @@ async function follow(key, value) {
   return redis.get(key);
 }
 
+async function ping(count) {
+  return (await Promise.all(Array.from({ length: count }, () => redis.ping()))).length;
+}
+
+async function hurry(key, count) {
+  const hurried = redis.withCommandOptions({ timeout: 200, rejectInFlight: true });
+  const ends = await Promise.allSettled(Array.from({ length: count }, () => hurried.set(key, "late")));
+  const errors = ends.map((end) => end.reason).filter(Boolean);
+  return `${errors.length} failed, ${new Set(errors).size} timed out`;
+}
+
 async function mingle(key) {
   const ways = {
     del: () => redis.del(key),
@@ -159,6 +170,8 @@ async function obey(order, key, ...rest) {
   if (order === "overtake") return overtake(key);
   if (order === "chase") return chase(key, ...rest);
   if (order === "follow") return follow(key, ...rest);
+  if (order === "ping") return ping(key);
+  if (order === "hurry") return hurry(key, ...rest);
   if (order === "mingle") return mingle(key);
   if (order === "leave") return leave(key);
   if (order === "stock") return dropRecipe();

@@ -1,5 +1,6 @@
 <?php
-// Lets a test drive phpredis: each line names a method, or `swap`, and its arguments. See crates/edkv/tests/e2e/libraries.rs.
+// Lets a test drive phpredis: each line names a method, `swap` or `hurry`, and its arguments.
+// See crates/edkv/tests/e2e/libraries.rs.
 
 require __DIR__ . "/recipes/phpredis.php";
 
@@ -11,6 +12,9 @@ while ($line = fgets(STDIN)) {
     try {
         if ($words[0] === "swap") {
             echo $redis->multi()->set($words[1], $words[2])->exec() === [true] ? "won\n" : "aborted\n";
+        } elseif ($words[0] === "hurry") {
+            $redis = new $class(null, ["$host:$port"], 1, 1);
+            echo "OK\n";
         } else {
             $result = $redis->{$words[0]}(...array_slice($words, 1));
             echo $result === $redis ? "queued" : var_export($result, true), "\n";

@@ -2,10 +2,11 @@
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createCluster, ErrorReply, TimeoutError } from "redis";
+import { createCluster, ErrorReply, MaxCommandRedirectionsError, TimeoutError, TimeoutReadError } from "redis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
 const REFUSAL = /^(TRYAGAIN|CLUSTERDOWN|MOVED) /;
+const GIVING_UP = [TimeoutError, TimeoutReadError, MaxCommandRedirectionsError];
 const FOR_EVERY_TAG = /^(flushall|flushdb)$/i;
 // A key's hash tag, or else the whole key. Keys with the same tag are in one slot.
 const tagOf = (key) => Buffer.from(key).toString("latin1").replace(/^[^{]*\{([^}]+)\}.*$/s, "$1");
@@ -38,7 +39,7 @@ function guarded(redis) {
 function keepCallsInOrder(redis) {
   const latest = new Map(); // The end of each busy tag's last call. One under `null` counts for every other tag.
   const unfinished = new Set(); // The end of each call, which gives its error if it stayed unserved.
-  const isUnserved = (error) => error instanceof TimeoutError || REFUSAL.test(error?.message);
+  const isUnserved = (error) => GIVING_UP.some((kind) => error instanceof kind) || REFUSAL.test(error?.message);
 
   function takeTurn(keys, name, run) {
     const tags = FOR_EVERY_TAG.test(name) ? [null] : keys.map(tagOf);
@@ -52,6 +53,7 @@ function keepCallsInOrder(redis) {
       return isUnserved(error) && error;
     }
     const end = result.then(() => finish(), finish);
+    if (keys.length === 0) unfinished.clear(); // This call ends after all of those, and so stands for them.
     unfinished.add(end);
     for (const tag of tags) latest.set(tag, end);
     return result;

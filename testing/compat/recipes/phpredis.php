@@ -3,12 +3,14 @@
 // key, and a refused `setnx` for a key that is taken.
 //
 // Keep the keys of each call in one slot. phpredis splits any other call, and remembers only its last part's error.
+// If a timeout, a broken connection or a redirection interrupts a transaction, calls throw until you call `discard`.
 
 final class CheckedCluster
 {
     private RedisCluster $redis;
     // Each watched key, with the connection that has its watch.
     private array $watches = [];
+    private bool $isInFailedTransaction = false;
 
     // Takes the arguments of `new RedisCluster`.
     public function __construct(...$arguments)
@@ -18,8 +20,19 @@ final class CheckedCluster
 
     public function __call($name, $arguments)
     {
+        // phpredis would queue the call, and return itself for an answer.
+        if ($this->isInFailedTransaction && strtolower($name) !== "discard") {
+            throw new RedisClusterException("the transaction has failed, so discard it or make a new object");
+        }
+        $this->isInFailedTransaction = false;
         $this->redis->clearLastError();
-        $result = $this->redis->$name(...$arguments);
+        try {
+            $result = $this->redis->$name(...$arguments);
+        } catch (Exception $error) {
+            $this->redis->close(); // Or a late reply would pass for the next call's.
+            $this->isInFailedTransaction = $this->redis->getMode() !== Redis::ATOMIC;
+            throw $error;
+        }
         if ($error = $this->redis->getLastError()) {
             throw new RedisClusterException($error);
         }
@@ -38,21 +51,24 @@ final class CheckedCluster
     public function unwatch()
     {
         $this->watches = [];
-        return $this->__call("unwatch", []);
+        if (!$this->__call("unwatch", [])) {
+            $this->redis->close(); // phpredis throws nothing if this call times out, and its reply may still come.
+            return false;
+        }
+        return true;
     }
 
     // A watch lives in one connection. After a change of leader phpredis would send the transaction on another, where it
     // would commit unchecked. From `multi` on, it follows no redirection.
     public function multi(...$arguments)
     {
-        foreach ($this->watches as [$key, $connection]) {
+        [$watches, $this->watches] = [$this->watches, []];
+        foreach ($watches as [$key, $connection]) {
             if ($this->connectionFor($key) !== $connection) {
-                $this->watches = [];
                 $this->redis->close(); // Ends the watches that are left on the old connection.
                 throw new RedisClusterException("the watch on $key has been lost, so start again");
             }
         }
-        $this->watches = [];
         return $this->__call("multi", $arguments);
     }
 

@@ -16,6 +16,8 @@
 //! | `overtake key` | ioredis only: sends commands whose key ioredis does not know behind puts that it does not await, and says which ran early |
 //! | `chase key count` | node-redis only: adds 1 in each turn of the event loop, and answers as `flood` does |
 //! | `follow key value` | node-redis only: sets the key without awaiting that, and gets it at once |
+//! | `ping count` | node-redis only: makes that many `PING`s at once, and counts the answers |
+//! | `hurry key count` | node-redis only: sets the key that often at once, with a deadline, and counts the failures and the distinct errors |
 //! | `mingle key` | node-redis only: sends writes of each kind together with puts, and says which ran early or late |
 //! | `leave key` | node-redis only: sets the key to `old` and `new` without awaiting that, and closes the client |
 //! | `duplicate [option]` | ioredis and node-redis: goes on with the library's own copy of its client. ioredis turns the option on |
@@ -372,6 +374,30 @@ fn a_node_redis_call_fails_with_the_refused_one_that_it_waits_for() -> Result<()
     wait_for("a get by itself", || puppet.expect("GET fare", "old"))
 }
 
+/// Or the last call of a queue would wait for the sum of all the deadlines.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn node_redis_calls_fail_with_the_unanswered_one_that_they_wait_for() -> Result<()> {
+    let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
+    let mut puppet = Puppet::seeded(&cluster, "a0", "node", &["puppet.js", "node-redis", ""])?;
+    ask_until_answered(&mut puppet, "set fare old")?;
+    cluster.node("a0").pause();
+    let said = puppet.ask("hurry fare 20")?;
+    cluster.node("a0").resume();
+    assert_eq!(said, "20 failed, 1 timed out");
+    Ok(())
+}
+
+/// If each kept a list of all the earlier ones, they would need over 1 GB.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn many_node_redis_calls_without_a_key_fit_in_a_small_heap() -> Result<()> {
+    let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
+    let args = ["--max-old-space-size=200", "puppet.js", "node-redis", ""];
+    assert_eq!(ask_until_answered(&mut Puppet::seeded(&cluster, "a0", "node", &args)?, "ping 5000")?, "5000");
+    Ok(())
+}
+
 #[test]
 #[ignore = "cargo xtask compat"]
 fn node_redis_keeps_calls_of_every_kind_in_order() -> Result<()> {
@@ -667,6 +693,55 @@ fn the_phpredis_recipe_commits_no_watched_transaction_on_another_connection() ->
         wait_for("the rival's value", || puppet.expect("get seat", "'rival'"))?;
     }
     win(&mut puppet)
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_phpredis_recipe_takes_no_late_reply_for_the_next_one() -> Result<()> {
+    for order in ["rawCommand a ED.SYNC a", "swap a mine", "unwatch"] {
+        let (_cluster, mut puppet) = phpredis_after_a_timeout("watch a", order)?;
+        assert_eq!(ask_until_answered(&mut puppet, "get a")?, "'free'", "after `{order}`");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_phpredis_recipe_throws_until_a_failed_transaction_is_discarded() -> Result<()> {
+    let (_cluster, mut puppet) = phpredis_after_a_timeout("multi", "set a mine")?;
+    for order in ["get a", "set a mine", "exec"] {
+        let said = puppet.ask(order)?;
+        ensure!(said.starts_with("error"), "`{order}` got {said:?}");
+    }
+    puppet.expect("discard", "true")?;
+    assert_eq!(ask_until_answered(&mut puppet, "get a")?, "'free'");
+    Ok(())
+}
+
+/// A watch that stayed would fail the next transaction, and every later one while its node is down.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_phpredis_recipe_forgets_a_watch_that_it_could_not_check() -> Result<()> {
+    let (cluster, mut puppet) = phpredis_after_a_timeout("watch a", "multi")?;
+    cluster.node("a0").pause();
+    let said = puppet.ask("multi")?; // Asks the node nothing, unless a watch is left.
+    cluster.node("a0").resume();
+    assert_eq!(said, "queued");
+    Ok(())
+}
+
+/// The key `a` is `free`. phpredis has done `first`, and has then given up on `order` during a pause of the only node.
+fn phpredis_after_a_timeout(first: &str, order: &str) -> Result<(Cluster, Puppet)> {
+    let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
+    let mut puppet = Puppet::seeded(&cluster, "a0", "php", &["puppet.php", "CheckedCluster"])?;
+    for order in ["hurry", "set a free", first] {
+        ask_until_answered(&mut puppet, order)?;
+    }
+    cluster.node("a0").pause();
+    let said = puppet.ask(order)?;
+    cluster.node("a0").resume();
+    ensure!(said.starts_with("error") || said == "false", "`{order}` got {said:?}");
+    Ok((cluster, puppet))
 }
 
 #[test]
