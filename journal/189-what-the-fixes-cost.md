@@ -64,4 +64,15 @@ With our client nothing has changed. With plain connections the later build had 
 
 Nothing has changed beyond the spread of the runs. The median processor time was 0.7% higher. The figures for our client's puts were cut from the output that was kept.
 
+`43e0103a` has all but the last few fixes. It was timed in the same way, three times each. There was no election, and the host stole under a tenth of a core.
+
+| | Put p99 | Sync p99 | Servers' cores |
+|---|---|---|---|
+| Our client, `89a44e3` | 0.41, 0.42, 0.43 | 9.8, 10.0, 10.2 | 8.3, 7.6, 8.6 |
+| Our client, `43e0103a` | 0.44, 0.45, 0.46 | 10.2, 10.2, 10.4 | 8.6, 8.7, 8.7 |
+| Plain connections, `89a44e3` | 0.37, 0.36, 0.37 | 10.4, 10.4, 10.2 | 11.7, 11.7, 11.9 |
+| Plain connections, `43e0103a` | 0.40, 0.41, 0.36 | 10.8, 10.8, 10.3 | 12.2, 12.2, 11.9 |
+
+This time the later build was a little slower in nearly every run: by about 0.03 ms for a put, and 0.2 to 0.4 ms for a sync. The median processor time was 1.7% higher.
+
 What each fix costs in availability, or in a change of format, is on its own page.

@@ -71,3 +71,11 @@ With the fix, on a machine whose other cores were busy, every call was served in
 timed out in 4 runs of 4. Given room, a scenario with five replicas uses two or three cores, of which its own clients and relays take one, and CI runs one scenario for each core.
 
 So we tried demanding service only of a run that has two cores to itself. A second reader found that such a run passes without the client's fix, and so is weaker. The test is as it was.
+
+## Once more, beside builds and other tests
+
+2027-01-06
+
+At `258eb2a9` the short form with three replicas failed, at a load average of up to 180. While the memory was being filled, 474 of 124,990 puts and other calls ran out of time, on four shards. The five promises were kept.
+The record shows the starvation above: on each of the three shards that we looked at, the slowest get of a second took hundreds of milliseconds, and often over a second. On the one of them that failed, the client's backlog grew to 5 s while a client with no queue was seldom refused.
+That fits the guess under "What is left". Nothing was changed.

@@ -36,10 +36,13 @@ A client follows a restore only if a seed leads to the new cluster. Those five c
 A tester who attacked it found two new faults, on real processes. Both are fixed.
 
 - The commands read their password again when they connected a second time, and a pipe was empty by then. They now read it once: `a_command_takes_its_password_from_a_pipe`.
-- If a seed's name led first to a stray, the Python client never saw the cluster that served, and refused it for good. It now asks all the name's addresses, and accepts a cluster that has most of them: `test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray`.
+- If a seed's name led first to a stray, the Python client never saw the cluster that served, and refused it for good. It now asks all the name's addresses, and accepts a cluster that has most of those that answer, and at least two: `test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray`.
 
 Our first answer to that, in both clients, was to try a random one of the name's addresses. The next tester found that clients then left their own cluster for one that had a single address: `test_a_client_uses_no_cluster_that_has_only_the_last_address_of_its_seed`.
-We took it back. So by reading, the Rust client cannot be used while a stray always answers first behind its only seed, nor the Python client while a load balancer keeps it on a stray. They fail, and give no wrong answer.
+We took it back. That made the test of the stray easier: it had one address for each side, and now has two for the right cluster. A second reader objected, and the old case is kept as an expected failure,
+`test_a_client_finds_its_cluster_although_a_stray_has_as_many_addresses_of_its_seed`. No client can tell which side of a tie is the stray.
+
+A tester showed that the Rust client cannot be used while a stray always answers first behind its only seed. Python's rule would mend that, and was not built there. By reading, a load balancer can keep the Python client on a stray too. They fail, and give no wrong answer.
 
 ## What is left
 

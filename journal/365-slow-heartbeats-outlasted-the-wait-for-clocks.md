@@ -28,3 +28,5 @@ Beside a wrong clock, a new leader with a long lease can pause for up to three h
 
 With the default lease and a round trip of 70 to 90 ms to one voter, the lease can end before the reports have come. The tester saw late deadlines so in 1 run of 4, and in 3 of 4 before either fix.
 To that leader the voter is as good as down, which is [the known issue](../README.md#known-issues) of one wrong clock. A longer wait would lengthen every failover beside a wrong clock. We did not try it.
+
+A tester of the fix measured its cost with a lease of 10 s, a heartbeat of 2 s and one wrong clock. A killed leader paused puts for 3.1 s, against 0.1 s at `f7bfb8bc`.

@@ -146,10 +146,11 @@ class OldDisksThatReturn(unittest.TestCase):
             self.assertRaises(edkv.Unavailable, self.connect(ours).put, "key", "new")
             self.assertEqual(theirs.applied, [])
 
-    def name_three(self, first, second, third):
-        """Returns a seed whose name has three addresses, at which these clusters answer."""
-        routes, port, look_up = ("127.0.0.2", "127.0.0.3", "127.0.0.4"), first.seed.split(":")[1], socket.getaddrinfo
-        for route, cluster in zip(routes, (first, second, third), strict=True):
+    def name_for(self, *clusters):
+        """Returns a seed whose name has an address for each of `clusters`, and a last one at which nobody listens."""
+        routes = [f"127.0.0.{2 + place}" for place in range(len(clusters) + 1)]
+        port, look_up = clusters[0].seed.split(":")[1], socket.getaddrinfo
+        for route, cluster in zip(routes, clusters, strict=False):
             listener = socket.create_server((route, int(port)))
             self.addCleanup(listener.close)
             self.addCleanup(listener.shutdown, socket.SHUT_RDWR)
@@ -164,16 +165,25 @@ class OldDisksThatReturn(unittest.TestCase):
     def test_a_client_finds_its_cluster_although_the_first_address_of_its_seed_is_a_stray(self):
         ours, stray = Cluster(self), Cluster(self)
         stray.id, stray.addresses = b"e", ours.addresses
-        seed = self.name_three(stray, ours, ours)
+        seed = self.name_for(stray, ours, ours)
         with edkv.Client(seed, timeout=PATIENCE, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
             client.put("key", "new")
         self.assertEqual((ours.applied, stray.applied), ([b"new"], []))
+
+    @unittest.expectedFailure
+    def test_a_client_finds_its_cluster_although_a_stray_has_as_many_addresses_of_its_seed(self):
+        """A known issue: the client cannot tell which of the two is the stray."""
+        ours, stray = Cluster(self), Cluster(self)
+        stray.id, stray.addresses = b"e", ours.addresses
+        seed = self.name_for(stray, ours)
+        with edkv.Client(seed, timeout=5, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
+            client.put("key", "new")
 
     def test_a_client_uses_no_cluster_that_has_only_the_last_address_of_its_seed(self):
         ours, theirs = Cluster(self), Cluster(self)
         theirs.restart_as(b"01a0000000010000")
         ours.addresses[b"a"] = theirs.addresses[b"a"]
-        seed = self.name_three(ours, ours, theirs)
+        seed = self.name_for(ours, ours, theirs)
         with edkv.Client(seed, timeout=12, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client:
             self.assertRaises(edkv.Unavailable, client.put, "key", "new")
         self.assertEqual(theirs.applied, [])

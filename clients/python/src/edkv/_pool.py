@@ -133,7 +133,9 @@ class Pool:
                 await dialled.connection.close()
 
     async def survey(self, seed: str, give_up: GiveUp, until: float) -> None:
-        """A seed's name may lead first to a stray. So a cluster at most of the name's addresses counts as met there."""
+        """A seed's name may lead first to a stray. So a cluster counts as met there if it has most of the name's
+        addresses that answer, and at least two.
+        """
         host, _, port = seed.rpartition(":")
         host, name, found = host.strip("[]"), self._names.get(host.strip("[]")), list[int | None]()
         if not (name and self._served.has_met_stranger):
@@ -147,7 +149,7 @@ class Pool:
             routes = set(await name.addresses(self._runtime, min(self._reply_timeout, until - time.monotonic())))
             await self._runtime.in_parallel(ask, list(routes))
             for cluster in set(found):
-                if 2 * found.count(cluster) > len(routes):
+                if 2 * found.count(cluster) > max(len(found), 2):
                     self._served.note_dial(seed, cluster)
 
     async def _reuse(self, address: str) -> Dialled | None:
