@@ -9,6 +9,8 @@ Found by a tester of the operator's tools, on real processes. For the command li
 A dead member's address had gone to a node of another cluster with as many shards. During a restart of a second node, `edkv put --durable` was confirmed by that cluster, `get --durable` missed a synced key, and `del` deleted the other cluster's key.
 That happened in 6 rounds of 8, although `--addr` named only the right cluster's nodes. A running Python client moved to the other cluster for good at one crash of a leader, and its syncs succeeded there.
 
+The same tester found that one stray at `--addr` made 16 of 20 commands fail, if a restore had changed the number of shards. The client took that number from the first seed to answer.
+
 ## The cause
 
 While a shard has no leader, a client asks the other replicas' addresses. Until its first answer it took any cluster that it met there, and afterwards any later one.
@@ -43,6 +45,8 @@ We took it back. That made the test of the stray easier: it had one address for 
 `test_a_client_finds_its_cluster_although_a_stray_has_as_many_addresses_of_its_seed`. No client can tell which side of a tie is the stray.
 
 A tester showed that the Rust client cannot be used while a stray always answers first behind its only seed. Python's rule would mend that, and was not built there. By reading, a load balancer can keep the Python client on a stray too. They fail, and give no wrong answer.
+
+By reading, the majority of `--addr` also mends the commands beside a stray with another number of shards. No test has that case. A library client still takes that number from the first seed to answer.
 
 ## What is left
 

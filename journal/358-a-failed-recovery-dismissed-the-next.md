@@ -7,7 +7,7 @@ Found by a tester who attacked [the fix for an uncommitted voter](355-an-uncommi
 ## How it showed
 
 A recovery's source went down before it had a second voter. A second recovery served, the shard moved, and a put was synced. Then the first source was started on its own disk.
-Every replica of the serving history set its keys aside, in four runs of four.
+Every replica of the serving history set its keys aside, in eight runs of nine.
 
 ## The cause
 

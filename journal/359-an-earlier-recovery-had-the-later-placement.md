@@ -43,6 +43,7 @@ A tester who attacked the fix lost the synced put again, with the same faults an
 - The first recovery's clock was ahead of the second's, or the second was run with an older build.
 
 Where the second recovery had seen more terms, the old rule was right by luck, and a wrong clock, a tie or an older build now makes the order wrong. We keep the fix, since the old rule failed with right clocks and any time between.
+If the wrong placement does not list the meta group's leader, that leader still does not store its own again.
 The test that is expected to fail shows the wrong order, and a member that stops. No test in the project goes on to the loss.
 
 228 says why no rule of the nodes can find the order. Two things were not built: a check of the command's clock against the nodes', and a roll call for every replica that a placement of another generation starts.

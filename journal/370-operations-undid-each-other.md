@@ -28,7 +28,7 @@ None that we know of. A repeat saves a connection, and no format changed. The si
 ## What the fix broke
 
 A tester who attacked it sent an operation on one connection, and its repeat on another. Much later, the first connection gave the same order again, and was told that it was in force, although it had been undone.
-The node now remembers only on a connection with a ticket, and for a second after each attempt. The next tester showed that the ticket alone was not enough. Within that second, a new order can still pass for a repeat. `an_operation_is_not_taken_for_the_repeat_of_one_that_its_connection_sent_long_ago` fails without that.
+The node now remembers only on a connection with a ticket, and for a second after each attempt. `an_operation_is_not_taken_for_the_repeat_of_one_that_its_connection_sent_long_ago` fails without that. The next tester had shown that the ticket alone was not enough. Within that second, a new order can still pass for a repeat.
 
 A third tester froze `edkv node drain` for 1.3 s, while another operator undid it. The command woke, and drained the node again, as it did before any of these fixes. We keep the limit: that order was still running, and its success is true.
 Without the limit, an order was confirmed and not carried out. An id for each order would end both, and was not built.

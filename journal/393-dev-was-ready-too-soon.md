@@ -2,7 +2,7 @@
 
 2027-01-06
 
-Found by hand, on real processes.
+Found by an audit of the known issues, on real processes.
 
 ## How it showed
 
