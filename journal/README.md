@@ -266,6 +266,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 328 [The source of a recovery doubted the history that it had begun](328-a-source-doubted-its-own-history.md)
 - 360 [A longer route passed for a queue](360-a-longer-route-passed-for-a-queue.md)
 - 367 [Writers waited for a handover that could not begin](367-writers-waited-for-a-handover-that-could-not-begin.md)
+- 368 [A returning replica could not ask the leader](368-a-returning-replica-could-not-ask-the-leader.md)
 
 ### The clients and the import
 

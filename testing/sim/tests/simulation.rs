@@ -96,6 +96,15 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+/// A change to the code may shift what this seed does. Look for another before taking the bug for fixed.
+#[test]
+#[should_panic(expected = "known issue: the returning replica keeps its old history")]
+fn a_replaced_history_yields_although_the_placement_does_not_list_the_new_leader() {
+    let failure = sweep(Target::Rewind, 42_001_902..42_001_903, None, Until::Failure).failure.map(|it| it.to_string());
+    assert!(failure.as_ref().is_none_or(|it| it.contains("[Progress] n0 has")), "{failure:?}");
+    assert!(failure.is_none(), "known issue: the returning replica keeps its old history");
+}
+
 #[test]
 #[ignore = "cargo xtask slow"]
 fn fixed_seeds_pass_and_reach_everything_that_is_counted() {
