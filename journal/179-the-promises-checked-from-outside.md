@@ -238,6 +238,50 @@ Two earlier failures ran again with their seeds, once each.
 Each promise that the list marks as not checked has a row in [the check's README](../testing/promises/README.md#what-the-scenarios-do-not-check), and every test that is named there exists. They were not run here.
 Nine of them run only in `cargo xtask compat`. B9, B10 and B11 have no test, and parts of F3 and S5 were checked [by hand](#by-hand) on an earlier build only.
 
+## `6466cd01`, with seed 392582050
+
+2027-01-06
+
+Someone who wrote none of the code ran a release build through all 42 scenarios once, in five groups side by side. The machine's load was 55 to 70 for the first minute and a half, and then fell to under 20.
+The clients made 18,546,010 calls, and failures lost 46,658 unsynced writes. No client stalled for over 0.23 s, and every rule was exercised.
+**41 kept every rule. `racing-moves-5` broke A1 and O2,** in two ways, and no rule about data. Both are open.
+
+- **The storm of `f7bfb8bc` came again.** A zone was cut off during 97 moves. A shard confirmed no durable write for the 8 s that it was watched, and again after the fault. Three `edkv node undrain`s found no majority of the meta group.
+  The cluster was healthy 49 s after the fault had ended. Until then the proxy was behind nearly all the time, by up to 2.2 s.
+- **In the next round, `edkv node undrain` did not end in 45 s,** although the proxy was then at most 0.05 s late. A shard that had reached epoch 51 in the storm stayed on one node, away from its home, for 57 s, although that node was drained for most of them.
+  Five others went home 6 to 26 s after the command began. That fits [the wait after failed handovers](182-failed-handovers-had-no-backoff.md), but the nodes do not log that wait, so it is not proved.
+
+`racing-moves-5` then ran once each with seeds 547824935 and 7130611, which had failed on crowded cores at `f7bfb8bc`. Each now had six or seven cores of its own. Both were kept, with no put lost, and the proxy was at most 0.1 s late.
+That shows no fix: the storm needs stalled links, and these runs had none. `long-lease-3` again took 19 s to heal.
+
+### The cases from the audit
+
+The 108 cases ran on the same build, under a load of 36 to 77. **105 passed, one failed, and the same two as before no longer ran as written.** The five ports passed.
+Eight cases of the Python client were started twice. The first time they had no network to install a library from, and stopped before they used the client.
+
+**The case of [expiries on an overfilled disk](154-a-restored-disk-was-full-for-ever.md#a-second-way-expiries-on-an-overfilled-disk) failed.** Every node said `OK` to `FLUSHALL`, and puts got `DISKFULL` for 10 s more. After a restart and another `FLUSHALL` they worked.
+The restart overwrote the logs, so the case's first half was run to trace it. It failed so in 1 run of 18, and in 2 of 18 at `f7bfb8bc`.
+
+In all three, the leader gave up the lead as the disks filled, and had it back within 12 ms. Each node ran `FLUSHALL` while it did not lead, so the shard kept all its keys. A second `FLUSHALL` freed the disks.
+No full disk is needed: with a change of home between the calls, three nodes said `OK`, and four keys of four were left.
+So this is the limit of a scan over all nodes, which the guide to Redis clients also gave for `FLUSHALL`, and the known issues did not. They now do. It is not fixed, and `FLUSHALL` has no test of its own for it.
+
+### The documents since `f7bfb8bc`
+
+The list of promises, the judge and the guide to the promises did not change. But the documents have new limits that the list lacks, and by its rule each is a broken promise.
+
+| Promise | The new limit |
+|---|---|
+| B1, R3 | [Two recoveries of the meta group](359-an-earlier-recovery-had-the-later-placement.md) are ordered by the operator's clock, and a wrong order can lose synced puts. The protocol used to say that a recovery involves no clock. The loss is older than that fix, which made it rarer, but a wrong clock can now cause it. |
+| D8 | Beside one wrong clock, keys live too long also if a replica is [only far away](365-slow-heartbeats-outlasted-the-wait-for-clocks.md#what-is-left). The list's limit needs a missing one. |
+| A2, A3 | [Routes that grow longer](360-a-longer-route-passed-for-a-queue.md#what-is-left) hold up puts, or keep a follower behind. Stalled links during many moves keep every shard down. |
+| O2 | An admin command that is held up can apply its order again after it was undone. |
+| O1, O5 | A lone replica that stops just after a move reports a loss that is none. `edkv status` can call every node down after a change of addresses. |
+| C4, D4, D12 | phpredis can run a command outside its transaction, even with its recipe. valkey-glide and fred can drop a `WATCH`. |
+| A1, for our clients | A client whose only seed leads first to an earlier cluster can stay unavailable. That came with [a fix](357-a-put-went-to-another-cluster.md#what-the-fix-broke). |
+
+Apart from the clock and the seed, these describe bugs that were newly found, and no rule that was taken back.
+
 ## In CI
 
 CI runs four scenarios with seed 61583, which take 80 s. None of them forbids the loss of unsynced puts, so a stall that causes an election fails nothing. Partitions are left out, since repeated ones
