@@ -383,6 +383,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 381 [An attempt at the delayed put that lands after another client's](381-a-delayed-put-of-another-client.md)
 - 382 [A backup need not check its follower's epoch](382-a-backup-and-its-followers-epoch.md)
 - 364 [Why a shard needs every replica after a power cut](364-why-a-power-cut-needs-every-replica.md)
+- 369 [`FLUSHALL` on every node missed a shard](369-flushall-missed-a-shard.md)
 
 ### The tests and checks themselves
 

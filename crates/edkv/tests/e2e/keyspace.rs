@@ -198,6 +198,30 @@ fn a_scan_of_the_masters_finds_every_key_or_fails() {
     assert!(scan_after_a_handover().unwrap(), "known issue: a scan of the known masters misses a shard in silence");
 }
 
+/// The lead moves to a node that has had its `FLUSHALL`, before the others get theirs.
+#[test]
+#[should_panic(expected = "known issue: every node says OK, and the keys remain")]
+fn a_flush_of_every_node_deletes_every_key_or_fails() {
+    let flush_through_a_handover = || {
+        let cluster = start(unhurried(Options { shards: 1, leader_zones: vec!["a".to_owned()], ..small() }))?;
+        Router::new(&cluster).call(&["ED.SET", "trip", "paid", "DURABLE"])?;
+        let flush = |node| {
+            wait_for("an answer", || {
+                let reply = cluster.node(node).connect()?.call(&["FLUSHALL"])?;
+                ensure!(!is_refusal(&reply), "{reply:?}");
+                Ok(reply)
+            })
+        };
+        wait_until("a0 to lead", || Ok(cluster.node("a0").serving()? == [0]))?;
+        let first = flush("b0")?;
+        cluster.admin(&edkv_cluster::AdminOp::Home { shards: vec![0], zone: "b".to_owned() })?;
+        wait_until("b0 to lead", || Ok(cluster.node("b0").serving()? == [0]))?;
+        let is_confirmed = [first, flush("a0")?, flush("c0")?].iter().all(|reply| *reply == ok());
+        anyhow::Ok(!is_confirmed || Router::new(&cluster).call(&["GET", "trip"])? == Reply::Nil)
+    };
+    assert!(flush_through_a_handover().unwrap(), "known issue: every node says OK, and the keys remain");
+}
+
 #[test]
 fn a_lost_flush_is_undone_and_a_lost_key_is_never_listed() -> Result<()> {
     let (cluster, records) = (ready_to_lose()?, Records::small(0..100));
