@@ -79,3 +79,5 @@ So we tried demanding service only of a run that has two cores to itself. A seco
 At `258eb2a9` the short form with three replicas failed, at a load average of up to 180. While the memory was being filled, 474 of 124,990 puts and other calls ran out of time, on four shards. The five promises were kept.
 The record shows the starvation above: on each of the three shards that we looked at, the slowest get of a second took hundreds of milliseconds, and often over a second. On the one of them that failed, the client's backlog grew to 5 s while a client with no queue was seldom refused.
 That fits the guess under "What is left". Nothing was changed.
+
+At full load with five replicas, the same claim later failed [on a quiet machine](366-torture-at-full-load-after-the-fixes.md#greedy). So starvation is not the whole cause.
