@@ -58,6 +58,8 @@ pub enum AdminOp {
     },
     /// Changes some users. Once applied, the operation is refused, unless it comes with its order's name.
     Users(UsersChange),
+    /// Has a shard begin at each of these slots, by splitting the shards that own them.
+    Split(Vec<u16>),
 }
 
 /// Why an admin operation was refused.
@@ -78,7 +80,7 @@ fn check(entry: &NodeEntry) -> Result<(), BadAdminOp> {
     Ok(entry.check(|field| format!("the node's {field}"))?)
 }
 
-fn refuse<T>(why: String) -> Result<T, BadAdminOp> {
+pub(crate) fn refuse<T>(why: String) -> Result<T, BadAdminOp> {
     Err(BadAdminOp(why))
 }
 
@@ -104,6 +106,7 @@ impl Placement {
             AdminOp::Set { name, value } => draft.set(name, value)?,
             AdminOp::Finalize { version, nodes } => draft.finalize(*version, nodes)?,
             AdminOp::Users(change) => draft.change_users(change)?,
+            AdminOp::Split(slots) => slots.iter().try_for_each(|&at| draft.begin_split(at))?,
         }
         let needed = draft.settings.version();
         if needed > draft.cluster_version {

@@ -44,6 +44,7 @@ mod repair;
 mod settings;
 mod shares;
 mod size;
+mod split;
 mod update;
 mod validate;
 

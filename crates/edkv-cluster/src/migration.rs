@@ -125,6 +125,6 @@ impl From<OldRemovedNode> for RemovedNode {
 impl From<OldShard> for ShardPlacement {
     fn from(OldShard { home_zone, replicas, joining, leaving, revision }: OldShard) -> Self {
         // Only the replicas know whether a recovery has given the group another history.
-        Self { home_zone, replicas, joining, leaving, floor: None, revision, history: History::default() }
+        Self { home_zone, replicas, joining, leaving, revision, history: History::default(), ..Self::default() }
     }
 }

@@ -162,6 +162,12 @@ pub struct ShardPlacement {
     pub floor: Option<Floor>,
     /// The one history of the group that may run.
     pub history: History,
+    /// The shard from which this one was split. That has a lower number.
+    #[serde(default)]
+    pub parent: Option<u32>,
+    /// During a split, the other half.
+    #[serde(default)]
+    pub splitting_with: Option<u32>,
     /// The placement version in which this group last changed.
     pub revision: u64,
 }
@@ -227,6 +233,12 @@ impl ShardPlacement {
         !self.leaving.is_empty()
     }
 
+    /// Whether no move may begin. A recovery counts and seeds a closed group's replicas where they are, and a split makes
+    /// the child where the parent is.
+    pub fn is_pinned(&self) -> bool {
+        (self.history.is_closed() && !mutant::on("move-a-closed-shard")) || self.splitting_with.is_some()
+    }
+
     /// The numbers of the nodes in `replicas` and `leaving`.
     pub fn holders(&self) -> impl Iterator<Item = u32> {
         self.replicas.iter().chain(&self.leaving).copied()
@@ -244,9 +256,9 @@ impl ShardPlacement {
 
     /// Begins to move the replica on `from` to `to`. This may reverse or redirect a move in progress.
     ///
-    /// A closed group stays where it is, because a recovery counts and seeds its replicas there.
+    /// A [pinned](Self::is_pinned) group stays where it is.
     pub(crate) fn begin_move(&mut self, from: u32, to: u32) {
-        if self.history.is_closed() && !mutant::on("move-a-closed-shard") {
+        if self.is_pinned() {
             return;
         }
         self.replicas.iter_mut().filter(|replica| **replica == from).for_each(|replica| *replica = to);

@@ -250,7 +250,7 @@ impl<'a> Planner<'a> {
         if most <= least + 1 || most <= fair[0] || least >= fair[1] {
             return None;
         }
-        let is_free = |placed: &ShardPlacement| !placed.is_moving() && !placed.history.is_closed();
+        let is_free = |placed: &ShardPlacement| !placed.is_moving() && !placed.is_pinned();
         let may_move = |&shard: &u32| {
             let placed = self.draft.group(shard);
             is_free(placed) && Role::of(placed, zone) == role && self.fits(to, shard)

@@ -143,6 +143,7 @@ impl Placement {
         self.version < UNREACHABLE_VERSION
             && !self.ids.is_empty()
             && self.shards.len() == self.slots.shard_count() as usize
+            && self.has_valid_splits()
             && self.settings.validate().is_ok()
             && self.groups().all(|(_, placed)| is_placed(placed))
     }

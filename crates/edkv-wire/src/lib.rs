@@ -12,6 +12,7 @@ mod receipt;
 pub mod resp;
 mod slot_map;
 mod slots;
+mod split;
 pub mod status;
 mod topology;
 mod version;
@@ -22,6 +23,7 @@ pub use feed::{BadFeedId, FeedId, feed_name, history_of_feed, is_feed_name};
 pub use receipt::{BadReceipt, Receipt, ReceiptText};
 pub use slot_map::{BadSlotMap, META_GROUP, SlotMap, group_label, key_for_shard};
 pub use slots::{SLOTS, hash_tag, slot};
+pub use split::Split;
 pub use topology::{NodeInfo, ShardInfo};
 pub use version::{Unsupported, Version, Versions};
 

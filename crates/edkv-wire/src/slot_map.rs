@@ -70,6 +70,16 @@ impl SlotMap {
         Self::new(ranges.collect()).expect("there are at most as many shards as slots")
     }
 
+    /// This map with a new shard, which takes `at` and the later slots of the same shard. Fails if a shard begins at `at`.
+    pub fn split_at(&self, at: u16) -> Result<Self, BadSlotMap> {
+        let mut ranges = self.0.ranges.clone();
+        let parent = &mut ranges[self.shard_of(at) as usize];
+        let child = at..=*parent.end();
+        *parent = *parent.start()..=at.checked_sub(1).ok_or(BadSlotMap)?;
+        ranges.push(child);
+        Self::new(ranges)
+    }
+
     /// How many shards there are.
     pub fn shard_count(&self) -> u32 {
         self.0.ranges.len() as u32

@@ -180,7 +180,7 @@ impl Balancer {
                 self.moved_at.insert((shard, to), now);
             }
             let (Some(from), Some(to)) = (usable.get(&from), usable.get(&to)) else { return false };
-            let may_move = is_on && placed.replicas.contains(&from.number) && !placed.history.is_closed();
+            let may_move = is_on && placed.replicas.contains(&from.number) && !placed.is_pinned();
             let is_wanted = may_move && health.can_hold(to, shares.of(to).bytes + bytes);
             let is_free = [from, to].iter().all(|node| shares.of(node).moves < placement.pace);
             if is_wanted && is_free && !draft.group(shard).is_moving() {

@@ -126,6 +126,7 @@ fn undone(placement: &Placement, op: &AdminOp) -> Option<String> {
         }
         AdminOp::Announce(_)
         | AdminOp::Pace(_)
+        | AdminOp::Split(_)
         | AdminOp::Users(_)
         | AdminOp::Set { .. }
         | AdminOp::Finalize { .. } => None,
