@@ -46,8 +46,13 @@ pub(crate) fn run() -> Result<()> {
     let last = [Work::Step(("dist", dist::run)), Work::Patient(("mutants", || mutants::run(&Default::default())))];
 
     let mut outcomes: Vec<_> = with(Demand::QuietMachine).map(take).collect();
-    outcomes.extend(take_all_at_once(with(Demand::FewCores).chain([Work::Step(("promises", promises::run_in_ci))])));
-    outcomes.extend(take_all_at_once(with(Demand::SpareCores).chain(last)));
+    thread::scope(|scope| {
+        let searches = scope.spawn(|| take_all_at_once(with(Demand::FewSpareCores)));
+        let promises = Work::Step(("promises", promises::run_in_ci));
+        outcomes.extend(take_all_at_once(with(Demand::FewCores).chain([promises])));
+        outcomes.extend(take_all_at_once(with(Demand::SpareCores).chain(last)));
+        outcomes.extend(searches.join().expect("a step panicked"));
+    });
     summarize(&outcomes)
 }
 

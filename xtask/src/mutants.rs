@@ -1,9 +1,10 @@
 //! Shows that the tests can fail. Each file in `testing/mutants/` describes one seeded bug, and names the rule that the
 //! bug must break. One build has the hooks of them all, and a variable turns one on: see `edkv-mutant`.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
+use std::{fs, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 
@@ -12,6 +13,8 @@ use crate::shell::{Run, build, command, program, root, target_dir};
 
 /// The simulator gives up on a mutant after this many seeds.
 const SEEDS: u64 = 1_000_000;
+/// Most mutants fall to one of their first seeds, so cores are better spent on more mutants than on more seeds of one.
+const AT_ONCE: usize = 6;
 /// The mutants that `--torture` tries, each with the scenario that is built to catch it.
 const TORTURED: [(&str, &str); 3] = [
     ("whole-without-a-release", "divergent-tail"),
@@ -34,9 +37,9 @@ pub(crate) struct Args {
     /// The first seed
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// How many seeds of one mutant to run at once [default: one for each core]
-    #[arg(long)]
-    threads: Option<usize>,
+    /// How many seeds of one mutant to run at once
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
@@ -47,7 +50,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let names = if args.names.is_empty() { all_names()? } else { args.names.clone() };
     let built = build_with_hooks(if args.torture.is_some() { "edkv" } else { "edkv-sim" })?;
     let caught: Vec<bool> = match &args.torture {
-        None => names.iter().map(|name| simulate(&built, name, args)).collect::<Result<_>>()?,
+        None => simulate_all(&built, &names, args)?,
         Some(Some(scenario)) => names.iter().map(|name| torture(&built, name, scenario)).collect::<Result<_>>()?,
         Some(None) => {
             let pairs = TORTURED.iter().filter(|(name, _)| names.iter().any(|wanted| wanted == name));
@@ -73,6 +76,19 @@ fn all_names() -> Result<Vec<String>> {
     Ok(files.lines().filter_map(|file| file.strip_suffix(".txt")).map(str::to_owned).collect())
 }
 
+/// Returns whether each mutant was caught, in no particular order.
+fn simulate_all(simulator: &Path, names: &[String], args: &Args) -> Result<Vec<bool>> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let unclaimed = iter::from_fn(|| names.get(next.fetch_add(1, Relaxed)));
+        Vec::from_iter(unclaimed.map(|name| simulate(simulator, name, args)))
+    };
+    thread::scope(|scope| {
+        let workers = Vec::from_iter((0..AT_ONCE).map(|_| scope.spawn(work)));
+        workers.into_iter().flat_map(|worker| worker.join().expect("a search panicked")).collect()
+    })
+}
+
 /// Returns whether the mutant was caught.
 fn simulate(simulator: &Path, name: &str, args: &Args) -> Result<bool> {
     let file = root().join(format!("testing/mutants/{name}.txt"));
@@ -82,7 +98,7 @@ fn simulate(simulator: &Path, name: &str, args: &Args) -> Result<bool> {
     simulator.args(caught_by.with_context(|| format!("{name} has no `Caught by:`"))?.split(' '));
     simulator.args([format!("--seeds={SEEDS}"), format!("--from={}", args.from)]).env(mutant::VARIABLE, name);
     let began = Instant::now();
-    let output = simulator.args(args.threads.map(|threads| format!("--threads={threads}"))).output()?;
+    let output = simulator.arg(format!("--threads={}", args.threads)).output()?;
     // With `--seek`, it exits with 1 only for a seed that breaks the rule that the file names.
     let evidence = (output.status.code() == Some(1)).then(|| {
         let stdout = String::from_utf8_lossy(&output.stdout);

@@ -41,6 +41,8 @@ pub(crate) enum Demand {
     QuietMachine,
     /// It keeps a few cores busy.
     FewCores,
+    /// It keeps a few cores busy for minutes, and has no deadline. No other step waits for it.
+    FewSpareCores,
     /// It takes every core that it can get, and has no deadline.
     SpareCores,
 }
@@ -92,13 +94,14 @@ impl Job {
 
     /// Whether the tests only compute, so that no delay can fail them.
     pub(crate) fn is_patient(&self) -> bool {
-        matches!(self.package(), Some("sim" | "ed-raft"))
+        matches!(self.demand(), Demand::FewSpareCores | Demand::SpareCores)
     }
 
     pub(crate) fn demand(&self) -> Demand {
         match self.package() {
             Some("sim") => Demand::SpareCores,
-            Some("ed-raft" | "edkv-store" | "edkv-client") => Demand::FewCores,
+            Some("ed-raft") => Demand::FewSpareCores,
+            Some("edkv-store" | "edkv-client") => Demand::FewCores,
             _ => Demand::QuietMachine,
         }
     }

@@ -1,10 +1,10 @@
 //! The simulator runs that CI makes. Long runs and the mutants have their own commands: see
 //! `docs/internals/simulator.md`.
 
-use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::process::Command;
+use std::{fs, thread};
 
 use edkv_sim::{Count, Stats, Target, Until, run, sweep};
 
@@ -179,11 +179,15 @@ fn seeds_drawn_from_the_commit_pass() {
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_seed_always_does_the_same() {
-    for (target, _) in TARGETS.into_iter().chain(NEW_TARGETS) {
-        for seed in 0..50 {
-            assert_eq!(run(target, seed, false), run(target, seed, false));
+    thread::scope(|scope| {
+        for (target, _) in TARGETS.into_iter().chain(NEW_TARGETS) {
+            scope.spawn(move || {
+                for seed in 0..50 {
+                    assert_eq!(run(target, seed, false), run(target, seed, false));
+                }
+            });
         }
-    }
+    });
 }
 
 #[test]
