@@ -37,9 +37,9 @@ pub(crate) struct Args {
     /// The first seed
     #[arg(long, default_value_t = 0)]
     from: u64,
-    /// How many seeds of one mutant to run at once
-    #[arg(long, default_value_t = 8)]
-    threads: usize,
+    /// How many seeds of one mutant to run at once [default: 8]
+    #[arg(long)]
+    threads: Option<usize>,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
@@ -98,7 +98,7 @@ fn simulate(simulator: &Path, name: &str, args: &Args) -> Result<bool> {
     simulator.args(caught_by.with_context(|| format!("{name} has no `Caught by:`"))?.split(' '));
     simulator.args([format!("--seeds={SEEDS}"), format!("--from={}", args.from)]).env(mutant::VARIABLE, name);
     let began = Instant::now();
-    let output = simulator.arg(format!("--threads={}", args.threads)).output()?;
+    let output = simulator.arg(format!("--threads={}", args.threads.unwrap_or(8))).output()?;
     // With `--seek`, it exits with 1 only for a seed that breaks the rule that the file names.
     let evidence = (output.status.code() == Some(1)).then(|| {
         let stdout = String::from_utf8_lossy(&output.stdout);
