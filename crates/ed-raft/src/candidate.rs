@@ -4,6 +4,7 @@
 //! a leader that the others still hear. The winner of the pre-vote then starts a new term and asks for real votes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::raft_core::RaftCore;
 use crate::{Body, DiskState, Header, NodeId, Release, RequestVote, Time, WriteId};
@@ -18,6 +19,8 @@ pub(crate) struct Candidate {
     votes: BTreeMap<NodeId, DiskState>,
     /// When to resend `RequestVote` to the voters that have not responded.
     pub(crate) resend_at: Time,
+    /// The next pause between requests, if the voters may only just be starting. It doubles, up to the usual pause.
+    pub(crate) short_pause: Option<Duration>,
 }
 
 impl Candidate {
@@ -31,13 +34,14 @@ impl Candidate {
             own_vote = core.disk.write_for(&core.hard);
         }
         core.await_campaign(now);
-        let mut candidate = Self { pre, is_successor: false, own_vote, votes: BTreeMap::new(), resend_at: now };
+        let mut candidate = Self { pre, is_successor: false, own_vote, votes: BTreeMap::new(), resend_at: now, short_pause: None };
         candidate.request_votes(core, now);
         candidate
     }
 
     pub(crate) fn request_votes(&mut self, core: &mut RaftCore, now: Time) {
-        self.resend_at = now + core.config.heartbeat;
+        self.resend_at = now + self.short_pause.unwrap_or(core.config.heartbeat);
+        self.short_pause = self.short_pause.map(|pause| 2 * pause).filter(|&pause| pause < core.config.heartbeat);
         let request = RequestVote { pre: self.pre, last: core.log.last(), release: core.hard.releases.latest() };
         let undecided = |id: &NodeId| *id != core.id && !self.votes.contains_key(id);
         let voters: Vec<NodeId> = core.log.membership().voters().map(|member| member.id).filter(undecided).collect();

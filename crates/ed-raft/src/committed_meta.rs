@@ -105,6 +105,13 @@ impl CommittedMeta {
         Self { last: first, history: Some(history), seeded_in: Some(first.term), epochs, membership }
     }
 
+    /// The state as it was when `last` had just committed, with the `membership` of that time.
+    pub(crate) fn rewound(&self, last: Position, membership: Membership) -> Self {
+        let mut epochs = Vec::from_iter(self.epochs.iter().copied().take_while(|epoch| epoch.first <= last.index));
+        epochs.last_mut().into_iter().for_each(|current| current.ending = None);
+        Self { last, history: self.history, seeded_in: self.seeded_in, epochs, membership }
+    }
+
     /// The term in which the history began, if it is [a recovery's](crate::Stored::seeded).
     pub fn seeded_in(&self) -> Option<Term> {
         self.seeded_in

@@ -82,6 +82,7 @@ mod disk;
 mod entry;
 mod floor;
 mod follower;
+mod fork;
 mod health;
 mod ids;
 mod inflow;

@@ -40,6 +40,8 @@ pub(crate) fn trim<T>(queue: &mut VecDeque<T>) {
 pub(crate) struct Log {
     /// The entry just before the first one in memory. Always applied.
     base: Position,
+    /// The membership as of `base`.
+    base_membership: Membership,
     items: VecDeque<Item>,
     /// The entries after `items`, all of the last term.
     open: OpenData,
@@ -85,6 +87,7 @@ impl Log {
         let (items, open, base_bytes, commit_bytes, last_bytes) = Default::default();
         Self {
             base,
+            base_membership: membership.clone(),
             items,
             open,
             last: base,
@@ -122,6 +125,15 @@ impl Log {
 
     pub(crate) fn membership(&self) -> &Membership {
         &self.membership
+    }
+
+    /// The membership as of `index`, which must not be before the base.
+    pub(crate) fn membership_at(&self, index: Index) -> &Membership {
+        let latest = self.items.range(..self.place_of(index + 1)).rev().find_map(|item| match &item.run.payload {
+            Payload::Membership(membership) => Some(&**membership),
+            _ => None,
+        });
+        latest.unwrap_or(&self.base_membership)
     }
 
     pub(crate) fn base(&self) -> Position {
@@ -325,7 +337,11 @@ impl Log {
         let through = through.min(self.applied);
         let Some(base) = self.position(through).filter(|&it| it != self.base) else { return };
         (self.base, self.base_bytes) = (base, self.total_at(through));
-        while self.items.pop_front_if(|item| item.last <= through).is_some() {}
+        while let Some(item) = self.items.pop_front_if(|item| item.last <= through) {
+            if let Payload::Membership(membership) = item.run.payload {
+                self.base_membership = *membership;
+            }
+        }
         if let Some(item) = self.items.front_mut().filter(|item| item.after() < through) {
             item.run.keep(item.places(through, item.last));
         }

@@ -164,6 +164,12 @@ impl RaftCore {
         core
     }
 
+    /// Has a new group's replica wait only for as long as `origin` must, which has run in the same process.
+    pub(crate) fn start_beside(&mut self, origin: &Self, now: Time) {
+        self.starting_until = origin.starting_until;
+        self.campaign_after(self.starting_until.max(now + self.config.lease / 2));
+    }
+
     pub(crate) fn term(&self) -> Term {
         self.hard.term
     }

@@ -18,8 +18,8 @@ use crate::{
 /// If the replica finds a contradiction in its own state. No message can cause that.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
-    core: RaftCore,
-    role: Role,
+    pub(crate) core: RaftCore,
+    pub(crate) role: Role,
 }
 
 /// A replica's role.

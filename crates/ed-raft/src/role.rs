@@ -385,7 +385,7 @@ impl Role {
         core.await_campaign(now);
     }
 
-    fn campaign(&mut self, core: &mut RaftCore, now: Time, pre: bool) {
+    pub(crate) fn campaign(&mut self, core: &mut RaftCore, now: Time, pre: bool) {
         if pre {
             core.challenge_self(now);
         }

@@ -314,7 +314,7 @@ impl Log {
                     .get(&group)
                     .copied()
                     .or_else(|| Some(written(group, stored.unfinished()?).unwrap_or(0))),
-                may_begin: size.is_some_and(|size| !size.is_receiving),
+                may_begin: size.is_some_and(|size| !size.is_receiving && !size.is_lending),
             }
         });
         let groups: Vec<_> = groups.collect();

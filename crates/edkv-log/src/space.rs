@@ -41,6 +41,10 @@ pub struct StateSize {
     pub is_receiving: bool,
     /// The size of that snapshot, if it is at most half of the data that it will replace, and so frees what it logs.
     pub smaller_snapshot: Option<u64>,
+    /// Whether the group's state rests on another group's files, so that it should take a checkpoint soon.
+    pub is_borrowing: bool,
+    /// Whether another group's state rests on this group's files, so that it cannot take a checkpoint.
+    pub is_lending: bool,
 }
 
 /// What [`Log::review_space`](crate::Log::review_space) found, and what the host should do.
@@ -137,6 +141,10 @@ pub(crate) struct GroupUse {
 impl GroupUse {
     fn next_checkpoint(&self) -> u64 {
         self.size.data + self.size.uncommitted
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.size.is_borrowing && self.written.is_none()
     }
 
     /// How much smaller a new checkpoint would be than the current one. An eighth is added to the estimate, so that an
@@ -379,7 +387,7 @@ impl<'a> Review<'a> {
         // fit in the space that write credit leaves.
         let under_way = self.groups.iter().filter(|it| it.written.is_some()).map(|it| it.size.data);
         let (mut total, mut due) = (under_way.sum::<u64>(), Vec::new());
-        let paced = dirty.into_iter().filter(|it| it.may_begin && paced.contains(&it.group));
+        let paced = dirty.into_iter().filter(|it| it.may_begin && (paced.contains(&it.group) || it.is_urgent()));
         let candidates =
             extra.into_iter().map(|it| (it, self.largest + self.segment)).chain(paced.map(|it| (it, u64::MAX)));
         let mut listed = BTreeSet::new();

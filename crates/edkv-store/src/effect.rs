@@ -63,13 +63,15 @@ pub(crate) enum Kind {
     ExpiringFields = 14,
     /// Gives a string a new length, and overwrites some parts of it.
     Patch = 15,
+    /// Changes no key by itself. Holds a [`Decision`](crate::Decision) about a split.
+    Split = 30,
 }
 
 impl Kind {
     /// Whether an effect that this build wrote holds a setting of the shard, and so changes no key.
     #[inline]
     pub(crate) fn is_setting(effect: &[u8]) -> bool {
-        let codes = [Self::Feed, Self::Ceiling, Self::Watched, Self::DurableRule].map(|kind| kind as u8);
+        let codes = [Self::Feed, Self::Ceiling, Self::Watched, Self::DurableRule, Self::Split].map(|kind| kind as u8);
         effect.first().is_some_and(|code| codes.contains(code))
     }
 
@@ -92,6 +94,7 @@ impl Kind {
             13 => Self::DurableRule,
             14 => Self::ExpiringFields,
             15 => Self::Patch,
+            30 => Self::Split,
             _ => return None,
         })
     }
@@ -114,7 +117,8 @@ impl Kind {
             | Self::Ceiling
             | Self::DurableRule
             | Self::ExpiringFields
-            | Self::Patch => Version::THIRD,
+            | Self::Patch
+            | Self::Split => Version::THIRD,
             // It is in no backup, and a build that lacks it opens no directory of a build that has it.
             Self::Watched => Version::FIRST,
         }

@@ -2,7 +2,7 @@
 //!
 //! As in [`Store::len`], speculation is included, and an expired key counts until its deletion is logged.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crate::Store;
 use crate::scan::MAX_STEP_BYTES;
@@ -14,6 +14,15 @@ impl Store {
     /// How many keys each of `slots` has.
     pub fn count_by_slot(&self, slots: Range<u16>) -> Vec<u64> {
         self.keyspace.table.count_by_slot(slots.start.into()..slots.end.into())
+    }
+
+    /// Drops the keys of all other slots, from a store that has only been loaded.
+    pub fn keep_slots(&mut self, slots: RangeInclusive<u16>) {
+        let table = &mut self.keyspace.table;
+        *table = table.split_off(*slots.start());
+        if slots.end() + 1 < edkv_wire::SLOTS {
+            table.split_off(slots.end() + 1);
+        }
     }
 
     /// Calls `found` with about `count` keys of `slot`. Begin with a `position` of 0, and go on with the one that is

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::Watched;
 use crate::durable_keys::DurableRule;
-use crate::effect::{Change, Effect, Kind, encode};
+use crate::effect::{Change, Kind, encode};
 use crate::feed::FeedSnapshot;
 use crate::record::{Indexed, Record};
 use crate::table::{Reader, Table};
@@ -17,7 +17,8 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// A store's committed state at one moment. A snapshot shares memory with the store, and releases it as it is read.
 pub struct Snapshot {
     feed: FeedSnapshot,
-    ceiling: Option<Effect>,
+    /// The encoded ceiling on ids, and decisions about splits.
+    settings: Vec<u8>,
     /// Empty once it has been written.
     watched: Watched,
     /// The default once it has been written.
@@ -27,6 +28,8 @@ pub struct Snapshot {
     unfinished: Option<Unfinished>,
     /// Held until the last chunk has been read, so that the store can count its snapshots.
     token: Option<Arc<()>>,
+    /// The snapshots that [follow](Self::followed_by), last first.
+    later: Vec<Snapshot>,
 }
 
 impl Snapshot {
@@ -34,25 +37,32 @@ impl Snapshot {
     pub(crate) fn new(
         committed: impl FnOnce() -> Table + Send + 'static,
         feed: FeedSnapshot,
-        ceiling: Option<Effect>,
+        settings: Vec<u8>,
         watched: Watched,
         rule: DurableRule,
         token: Arc<()>,
     ) -> Self {
         Self {
             feed,
-            ceiling,
+            settings,
             watched,
             rule,
             records: LazyCell::new(Box::new(|| committed().into_reader())),
             unfinished: None,
             token: Some(token),
+            later: Vec::new(),
         }
     }
 
-    /// Leaves out the feed, the ceiling on ids and the watched slots. They mean nothing in another history.
+    /// Adds the keys of `other`, which must be of other slots.
+    pub fn followed_by(mut self, other: Self) -> Self {
+        self.later.insert(0, Self { rule: DurableRule::default(), ..other.keys_only() });
+        self
+    }
+
+    /// Leaves out the feed, the ceiling on ids, the splits and the watched slots. They mean nothing in another history.
     pub fn keys_only(self) -> Self {
-        Self { feed: FeedSnapshot::default(), ceiling: None, watched: Watched::default(), ..self }
+        Self { feed: FeedSnapshot::default(), settings: Vec::new(), watched: Watched::default(), ..self }
     }
 
     /// Replaces the contents of `chunk` with about 256 KiB for [`Store::load_chunk`](crate::Store::load_chunk). At the
@@ -72,7 +82,7 @@ impl Snapshot {
             std::mem::take(&mut self.watched).with_change(|change| encode(&change, chunk));
         }
         while chunk.len() < bytes && self.feed.write_next(bytes - chunk.len(), chunk) {}
-        self.ceiling.take().inspect(|ceiling| chunk.extend_from_slice(ceiling));
+        chunk.append(&mut self.settings);
         while chunk.len() < bytes {
             if let Some(unfinished) = &mut self.unfinished {
                 if !unfinished.write_next(bytes, chunk) {
@@ -90,6 +100,7 @@ impl Snapshot {
             }
         }
         self.token.take_if(|_| chunk.is_empty());
+        while chunk.is_empty() && self.later.pop_if(|next| !next.next_chunk_of(bytes, chunk)).is_some() {}
         !chunk.is_empty()
     }
 }

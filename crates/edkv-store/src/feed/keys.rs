@@ -38,7 +38,7 @@ pub(super) struct Rule {
 }
 
 /// The committed values of `feed_keys`. A feed begins with the default rule, which no entry logs.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Rules {
     current: Rule,
     /// Oldest first.

@@ -119,6 +119,8 @@ impl Store {
                 self.feed.load(change.body, &mut Garbage::default());
             } else if change.kind == Kind::Ceiling {
                 self.ceiling.load(change.body);
+            } else if change.kind == Kind::Split {
+                crate::Decision::from_body(change.body).into_iter().for_each(|it| self.splits.note(it));
             } else {
                 of_keys.push(decoded);
             }

@@ -1,6 +1,7 @@
 //! The store's public interface.
 
 mod applying;
+mod splitting;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use crate::keyspace::Keyspace;
 use crate::record::{Kept, Record};
 use crate::scan::Scan;
 use crate::snapshot::Snapshot;
+use crate::splits::Splits;
 use crate::table::prefetch::{Fetches, HashedKey, Prefetch};
 use crate::table::{Hasher, Relocation};
 use crate::transaction::{Context, Growth, MustWait, Outcome, Scratch, Transaction, Want};
@@ -35,6 +37,7 @@ pub struct Store {
     watches: Watches,
     watched_slots: WatchedSlots,
     durable_keys: DurableKeys,
+    splits: Splits,
     scratch: Scratch,
     /// The last speculative entry that holds a [setting](Kind::is_setting).
     last_setting: u64,
@@ -74,6 +77,7 @@ impl Store {
             watches,
             watched_slots,
             durable_keys: DurableKeys::default(),
+            splits: Splits::default(),
             scratch,
             last_setting: 0,
             snapshots,
@@ -330,7 +334,7 @@ impl Store {
         Snapshot::new(
             self.keyspace.committed(),
             self.feed.snapshot(),
-            self.ceiling.snapshot(),
+            [self.ceiling.snapshot().as_deref().unwrap_or_default(), &self.splits.to_chunk()].concat(),
             self.watched_slots.committed().clone(),
             self.durable_rule().clone(),
             self.snapshots.clone(),
@@ -353,7 +357,7 @@ impl Store {
             }
             table
         };
-        Snapshot::new(with_tail, Default::default(), None, Default::default(), rule, self.snapshots.clone())
+        Snapshot::new(with_tail, Default::default(), Vec::new(), Default::default(), rule, self.snapshots.clone())
     }
 
     /// Whether a snapshot is being read. If so, a write may not free the value that it replaces.

@@ -17,6 +17,7 @@ pub(crate) mod prefetch;
 mod reader;
 mod relocate;
 mod segment;
+mod split;
 mod tally;
 #[cfg(test)]
 mod tests;

@@ -16,13 +16,15 @@ pub(super) struct Segment {
     pub index: Index,
     pub blocks: Blocks,
     pub len: u16,
+    /// How many of the keys have an expiry, so that dividing a table reads no record.
+    expiring: u16,
 }
 
 impl Segment {
     /// A segment that is one of several has no small pages.
     pub(super) fn new(is_one_of_several: bool, tally: &mut Tally) -> Self {
         let blocks = Blocks::new(if is_one_of_several { PAGE_BYTES } else { 0 }, tally);
-        let segment = Self { index: Index::build(1, std::iter::empty()), blocks, len: 0 };
+        let segment = Self { index: Index::build(1, std::iter::empty()), blocks, len: 0, expiring: 0 };
         tally.unpaged += segment.index.memory();
         segment
     }
@@ -97,17 +99,35 @@ impl Segment {
         tally: &mut Tally,
         see_old: impl FnOnce(Record) -> T,
     ) -> Option<T> {
+        let expiring = tally.expiring();
         tally.add(&new);
         let Some((place, old)) = self.find(key) else {
+            self.follow(expiring, tally);
             self.add(key, new, tally);
             return None;
         };
         tally.remove(old);
         let (old_len, old_expiry, seen) = (old.packed_len(), old.expires_at().unwrap_or(NEVER), see_old(old));
+        self.follow(expiring, tally);
         if !self.blocks.overwrite(place, (old_len, old_expiry), &new) {
             self.move_record(Entry::new(key.hash, place), old_len, new, tally);
         }
         Some(seen)
+    }
+
+    /// Counts the change in the table's expiring keys, of which there were so many `before`.
+    #[inline(always)]
+    fn follow(&mut self, before: usize, tally: &Tally) {
+        if tally.expiring() != before {
+            self.expiring = self.expiring.wrapping_add(tally.expiring().wrapping_sub(before) as u16);
+        }
+    }
+
+    /// Adds all of the segment to `tally`.
+    pub(super) fn count(&self, tally: &mut Tally) {
+        tally.add_keys(self.len.into(), self.expiring.into());
+        tally.unpaged += self.index.memory();
+        self.blocks.count(tally);
     }
 
     /// Stores `new` elsewhere than the record that it replaces.
@@ -131,7 +151,8 @@ impl Segment {
     pub(super) fn remove<T>(&mut self, key: Key, tally: &mut Tally, see_old: impl FnOnce(Record) -> T) -> Option<T> {
         let (place, old) = self.find(key)?;
         tally.remove(old);
-        let (old_len, seen) = (old.packed_len(), see_old(old));
+        let (old_len, had_expiry, seen) = (old.packed_len(), old.expires_at().is_some(), see_old(old));
+        self.expiring -= u16::from(had_expiry);
         self.len -= 1;
         self.index.remove(Entry::new(key.hash, place));
         self.blocks.release(place, old_len, tally);
@@ -146,11 +167,14 @@ impl Segment {
     /// Edits the record at `key`, which must be indexed. Also returns the record's new earliest expiry.
     pub(super) fn edit<T>(&mut self, key: Key, tally: &mut Tally, edit: impl FnOnce(&mut Indexed) -> T) -> (T, u64) {
         let (place, old) = self.find(key).expect("the record exists");
+        let expiring = tally.expiring();
         tally.remove(old);
         let result = self.blocks.edit(place, edit);
         let new = self.blocks.get(place);
         tally.add_indexed(new);
-        (result, new.expiries().0)
+        let earliest = new.expiries().0;
+        self.follow(expiring, tally);
+        (result, earliest)
     }
 
     #[inline(never)]
@@ -188,7 +212,12 @@ impl Segment {
         let moved = entries.iter().zip(places).map(|(entry, place)| Entry::new(entry.position(), place));
         let index = Index::build(entries.len(), moved);
         tally.unpaged += index.memory();
-        Self { index, blocks, len: entries.len() as u16 }
+        let expiring = match self.expiring {
+            0 => 0,
+            all if all == self.len => entries.len(),
+            _ => entries.iter().filter(|entry| self.blocks.get(entry.place()).expires_at().is_some()).count(),
+        };
+        Self { index, blocks, len: entries.len() as u16, expiring: expiring as u16 }
     }
 
     /// See [`Table::take_expired`](super::Table::take_expired). Returns the segment's new bound.

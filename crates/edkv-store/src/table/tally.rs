@@ -8,7 +8,8 @@ pub(super) struct Tally {
     len: usize,
     /// How many of the keys have an expiry.
     expiring: usize,
-    /// The bytes of the records in pages, and of the larger packed records.
+    /// The bytes of the records in pages, and of the larger packed records. After a [split](Table::split_off), the first
+    /// stays too high by the padding that the cells had then.
     paged: usize,
     large: usize,
     /// The heap bytes of the pages.
@@ -30,18 +31,40 @@ impl Tally {
                 if bytes.len() <= MAX_PAGED_BYTES {
                     self.paged += bytes.len();
                 } else {
-                    self.large += bytes.len();
-                    self.unpaged += allocation(bytes.len());
+                    self.add_large(bytes.len());
                 }
             }
         }
     }
 
     pub(super) fn add_indexed(&mut self, record: Record) {
-        self.len += 1;
-        self.expiring += usize::from(record.expires_at().is_some());
+        self.add_keys(1, record.expires_at().is_some().into());
+        self.add_collection(record);
+    }
+
+    pub(super) fn add_keys(&mut self, len: usize, expiring: usize) {
+        self.len += len;
+        self.expiring += expiring;
+    }
+
+    pub(super) fn add_cells(&mut self, bytes: usize) {
+        self.paged += bytes;
+    }
+
+    #[inline(always)]
+    pub(super) fn add_large(&mut self, bytes: usize) {
+        self.large += bytes;
+        self.unpaged += allocation(bytes);
+    }
+
+    pub(super) fn add_collection(&mut self, record: Record) {
         self.unpaged += record.memory();
         self.inner_slack += record.slack();
+    }
+
+    #[inline(always)]
+    pub(super) fn expiring(&self) -> usize {
+        self.expiring
     }
 
     #[inline(always)]
@@ -59,7 +82,8 @@ impl Tally {
 
     /// What the records in pages count for: an eighth is added for the ends of pages and the usual holes.
     fn due_for_pages(&self) -> usize {
-        self.paged + self.paged / 8
+        let paged = self.paged.min(self.pages);
+        paged + paged / 8
     }
 }
 

@@ -29,7 +29,12 @@ fn key(number: u32) -> String {
 }
 
 /// Compares every way to read `table` with `model`, and then expires and deletes every key.
-fn check(mut table: Table, mut model: Model) {
+fn check(table: Table, model: Model) {
+    assert_eq!(checked(table, model).tally, Tally::default());
+}
+
+/// Returns the emptied table.
+fn checked(mut table: Table, mut model: Model) -> Table {
     assert_eq!((table.len(), table.expiring()), (model.len(), model.values().filter(|it| it.1.is_some()).count()));
     assert!(model.iter().all(|(key, expected)| table.get(table.key(key)).map(value).as_ref() == Some(expected)));
     let order: Vec<_> = table.records_from(0).map(|(at, record)| (edkv_wire::slot(record.key()), at)).collect();
@@ -50,7 +55,37 @@ fn check(mut table: Table, mut model: Model) {
         assert_eq!(table.len(), model.len());
     }
     assert!(model.into_iter().all(|(key, expected)| set(&mut table, &key, None) == Some(expected)));
-    assert_eq!(table.tally, Tally::default());
+    table
+}
+
+#[test]
+fn both_halves_of_a_table_match_a_map_and_a_clone_stays_whole() {
+    for (seed, tags) in (0..16).zip([1, 3, 200, 50_000].into_iter().cycle()) {
+        let (mut table, mut model, mut random) =
+            (Table::of_keys(Hasher { seed }), Model::new(), fastrand::Rng::with_seed(seed));
+        let mut write = |table: &mut Table, model: &mut Model, slots: std::ops::Range<u16>| {
+            for _ in 0..[30, 12_000][seed as usize / 4 % 2] {
+                let number = random.u32(..8000);
+                let key = format!("{{{}}}{number}", number % tags).into_bytes();
+                let len = if random.u8(..20) == 0 { random.usize(..2000) } else { random.usize(90..100) };
+                let new = (vec![1; len], random.bool().then(|| random.u64(..2000)));
+                if slots.contains(&edkv_wire::slot(&key)) {
+                    set(table, &key, Some((&new.0, new.1)));
+                    model.insert(key, new);
+                }
+            }
+        };
+        write(&mut table, &mut model, 0..SLOTS);
+        let (whole, at) = ((table.clone(), model.clone()), edkv_wire::slot(b"0") + (seed / 8) as u16);
+        let upper = table.split_off(at);
+        let (lower_model, upper_model) = model.into_iter().partition(|(key, _)| edkv_wire::slot(key) < at);
+        for (mut half, mut model, slots) in [(table, lower_model, 0..at), (upper, upper_model, at..SLOTS)] {
+            assert_eq!(half.any(&mut fastrand::Rng::with_seed(seed)).is_some(), half.len() > 0);
+            write(&mut half, &mut model, slots);
+            assert_eq!(checked(half, model).memory(), 0);
+        }
+        check(whole.0, whole.1);
+    }
 }
 
 /// The values are made of the byte that pads records too, and their sizes lie on both sides of every limit.

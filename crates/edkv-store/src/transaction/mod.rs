@@ -405,6 +405,11 @@ impl<'a> Transaction<'a> {
         self.abort = rule.with_change(|change| self.write(change)).err();
     }
 
+    /// Logs a decision about a split. The transaction must do nothing else.
+    pub fn log_decision(&mut self, decision: crate::Decision) {
+        self.abort = decision.with_change(|change| self.write(change)).err();
+    }
+
     /// Logs a new ceiling on automatic ids. The transaction must do nothing else.
     pub(crate) fn set_ceiling(&mut self, ceiling: u64) {
         self.abort = self.write(Change::ceiling(&ceiling.to_le_bytes())).err();

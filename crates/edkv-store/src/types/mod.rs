@@ -79,6 +79,7 @@ impl<'a> Value<'a> {
             Kind::Patch
             | Kind::Ceiling
             | Kind::Watched
+            | Kind::Split
             | Kind::DurableRule
             | Kind::Expiry
             | Kind::Copy
@@ -235,6 +236,7 @@ impl Kind {
             | Self::Feed
             | Self::Ceiling
             | Self::Watched
+            | Self::Split
             | Self::DurableRule => false,
         }
     }
@@ -263,7 +265,7 @@ impl<'a> Change<'a> {
             Kind::Copy => self.copy_from(target.table.key(self.body), target),
             Kind::Delete => target.replace(None),
             Kind::Clear => target.clear(),
-            Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule => Undo::Nothing,
+            Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule | Kind::Split => Undo::Nothing,
         }
     }
 
@@ -314,6 +316,7 @@ impl<'a> Change<'a> {
             | Kind::Feed
             | Kind::Ceiling
             | Kind::Watched
+            | Kind::Split
             | Kind::DurableRule => 0,
             Kind::Patch => string::patch::cost(self, table.get(key)),
             Kind::Expiry => work::repack(table.get(key)),
@@ -337,6 +340,7 @@ impl<'a> Change<'a> {
             Kind::Members => zset::effect::is_valid(self.body),
             Kind::Feed => feed::is_valid(self.body),
             Kind::DurableRule => crate::DurableRule::from_body(self.body).is_some(),
+            Kind::Split => crate::Decision::from_body(self.body).is_some(),
             Kind::Watched => crate::Watched::from_body(self.body).is_some(),
             Kind::String | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear => true,
         }
@@ -355,6 +359,7 @@ impl<'a> Change<'a> {
             | Kind::Feed
             | Kind::Ceiling
             | Kind::Watched
+            | Kind::Split
             | Kind::DurableRule => false,
         }
     }
@@ -373,6 +378,7 @@ impl<'a> Change<'a> {
             Kind::Clear => one(Some(FeedChange { op: "flush", ..EMPTY })),
             // Only the feed itself holds such a change, where `feed_keys` has changed.
             Kind::Feed if body.is_empty() => one(Some(feed::SKIP)),
+            Kind::Split => one(crate::Decision::from_body(body).and_then(crate::Decision::feed_change)),
             // No patch is logged while the feed is on.
             Kind::Patch | Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule => one(None),
             Kind::Fields | Kind::ExpiringFields => many(Box::new(hash::feed_changes(key, body))),

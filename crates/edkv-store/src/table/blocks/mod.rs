@@ -113,8 +113,25 @@ impl Blocks {
 
     /// Takes the lists and the pages out of `tally`, before they are dropped.
     pub(super) fn uncount(&self, tally: &mut Tally) {
-        tally.pages -= self.holes.memory() + self.pages().map(|page| COUNT_BYTES + page.len()).sum::<usize>();
+        tally.pages -= self.page_memory();
         tally.unpaged -= self.list_memory();
+    }
+
+    /// Adds the blocks and the sizes of their records to `tally`. A record in a page counts with its cell's padding.
+    pub(super) fn count(&self, tally: &mut Tally) {
+        tally.pages += self.page_memory();
+        tally.unpaged += self.list_memory();
+        for (block, note) in self.all.iter().zip(self.notes.iter()) {
+            match block {
+                Block::Bytes(_) if note.cell_bytes > 0 => tally.add_cells(note.cell_bytes.into()),
+                Block::Bytes(record) => tally.add_large(record.len()),
+                Block::Indexed(record) => record.iter().for_each(|it| tally.add_collection(Record::Indexed(it))),
+            }
+        }
+    }
+
+    fn page_memory(&self) -> usize {
+        self.holes.memory() + self.pages().map(|page| COUNT_BYTES + page.len()).sum::<usize>()
     }
 
     #[inline(always)]

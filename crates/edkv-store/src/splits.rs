@@ -1,0 +1,119 @@
+//! What a shard's log has decided about splits. That is replicated like the keys, but is no part of a backup.
+
+use std::ops::RangeInclusive;
+
+use edkv_wire::{SLOTS, Split};
+use serde::{Deserialize, Serialize};
+
+use crate::effect::{Change, Kind, decode, encode};
+use crate::feed::{EMPTY, FeedChange};
+
+/// A log's answer to an order to split. The variants' order is the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    /// The shard splits at this entry.
+    Split(Split),
+    /// This order, and any earlier one that is undecided, will never be carried out in this history.
+    Decline(u64),
+}
+
+/// The committed decisions of a shard and of its ancestors.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Splits {
+    /// Oldest first. Each takes a slot away, which bounds their number.
+    done: Vec<Split>,
+    declined: u64,
+    /// The first slot that is left, and the last.
+    slots: (u16, u16),
+}
+
+impl Decision {
+    /// Whether `effect` holds a decision.
+    #[inline]
+    pub fn is_in(effect: &[u8]) -> bool {
+        effect.first() == Some(&(Kind::Split as u8))
+    }
+
+    /// The decision that `effect` holds, if any.
+    pub fn in_effect(effect: &[u8]) -> Option<Self> {
+        Self::from_body(Self::is_in(effect).then(|| decode::<Change>(effect).next())??.0.body)
+    }
+
+    /// The log entry that holds the decision.
+    pub fn to_effect(self) -> Vec<u8> {
+        self.with_change(|change| change.to_shared().to_vec())
+    }
+
+    pub(crate) fn from_body(body: &[u8]) -> Option<Self> {
+        let (decision, encoded) = decode::<Self>(body).next()?;
+        let is_valid = match decision {
+            Self::Split(Split { parent, child, first, at, last, .. }) => {
+                first < at && at <= last && last < SLOTS && parent < child && child < SLOTS.into()
+            }
+            Self::Decline(_) => true,
+        };
+        (is_valid && encoded.len() == body.len()).then_some(decision)
+    }
+
+    pub(crate) fn with_change<T>(&self, take: impl FnOnce(Change) -> T) -> T {
+        let mut body = Vec::new();
+        encode(self, &mut body);
+        take(Change { kind: Kind::Split, key: &[], expires_at: None, body: &body })
+    }
+
+    pub(crate) fn feed_change(self) -> Option<FeedChange<'static>> {
+        let Self::Split(split) = self else { return None };
+        let change = FeedChange { op: "split", shard: Some(split.child), ..EMPTY };
+        (!mutant::on("hide-a-split-from-the-feed")).then_some(change)
+    }
+}
+
+impl Default for Splits {
+    fn default() -> Self {
+        Self { done: Vec::new(), declined: 0, slots: (0, SLOTS - 1) }
+    }
+}
+
+impl Splits {
+    /// The splits that have led to this shard as it is, oldest first.
+    pub fn done(&self) -> &[Split] {
+        &self.done
+    }
+
+    /// The slots that no split has taken away. Before the first split, that is every slot.
+    #[inline(always)]
+    pub fn slots(&self) -> RangeInclusive<u16> {
+        self.slots.0..=self.slots.1
+    }
+
+    /// What has become of `order`, if that is decided.
+    pub fn decision_of(&self, order: u64) -> Option<Decision> {
+        let is_past = self.declined >= order || self.done.last().is_some_and(|split| split.order > order);
+        let done = self.done.iter().rfind(|split| split.order == order);
+        done.copied().map(Decision::Split).or(is_past.then_some(Decision::Decline(order)))
+    }
+
+    /// Records a committed decision. Of a split, this is the parent's half until [`Self::turn_to_child`].
+    pub(crate) fn note(&mut self, decision: Decision) {
+        match decision {
+            Decision::Split(split) if self.done.last() == Some(&split) => self.turn_to_child(),
+            Decision::Split(split) => {
+                self.done.push(split);
+                self.slots = (split.first, split.at - 1);
+            }
+            Decision::Decline(order) => self.declined = self.declined.max(order),
+        }
+    }
+
+    pub(crate) fn turn_to_child(&mut self) {
+        self.slots = self.done.last().map_or(self.slots, |split| (split.at, split.last));
+    }
+
+    /// The changes that a snapshot holds. The last split comes twice if this shard is its child.
+    pub(crate) fn to_chunk(&self) -> Vec<u8> {
+        let birth = self.done.last().filter(|split| split.at == self.slots.0);
+        let declined = (self.declined > 0).then_some(Decision::Decline(self.declined));
+        let decisions = self.done.iter().chain(birth).copied().map(Decision::Split).chain(declined);
+        decisions.flat_map(Decision::to_effect).collect()
+    }
+}
