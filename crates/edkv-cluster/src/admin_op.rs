@@ -58,8 +58,8 @@ pub enum AdminOp {
     },
     /// Changes some users. Once applied, the operation is refused, unless it comes with its order's name.
     Users(UsersChange),
-    /// Has a shard begin at each of these slots, by splitting the shards that own them.
-    Split(Vec<u16>),
+    /// Orders the split that would have a new shard begin at this slot. The shard may decline.
+    Split(u16),
 }
 
 /// Why an admin operation was refused.
@@ -106,7 +106,7 @@ impl Placement {
             AdminOp::Set { name, value } => draft.set(name, value)?,
             AdminOp::Finalize { version, nodes } => draft.finalize(*version, nodes)?,
             AdminOp::Users(change) => draft.change_users(change)?,
-            AdminOp::Split(slots) => slots.iter().try_for_each(|&at| draft.begin_split(at))?,
+            AdminOp::Split(at) => draft.order_split(*at)?,
         }
         let needed = draft.settings.version();
         if needed > draft.cluster_version {
@@ -197,7 +197,7 @@ impl Placement {
         let node = node.clone();
         for group in self.groups_on(node.number).collect::<Vec<_>>() {
             if let Some(other) = self.in_place_of(&node, group).filter(|&other| other != node.number) {
-                self.group_mut(group).begin_move(other, node.number);
+                self.begin_move(group, other, node.number);
             }
         }
         Ok(())
@@ -257,7 +257,7 @@ impl Placement {
         let to = self.replicas(shard).find(|it| it.zone == old_home && self.group(shard).joining.contains(&it.number));
         let is_given_up = |node: &&Node| node.is_active() && self.replicas(shard).all(|other| other.zone != node.zone);
         let (to, from) = (to?.number, self.holders(shard).find(is_given_up)?.number);
-        self.group_mut(shard).begin_move(to, from);
+        self.begin_move(shard, to, from);
         Some(())
     }
 }

@@ -67,6 +67,7 @@ impl Placement {
             nodes,
             orders: Vec::new(),
             removed: Vec::new(),
+            splitting: None,
             slots: SlotMap::even(file.shards),
             slots_revision: 0,
             shards,

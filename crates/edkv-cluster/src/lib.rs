@@ -61,5 +61,6 @@ pub use placement::{ClusterId, Floor, Node, NodeState, Placement, RemovedNode, S
 pub use recovery::{Founding, History, Overtaken, RecoveryStep};
 pub use repair::{Health, NodeHealth, RepairState};
 pub use settings::{Feed, Settings, Timing, Window};
+pub use split::{Origin, SplitOrder};
 pub use update::Update;
 pub use validate::{MAX_SHARDS, is_name};

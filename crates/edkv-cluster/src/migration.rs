@@ -82,6 +82,7 @@ impl From<OldPlacement> for Placement {
             nodes: old.nodes.into_iter().map(Node::from).collect(),
             orders: Vec::new(),
             removed: old.removed.into_iter().map(RemovedNode::from).collect(),
+            splitting: None,
             slots: SlotMap::even(old.shards.len() as u32),
             slots_revision: 0,
             shards: old.shards.into_iter().map(ShardPlacement::from).collect(),
@@ -125,6 +126,6 @@ impl From<OldRemovedNode> for RemovedNode {
 impl From<OldShard> for ShardPlacement {
     fn from(OldShard { home_zone, replicas, joining, leaving, revision }: OldShard) -> Self {
         // Only the replicas know whether a recovery has given the group another history.
-        Self { home_zone, replicas, joining, leaving, revision, history: History::default(), ..Self::default() }
+        Self { home_zone, replicas, joining, leaving, floor: None, origin: None, revision, history: History::default() }
     }
 }

@@ -16,7 +16,7 @@ use edkv_acl::Users;
 use edkv_wire::{META_GROUP, SlotMap, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{AppliedOrder, Founding, History, NodeEntry, Settings};
+use crate::{AppliedOrder, Founding, History, NodeEntry, Origin, Settings, SplitOrder};
 
 /// An id that `edkv init` or `edkv recover` chose. It names a cluster, or a history of some of its groups.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,6 +79,9 @@ pub struct Placement {
     pub slots: SlotMap,
     /// The placement version in which `slots` last changed.
     pub slots_revision: u64,
+    /// The split that is under way.
+    #[serde(default)]
+    pub splitting: Option<SplitOrder>,
     /// Indexed by shard.
     pub shards: Vec<ShardPlacement>,
     /// The placement of the meta group.
@@ -162,12 +165,9 @@ pub struct ShardPlacement {
     pub floor: Option<Floor>,
     /// The one history of the group that may run.
     pub history: History,
-    /// The shard from which this one was split. That has a lower number.
+    /// The split that made this shard, if one did.
     #[serde(default)]
-    pub parent: Option<u32>,
-    /// During a split, the other half.
-    #[serde(default)]
-    pub splitting_with: Option<u32>,
+    pub origin: Option<Origin>,
     /// The placement version in which this group last changed.
     pub revision: u64,
 }
@@ -233,12 +233,6 @@ impl ShardPlacement {
         !self.leaving.is_empty()
     }
 
-    /// Whether no move may begin. A recovery counts and seeds a closed group's replicas where they are, and a split makes
-    /// the child where the parent is.
-    pub fn is_pinned(&self) -> bool {
-        (self.history.is_closed() && !mutant::on("move-a-closed-shard")) || self.splitting_with.is_some()
-    }
-
     /// The numbers of the nodes in `replicas` and `leaving`.
     pub fn holders(&self) -> impl Iterator<Item = u32> {
         self.replicas.iter().chain(&self.leaving).copied()
@@ -255,12 +249,7 @@ impl ShardPlacement {
     }
 
     /// Begins to move the replica on `from` to `to`. This may reverse or redirect a move in progress.
-    ///
-    /// A [pinned](Self::is_pinned) group stays where it is.
-    pub(crate) fn begin_move(&mut self, from: u32, to: u32) {
-        if self.is_pinned() {
-            return;
-        }
+    fn begin_move(&mut self, from: u32, to: u32) {
         self.replicas.iter_mut().filter(|replica| **replica == from).for_each(|replica| *replica = to);
         self.joining.retain(|&node| node != to);
         self.joining.push(to);
@@ -325,6 +314,20 @@ impl Placement {
 
     pub(crate) fn group_mut(&mut self, number: u32) -> &mut ShardPlacement {
         if number == META_GROUP { &mut self.meta_group } else { &mut self.shards[number as usize] }
+    }
+
+    /// Whether no move of `group` may begin. A recovery counts and seeds a closed group's replicas where they are, and a
+    /// split makes the child where the parent is.
+    pub(crate) fn is_pinned(&self, group: u32) -> bool {
+        (self.group(group).history.is_closed() && !mutant::on("move-a-closed-shard"))
+            || self.splitting.is_some_and(|order| order.parent == group)
+    }
+
+    /// Begins to move the replica of `group` on `from` to `to`, unless the group is [pinned](Self::is_pinned).
+    pub(crate) fn begin_move(&mut self, group: u32, from: u32, to: u32) {
+        if !self.is_pinned(group) {
+            self.group_mut(group).begin_move(from, to);
+        }
     }
 
     /// Every group, with its number. The meta group is last.

@@ -250,10 +250,12 @@ impl<'a> Planner<'a> {
         if most <= least + 1 || most <= fair[0] || least >= fair[1] {
             return None;
         }
-        let is_free = |placed: &ShardPlacement| !placed.is_moving() && !placed.is_pinned();
         let may_move = |&shard: &u32| {
             let placed = self.draft.group(shard);
-            is_free(placed) && Role::of(placed, zone) == role && self.fits(to, shard)
+            !placed.is_moving()
+                && !self.draft.is_pinned(shard)
+                && Role::of(placed, zone) == role
+                && self.fits(to, shard)
         };
         Some((self.shares.of(from).shards().find(may_move)?, from, to))
     }
@@ -265,8 +267,8 @@ impl<'a> Planner<'a> {
 
     fn begin_move(&mut self, group: u32, from: &Node, to: &Node) {
         let bytes = self.size_of(group);
-        let placed = self.draft.group_mut(group);
-        placed.begin_move(from.number, to.number);
+        self.draft.begin_move(group, from.number, to.number);
+        let placed = self.draft.group(group);
         if placed.replicas.contains(&to.number) {
             self.shares.note_move((group, placed), bytes, from, to);
         }

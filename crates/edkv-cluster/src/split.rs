@@ -1,85 +1,86 @@
 //! Splits, as changes of the placement.
 //!
-//! A split begins by giving the child its number, its slots, and the parent's replicas, home and history. The child is
-//! then *unborn*: the parent holds its keys, until the parent's own log says otherwise. The split ends once the child
-//! has had a leader. Until then neither half moves or is split again. No split is ever cancelled.
-
-use std::ops::RangeInclusive;
+//! The placement holds at most one *order* to split, and the parent's own log decides it. If the parent has split, the
+//! child then gets its number and its slots, and the parent's replicas, home and history. If the parent has declined, the
+//! order is only dropped. Meanwhile the parent does not move.
 
 use edkv_wire::{SLOTS, Version};
+use serde::{Deserialize, Serialize};
 
 use crate::admin_op::refuse;
 use crate::{BadAdminOp, Placement, ShardPlacement};
 
+/// An order to split a shard. The child will have the next number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SplitOrder {
+    /// The shard to split.
+    pub parent: u32,
+    /// The child takes this slot, and the parent's later ones.
+    pub at: u16,
+    /// The placement version that gave the order, which names the order.
+    pub revision: u64,
+}
+
+/// The split that made a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The shard that was split. It has a lower number.
+    pub parent: u32,
+    /// The [name](SplitOrder::revision) of the order.
+    pub revision: u64,
+}
+
 impl Placement {
-    /// The child that `parent` must give birth to, if any, and the child's slots.
-    pub fn split_of(&self, parent: u32) -> Option<(u32, RangeInclusive<u16>)> {
-        let child = self.group(parent).splitting_with.filter(|&other| other > parent)?;
-        Some((child, self.slots.slots_of(child)))
-    }
-
-    /// Whether `group` is the child of a split that has not ended.
-    pub fn is_unborn(&self, group: u32) -> bool {
-        self.group(group).splitting_with.is_some_and(|other| other < group)
-    }
-
-    /// The children of the splits that have not ended.
-    pub fn unborn(&self) -> impl Iterator<Item = u32> {
-        self.slots.shards().filter(|&shard| self.is_unborn(shard))
-    }
-
     /// `shard`, its parent, that one's parent, and so on.
     pub fn lineage(&self, shard: u32) -> impl Iterator<Item = u32> {
-        std::iter::successors(Some(shard), |&shard| self.shards.get(shard as usize)?.parent)
+        std::iter::successors(Some(shard), |&shard| Some(self.shards.get(shard as usize)?.origin?.parent))
     }
 
-    /// Why no split of `shard` can begin just now, if there is a reason.
-    pub fn hindrance_to_split(&self, shard: u32) -> Option<&'static str> {
-        match self.group(shard) {
-            placed if placed.history.is_closed() => Some("is being recovered"),
-            placed if placed.splitting_with.is_some() => Some("is being split"),
-            placed if placed.is_moving() => Some("is moving"),
-            placed if placed.history.id.is_none() => Some("has had no leader since the upgrade"),
-            _ => None,
-        }
+    /// Why no split of `shard` can be ordered just now, if there is a reason.
+    pub fn hindrance_to_split(&self, shard: u32) -> Option<String> {
+        let (shard, why) = match (self.splitting, self.group(shard)) {
+            (Some(order), _) => (order.parent, "is being split"),
+            (_, placed) if placed.history.is_closed() => (shard, "is being recovered"),
+            (_, placed) if placed.is_moving() => (shard, "is moving"),
+            (_, placed) if placed.history.id.is_none() => (shard, "has had no leader since the upgrade"),
+            _ => return None,
+        };
+        Some(format!("shard {shard} {why}"))
     }
 
-    pub(crate) fn begin_split(&mut self, at: u16) -> Result<(), BadAdminOp> {
+    pub(crate) fn order_split(&mut self, at: u16) -> Result<(), BadAdminOp> {
         if self.cluster_version < Version::THIRD {
             return refuse(format!("a split needs cluster version {}; run `edkv upgrade finalize`", Version::THIRD));
         }
         if at >= SLOTS {
             return refuse(format!("there is no slot {at}"));
         }
-        let Ok(slots) = self.slots.split_at(at) else { return Ok(()) };
-        let (parent, child) = (self.slots.shard_of(at), self.slots.shard_count());
-        if let Some(why) = self.hindrance_to_split(parent) {
-            return refuse(format!("shard {parent} {why}"));
+        let parent = self.slots.shard_of(at);
+        if *self.slots.slots_of(parent).start() != at && self.splitting.is_none_or(|order| order.at != at) {
+            self.hindrance_to_split(parent).map_or(Ok(()), refuse)?;
+            self.splitting = Some(SplitOrder { parent, at, revision: self.version + 1 });
         }
-        let halves = Some(parent);
-        self.shards.push(ShardPlacement { parent: halves, splitting_with: halves, ..self.group(parent).clone() });
-        self.group_mut(parent).splitting_with = Some(child);
-        self.slots = slots;
         Ok(())
     }
 
-    /// The next version, if a split's child `has_had_leader`.
-    pub fn end_splits(&self, has_had_leader: impl Fn(u32) -> bool) -> Option<Self> {
-        let is_open = |half: u32| !self.group(half).history.is_closed();
-        let is_over = |&child: &u32| has_had_leader(child) && self.lineage(child).take(2).all(is_open);
-        let mut halves = self.unborn().filter(is_over).flat_map(|child| self.lineage(child).take(2)).peekable();
-        let mut draft = halves.peek().map(|_| self.clone())?;
-        halves.for_each(|half| draft.group_mut(half).splitting_with = None);
+    /// The next version, once the parent has decided the order: the split `is_done`, or else declined.
+    pub fn end_split(&self, is_done: bool) -> Option<Self> {
+        let SplitOrder { parent, at, revision } = self.splitting?;
+        let mut draft = Self { splitting: None, ..self.clone() };
+        if is_done {
+            draft.slots = self.slots.split_at(at).ok()?;
+            draft
+                .shards
+                .push(ShardPlacement { origin: Some(Origin { parent, revision }), ..self.group(parent).clone() });
+        }
         self.succeeded_by(draft)
     }
 
     pub(crate) fn has_valid_splits(&self) -> bool {
-        self.groups().all(|(number, placed)| {
-            let is_other_half = |other: u32| {
-                self.shards.get(other as usize).is_some_and(|it| it.splitting_with == Some(number))
-                    && self.group(number.max(other)).parent == Some(number.min(other))
-            };
-            placed.parent.is_none_or(|parent| parent < number) && placed.splitting_with.is_none_or(is_other_half)
-        })
+        let is_inside = |SplitOrder { parent, at, .. }| {
+            (1..SLOTS).contains(&at) && [at - 1, at].map(|slot| self.slots.shard_of(slot)) == [parent; 2]
+        };
+        self.splitting.is_none_or(is_inside)
+            && self.groups().all(|(number, placed)| placed.origin.is_none_or(|origin| origin.parent < number))
     }
 }

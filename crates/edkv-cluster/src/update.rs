@@ -10,7 +10,7 @@ use edkv_wire::{SlotMap, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::FOUNDING_STEP;
-use crate::{AppliedOrder, ClusterId, Node, Placement, RemovedNode, Settings, ShardPlacement};
+use crate::{AppliedOrder, ClusterId, Node, Placement, RemovedNode, Settings, ShardPlacement, SplitOrder};
 
 /// An upper bound on versions, so that adding one cannot overflow.
 const UNREACHABLE_VERSION: u64 = 1 << 62;
@@ -48,6 +48,7 @@ struct Changes {
     /// Present if the slots have changed.
     slots: Option<SlotMap>,
     slots_revision: u64,
+    splitting: Option<SplitOrder>,
 }
 
 impl Placement {
@@ -89,6 +90,7 @@ impl Placement {
             groups: groups.map(|(number, placed)| (number, placed.clone())).collect(),
             slots: (self.slots_revision > since).then(|| self.slots.clone()),
             slots_revision: self.slots_revision,
+            splitting: self.splitting,
         }
     }
 
@@ -125,6 +127,7 @@ impl Placement {
             next.slots = slots;
         }
         next.slots_revision = update.slots_revision;
+        next.splitting = update.splitting;
         for (number, placed) in update.groups {
             if !next.has_group(number) {
                 return None;

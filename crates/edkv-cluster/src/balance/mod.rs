@@ -180,11 +180,11 @@ impl Balancer {
                 self.moved_at.insert((shard, to), now);
             }
             let (Some(from), Some(to)) = (usable.get(&from), usable.get(&to)) else { return false };
-            let may_move = is_on && placed.replicas.contains(&from.number) && !placed.is_pinned();
+            let may_move = is_on && placed.replicas.contains(&from.number) && !draft.is_pinned(shard);
             let is_wanted = may_move && health.can_hold(to, shares.of(to).bytes + bytes);
             let is_free = [from, to].iter().all(|node| shares.of(node).moves < placement.pace);
             if is_wanted && is_free && !draft.group(shard).is_moving() {
-                draft.group_mut(shard).begin_move(from.number, to.number);
+                draft.begin_move(shard, from.number, to.number);
                 shares.note_move((shard, placed), bytes, from, to);
                 for (node, change) in [(from, -1), (to, 1)] {
                     let surplus = &mut draft.node_mut(&node.id).expect("the draft is a copy").surplus;

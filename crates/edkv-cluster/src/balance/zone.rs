@@ -47,7 +47,7 @@ impl<'a> Zone<'a> {
                     std::array::from_fn(|at| read(at).map_or(0.0, |&load| load as f64))
                 });
                 let is_resting = balancer.moved_at.contains_key(&(shard, node.number));
-                let may_move = !is_resting && health.led.contains(&shard) && !placed.is_pinned();
+                let may_move = !is_resting && health.led.contains(&shard) && !placed.history.is_closed();
                 replicas.push(Replica { shard, node: place, may_move, loads });
             }
         }

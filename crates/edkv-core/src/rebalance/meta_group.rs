@@ -140,11 +140,6 @@ fn plan(
     if let Some(named) = placement.name_histories(|group| Some(host.leaders().of(group)?.history)) {
         return write(host, mark, &named).map(|()| None);
     }
-    let has_had_leader =
-        |child| host.leaders().of(child).is_some_and(|it| Some(it.history) == placement.group(child).history.id);
-    if let Some(ended) = placement.end_splits(has_had_leader) {
-        return write(host, mark, &ended).map(|()| None);
-    }
     let report = |group, placed: &ShardPlacement| {
         host.leaders().of(group)?.move_report.filter(|report| report.revision == placed.revision)
     };
@@ -161,8 +156,8 @@ fn plan(
         Some(next) => write(host, mark, &next).map(|()| log_repairs(&placement, &next)).map(|()| None),
         // Moves end, leaders are heard of, and room for waiting moves appears, with no change to the meta group.
         None => {
-            let awaits_leader = placement.unnamed_groups().chain(placement.unborn()).next().is_some();
-            Ok((placement.advance(|_, _| true).is_none() && !awaits_leader).then_some(mark))
+            Ok((placement.advance(|_, _| true).is_none() && placement.unnamed_groups().next().is_none())
+                .then_some(mark))
         }
     }
 }
