@@ -311,7 +311,12 @@ impl Log {
 
     #[inline]
     pub(crate) fn unapplied(&self) -> impl Iterator<Item = (Index, &[u8])> + Clone {
-        let (applied, commit) = (self.applied, self.commit());
+        self.unapplied_through(self.commit())
+    }
+
+    #[inline]
+    pub(crate) fn unapplied_through(&self, last: Index) -> impl Iterator<Item = (Index, &[u8])> + Clone {
+        let (applied, commit) = (self.applied, last.clamp(self.applied, self.commit()));
         let items = self.items.range(self.place_of(applied + 1)..).take_while(move |item| item.after() < commit);
         items.filter_map(move |item| item.run.writes(item.after(), item.places(applied, commit))).flatten()
     }

@@ -195,6 +195,12 @@ impl Replica {
         self.core.log.unapplied()
     }
 
+    /// Those of them up to `last`.
+    #[inline]
+    pub fn unapplied_through(&self, last: Index) -> impl Iterator<Item = (Index, &[u8])> + Clone {
+        self.core.log.unapplied_through(last)
+    }
+
     /// Reports that every committed write is applied, and frees the entries that no member needs.
     pub fn applied(&mut self) {
         self.applied_through(self.core.log.commit());

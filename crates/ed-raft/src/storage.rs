@@ -236,8 +236,14 @@ impl Stored {
             }
             (count, excess) = (count + run.count(), excess - run.size());
         }
-        let mut kept = self.entries.split_off(count);
-        uncommitted.into_iter().for_each(|run| kept.push(run));
+        uncommitted.into_iter().for_each(|run| self.entries.push(run));
+        self.take_through(base + count)
+    }
+
+    /// Like [`Self::take_committed`], for the committed entries up to `index`.
+    pub fn take_through(&mut self, index: Index) -> (Index, Entries) {
+        let base = self.committed_meta.last().index;
+        let kept = self.entries.split_off(index.min(self.commit).since(base));
         let taken = std::mem::replace(&mut self.entries, kept);
         for run in taken.runs() {
             self.committed_meta.commit(run, self.committed_meta.last().index + run.count());

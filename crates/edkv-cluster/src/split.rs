@@ -4,11 +4,11 @@
 //! child then gets its number and its slots, and the parent's replicas, home and history. If the parent has declined, the
 //! order is only dropped. Meanwhile the parent does not move.
 
-use edkv_wire::{SLOTS, Version};
+use edkv_wire::{SLOTS, Split, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::admin_op::refuse;
-use crate::{BadAdminOp, Placement, ShardPlacement};
+use crate::{BadAdminOp, ClusterId, Floor, Placement, ShardPlacement};
 
 /// An order to split a shard. The child will have the next number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,16 +24,16 @@ pub struct SplitOrder {
 /// The split that made a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
-    /// The shard that was split. It has a lower number.
-    pub parent: u32,
-    /// The [name](SplitOrder::revision) of the order.
-    pub revision: u64,
+    /// The parent's history at the time.
+    pub history: ClusterId,
+    /// The split, as that history has committed it. The parent has a lower number.
+    pub split: Split,
 }
 
 impl Placement {
     /// `shard`, its parent, that one's parent, and so on.
     pub fn lineage(&self, shard: u32) -> impl Iterator<Item = u32> {
-        std::iter::successors(Some(shard), |&shard| Some(self.shards.get(shard as usize)?.origin?.parent))
+        std::iter::successors(Some(shard), |&shard| Some(self.shards.get(shard as usize)?.origin?.split.parent))
     }
 
     /// Why no split of `shard` can be ordered just now, if there is a reason.
@@ -63,17 +63,29 @@ impl Placement {
         Ok(())
     }
 
-    /// The next version, once the parent has decided the order: the split `is_done`, or else declined.
-    pub fn end_split(&self, is_done: bool) -> Option<Self> {
-        let SplitOrder { parent, at, revision } = self.splitting?;
+    /// The next version, once the parent has decided the order: the split is `done`, or else declined.
+    pub fn end_split(&self, done: Option<Split>) -> Option<Self> {
+        let SplitOrder { parent, at, .. } = self.splitting?;
         let mut draft = Self { splitting: None, ..self.clone() };
-        if is_done {
+        if let Some(split) = done {
+            let (placed, history) = (self.group(parent).clone(), self.group(parent).history.id?);
+            // The parent's floor may already be of a later entry, which the child lacks.
+            let floor = Some(Floor { history: history.0, term: split.epoch, index: split.index });
             draft.slots = self.slots.split_at(at).ok()?;
-            draft
-                .shards
-                .push(ShardPlacement { origin: Some(Origin { parent, revision }), ..self.group(parent).clone() });
+            draft.shards.push(ShardPlacement { origin: Some(Origin { history, split }), floor, ..placed });
         }
         self.succeeded_by(draft)
+    }
+
+    /// The origins of the children of `parent`, latest first.
+    pub fn children_of(&self, parent: u32) -> impl Iterator<Item = Origin> {
+        // A shard's first slot never changes, and each child begins where the next has ended.
+        let after = move |last: u16| {
+            let next = self.group(self.slots.shard_of(last + 1)).origin;
+            next.filter(|origin| origin.split.parent == parent && origin.split.last > last)
+        };
+        let latest = self.slots.shards().contains(&parent).then(|| after(*self.slots.slots_of(parent).end()));
+        std::iter::successors(latest.flatten(), move |origin| after(origin.split.last))
     }
 
     pub(crate) fn has_valid_splits(&self) -> bool {
@@ -81,6 +93,6 @@ impl Placement {
             (1..SLOTS).contains(&at) && [at - 1, at].map(|slot| self.slots.shard_of(slot)) == [parent; 2]
         };
         self.splitting.is_none_or(is_inside)
-            && self.groups().all(|(number, placed)| placed.origin.is_none_or(|origin| origin.parent < number))
+            && self.groups().all(|(number, placed)| placed.origin.is_none_or(|origin| origin.split.parent < number))
     }
 }

@@ -6,7 +6,6 @@ use edkv_wire::{SLOTS, Split};
 use serde::{Deserialize, Serialize};
 
 use crate::effect::{Change, Kind, decode, encode};
-use crate::feed::{EMPTY, FeedChange};
 
 /// A log's answer to an order to split. The variants' order is the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,12 +58,6 @@ impl Decision {
         let mut body = Vec::new();
         encode(self, &mut body);
         take(Change { kind: Kind::Split, key: &[], expires_at: None, body: &body })
-    }
-
-    pub(crate) fn feed_change(self) -> Option<FeedChange<'static>> {
-        let Self::Split(split) = self else { return None };
-        let change = FeedChange { op: "split", shard: Some(split.child), ..EMPTY };
-        (!mutant::on("hide-a-split-from-the-feed")).then_some(change)
     }
 }
 

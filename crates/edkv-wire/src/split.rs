@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 /// A committed split. The *parent* has kept its lower slots, and a new shard, the *child*, has taken the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Split {
     /// The shard that was split.
     pub parent: u32,
@@ -17,6 +17,8 @@ pub struct Split {
     pub at: u16,
     /// The child's last slot.
     pub last: u16,
+    /// The version of the placement that ordered the split.
+    pub order: u64,
     /// The parent's last epoch with all of those slots. Both halves go on in later epochs.
     pub epoch: u64,
     /// The last entry of that epoch.

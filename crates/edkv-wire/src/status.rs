@@ -206,6 +206,9 @@ pub struct ReplicaStatus {
     pub verified: bool,
     /// Whether the replica's disk is known to have lost data that may not have been restored yet.
     pub has_lost_data: bool,
+    /// Only for a recovery: whether the replica has split, and neither the placement nor its node has the child.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_slots: bool,
     /// The ids of the voters, in the replica's view of the membership. A node that the placement has never listed
     /// appears as `#` and its number.
     pub voters: Vec<String>,

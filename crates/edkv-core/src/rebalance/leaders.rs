@@ -8,7 +8,7 @@ use edkv_cluster::{ClusterId, Placement};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::replica::{MoveReport, Shard};
+use crate::replica::{MoveReport, Shard, SplitReport};
 
 /// Says that a node has settled as a shard's leader. A later epoch replaces an earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct LeaderInfo {
     pub(crate) history: ClusterId,
     /// What the leader last asked of the meta group.
     pub(crate) move_report: Option<MoveReport>,
+    /// What the shard has made of the order to split.
+    pub(crate) split_report: Option<SplitReport>,
 }
 
 /// The latest [`LeaderInfo`] of every group.
@@ -49,7 +51,8 @@ impl LeaderInfo {
         let (replica, epoch) = (shard.replica(), shard.replica().committed_meta().epoch());
         let leader = replica.leader().filter(|_| epoch == replica.term())?;
         let history = ClusterId(replica.committed_meta().history()?.0);
-        Some(Self { shard: shard.number(), epoch, leader, history, move_report: shard.move_report() })
+        let (move_report, split_report) = (shard.move_report(), shard.split_report());
+        Some(Self { shard: shard.number(), epoch, leader, history, move_report, split_report })
     }
 }
 
@@ -82,11 +85,18 @@ impl Leaders {
     }
 
     /// Records `leader_info`, unless the table has the same or a later one.
-    pub fn learn(&self, leader_info: LeaderInfo) {
+    pub fn learn(&self, mut leader_info: LeaderInfo) {
         let table = &mut *self.table.write();
         // Two histories of a group may have the same epoch. Every node must then keep the same leader: if that is the
         // wrong one, the right one hears of it, and makes way for a later epoch.
-        let rank = |it: LeaderInfo| (it.epoch, it.leader, it.move_report);
+        let rank = |it: LeaderInfo| (it.epoch, it.leader, it.move_report, it.split_report);
+        // The two kinds of report come and go independently, and neither may hide the other.
+        if let Some((old, _)) = table.leader_infos.get(&leader_info.shard)
+            && (old.epoch, old.leader) == (leader_info.epoch, leader_info.leader)
+        {
+            leader_info.move_report = leader_info.move_report.max(old.move_report);
+            leader_info.split_report = leader_info.split_report.max(old.split_report);
+        }
         let is_older = |&(old, _): &(LeaderInfo, u64)| rank(old) < rank(leader_info);
         if table.leader_infos.get(&leader_info.shard).is_none_or(is_older) {
             table.version += 1;
@@ -94,7 +104,7 @@ impl Leaders {
             if old.is_none_or(|(old, _)| (old.epoch, old.leader) != (leader_info.epoch, leader_info.leader)) {
                 table.learnt_at.insert(leader_info.shard, (self.clock)());
             }
-            if leader_info.move_report.is_some() {
+            if leader_info.move_report.is_some() || leader_info.split_report.is_some() {
                 table.last_report = table.version;
             }
             (self.on_change)();
@@ -106,7 +116,7 @@ impl Leaders {
         let is_replaced = |it: &LeaderInfo| placement.group(it.shard).history.id.is_some_and(|id| id != it.history);
         let leader_infos = &mut self.table.write().leader_infos;
         leader_infos.retain(|&group, (it, _)| placement.has_group(group) && !is_replaced(it));
-        leader_infos.values_mut().for_each(|(it, _)| it.move_report = None);
+        leader_infos.values_mut().for_each(|(it, _)| (it.move_report, it.split_report) = (None, None));
         (self.on_change)();
     }
 
@@ -135,7 +145,7 @@ mod tests {
         let keeps = |leaders: [u32; 2]| {
             let table = Leaders::default();
             for leader in leaders.map(NodeId) {
-                table.learn(LeaderInfo { shard: 0, epoch: Term(11), leader, history: ClusterId(1), move_report: None });
+                table.learn(LeaderInfo { shard: 0, epoch: Term(11), leader, history: ClusterId(1), move_report: None, split_report: None });
             }
             table.of(0)
         };

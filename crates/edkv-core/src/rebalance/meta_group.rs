@@ -140,6 +140,9 @@ fn plan(
     if let Some(named) = placement.name_histories(|group| Some(host.leaders().of(group)?.history)) {
         return write(host, mark, &named).map(|()| None);
     }
+    if let Some(ended) = super::splits::end_order(&placement, host.leaders()) {
+        return write(host, mark, &ended).map(|()| None);
+    }
     let report = |group, placed: &ShardPlacement| {
         host.leaders().of(group)?.move_report.filter(|report| report.revision == placed.revision)
     };

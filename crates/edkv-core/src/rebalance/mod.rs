@@ -21,6 +21,7 @@ mod repair_status;
 mod replicas;
 mod rosters;
 mod routes;
+mod splits;
 mod traffic;
 mod users;
 
@@ -42,9 +43,11 @@ pub use self::replicas::{
     Preloader, Reconciling, concerns, groups_to_start, has_own_data, shared_slots, start_replica,
 };
 pub use self::routes::{Route, neighbours, routes};
+pub use self::splits::adopt_newborns;
+pub(crate) use self::splits::unlisted_descendants;
 pub use self::users::{UsersOutcome, has_committed_rule, submit_users};
 use crate::recovery::Desk;
-use crate::replica::{Now, Shard};
+use crate::replica::{Now, Nursery, Shard};
 
 /// The node, as this module sees it. Other threads may change the node between any two calls.
 pub trait Host {
@@ -62,6 +65,8 @@ pub trait Host {
     fn adopt(&self, placement: Arc<Placement>);
     /// The state of the recoveries on this node.
     fn desk(&self) -> &Desk;
+    /// Where the node's replicas leave their children. Call [`adopt_newborns`] as soon as it has one.
+    fn nursery(&self) -> &Arc<Nursery>;
     /// The bytes of keys that would still fit in the node's memory.
     fn free_memory(&self) -> u64;
     /// The known leader of each group.

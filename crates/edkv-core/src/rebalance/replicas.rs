@@ -10,11 +10,12 @@ use ed_raft::{Boot, Config, Floor, HistoryId, Index, NodeId, Position, Term, Win
 use edkv_cluster::{Node, Placement, Settings, Timing};
 use edkv_log::{Checkpoints, Chunks, Preload, Preloaded, Recovered};
 use edkv_store::{DurableRule, FeedKeys, FeedSetting, Prefixes, SlotSet};
-use edkv_wire::{META_GROUP, group_label};
+use edkv_wire::{META_GROUP, SLOTS, group_label};
 
 use super::Host;
+use super::splits::{apply_splits, may_renew, may_start_empty, placed_as};
 use crate::recovery::SeedReader;
-use crate::replica::{Life, Mandate, RecoveryError, Seedling, Shard, Start, Target, Zones, preload};
+use crate::replica::{Claim, Life, Mandate, RecoveryError, Seedling, Shard, Start, Target, Zones, preload};
 
 /// Several round trips between any two places on Earth.
 pub(crate) const AMPLE_LEASE: Duration = Duration::from_secs(2);
@@ -50,9 +51,13 @@ pub fn shared_slots(placement: &Placement, me: NodeId) -> (SlotSet, BTreeMap<u32
 }
 
 /// The groups to start replicas for. Includes groups that are only in the log, because only a shard's leader can allow
-/// a replica's deletion.
+/// a replica's deletion. Leaves out a child that a replica in the log may yet bear.
 pub fn groups_to_start(host: &impl Host, placement: &Placement, log: &Recovered) -> BTreeSet<u32> {
-    placement.groups_on(host.id().0).chain(log.groups()).collect()
+    let logged = BTreeSet::from_iter(log.groups());
+    let may_be_child = |&&group: &&u32| !placement.has_group(group) || placement.group(group).origin.is_some();
+    logged.iter().filter(may_be_child).for_each(|&child| host.nursery().set_claim(child, Claim::Doubtful));
+    let may_be_born = |&group: &u32| placement.lineage(group).skip(1).any(|ancestor| logged.contains(&ancestor));
+    placement.groups_on(host.id().0).filter(|group| !may_be_born(group)).chain(log.groups()).collect()
 }
 
 /// Loads checkpoints for [`start_replica`] while the log is being opened.
@@ -98,7 +103,7 @@ pub fn start_replica(
         boot: Boot { seed: host.entropy(), ..boot },
     };
     let mut shard = Shard::recover(start, log, || host.now())?;
-    apply_placement(host, &mut shard, placement, placement.home_node(group), zones_of(placement));
+    apply_placement_alone(host, &mut shard, placement);
     host.add_replica(shard);
     Ok(())
 }
@@ -116,7 +121,7 @@ pub(crate) fn restart_replica(
     let seedling = match seed {
         Some(seed) => Seedling::load(
             seed,
-            (group, host.id()),
+            (group, host.id(), if group == META_GROUP { 0..=SLOTS - 1 } else { placement.slots.slots_of(group) }),
             mandate,
             &config,
             checkpoints,
@@ -127,7 +132,7 @@ pub(crate) fn restart_replica(
     };
     host.with_shard(group, |shard| {
         shard.start_anew(host.now(), boot, seedling);
-        apply_placement(host, shard, placement, placement.home_node(group), zones_of(placement));
+        apply_placement_alone(host, shard, placement);
     });
     Ok(())
 }
@@ -138,7 +143,7 @@ pub struct Reconciling {
     /// The placement that every replica has been given, and whether the node was then in the wrong cluster.
     given: Option<(Arc<Placement>, bool)>,
     leaders_version: u64,
-    /// The groups whose replicas are on their way out, or halted.
+    /// The groups whose replicas are on their way in or out, or halted.
     unsettled: BTreeSet<u32>,
 }
 
@@ -154,31 +159,42 @@ impl Reconciling {
         let is_wrong = host.desk().is_in_wrong_cluster(placement);
         let given = self.given.replace((placement.clone(), is_wrong));
         if given.is_none_or(|(given, was_wrong)| !Arc::ptr_eq(&given, placement) || was_wrong != is_wrong) {
-            due = placement.groups().map(|(group, _)| group).collect();
+            due.extend(placement.group_numbers());
         }
 
         let (mut homes, mut zones, mut replaced) = (None, None, Vec::new());
-        for group in due.into_iter().filter(|&group| placement.has_group(group)) {
-            let home = homes.get_or_insert_with(|| placement.homes()).node_of(group);
+        for group in due {
+            let home = placed_as(placement, group).map(|it| homes.get_or_insert_with(|| placement.homes()).node_of(it));
             let zones = zones.get_or_insert_with(|| zones_of(placement));
-            let Some((life, is_unwanted)) = reconcile(host, placement, (group, home, zones), boot) else { continue };
+            let Some((life, is_unwanted)) = reconcile(host, placement, (group, home, zones), boot) else {
+                self.unsettled.extend(is_held(host, placement, group).then_some(group));
+                continue;
+            };
             replaced.extend((life == Life::Replaced).then_some(group));
-            self.unsettled.extend((life != Life::Active || is_unwanted).then_some(group));
+            self.unsettled.extend((life != Life::Active || is_unwanted || !placement.has_group(group)).then_some(group));
         }
+        replaced.retain(|&group| may_renew(host, placement, group));
         host.desk().note_in_force(placement);
         replaced
     }
+}
+
+fn is_held(host: &impl Host, placement: &Placement, group: u32) -> bool {
+    placement.has_group(group) && placement.group(group).is_held_by(host.id().0)
 }
 
 /// Returns the life of the node's replica of `group`, and whether that is unwanted.
 fn reconcile(
     host: &impl Host,
     placement: &Placement,
-    (group, home, zones): (u32, &Node, &Zones),
+    (group, home, zones): (u32, Option<&Node>, &Zones),
     boot: Boot,
 ) -> Option<(Life, bool)> {
     if host.with_shard(group, |shard| shard.is_gone()) == Some(true) {
         host.remove_replica(group);
+        if !placement.has_group(group) {
+            host.nursery().end_claim(group);
+        }
         tracing::info!(shard = %group_label(group), "deleted a replica that has moved away");
     }
     let (heard, state_of) = (host.leaders().of(group), |shard: &mut Shard| (shard.life(), shard.is_unwanted()));
@@ -187,7 +203,7 @@ fn reconcile(
         heard.into_iter().for_each(|it| shard.on_gossiped_leader(host.now(), it.epoch, it.leader));
         state_of(shard)
     });
-    if state.is_some() || !placement.group(group).is_held_by(host.id().0) {
+    if state.is_some() || !is_held(host, placement, group) || !may_start_empty(host, placement, group) {
         return state;
     }
     start_replica(host, group, placement, boot, None).expect("there is nothing to misread");
@@ -195,8 +211,19 @@ fn reconcile(
     host.with_shard(group, state_of)
 }
 
-fn apply_placement(host: &impl Host, shard: &mut Shard, placement: &Placement, home: &Node, zones: Zones) {
-    let placed = placement.group(shard.number());
+pub(super) fn apply_placement_alone(host: &impl Host, shard: &mut Shard, placement: &Placement) {
+    let home = placed_as(placement, shard.number()).map(|group| placement.home_node(group));
+    apply_placement(host, shard, placement, home, zones_of(placement));
+}
+
+fn apply_placement(host: &impl Host, shard: &mut Shard, placement: &Placement, home: Option<&Node>, zones: Zones) {
+    apply_splits(host, shard, placement);
+    let awaits_id = host.desk().is_in_wrong_cluster(placement);
+    let Some((group, home)) = placed_as(placement, shard.number()).zip(home) else {
+        let mandate = Mandate { history: Default::default(), ..Mandate::of(placement, META_GROUP) };
+        return shard.set_mandate(host.now(), mandate, awaits_id);
+    };
+    let placed = placement.group(group);
     let former_lease = shard.replica().stored_lease().max(shard.replica().config().lease);
     shard.configure(protocol_config(placement, shard.number(), former_lease));
     shard.configure_feed(feed_setting(placement, shard.number()));
@@ -212,12 +239,12 @@ fn apply_placement(host: &impl Host, shard: &mut Shard, placement: &Placement, h
     shard.set_zones(zones);
     let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
     shard.set_target(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });
-    let floor = placed.floor.map(|floor| {
+    let floor = placed.floor.filter(|_| group == shard.number()).map(|floor| {
         let entry = Position { term: Term(floor.term), index: Index(floor.index) };
         Floor { history: HistoryId(floor.history), entry }
     });
     shard.set_floor(host.now(), floor);
-    shard.set_mandate(host.now(), Mandate::of(placement, shard.number()), host.desk().is_in_wrong_cluster(placement));
+    shard.set_mandate(host.now(), Mandate::of(placement, group), awaits_id);
 }
 
 pub(crate) fn feed_keys(placement: &Placement) -> FeedKeys {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::successor::Succession;
 use super::{Seed, StepError, Successor};
-use crate::rebalance::Host;
+use crate::rebalance::{Host, unlisted_descendants};
 use crate::replica::Shard;
 
 /// The most bytes of keys that wait for the disk, apart from one chunk.
@@ -200,7 +200,13 @@ impl Desk {
             None if before > 0 => return Err(StepError::Interrupted),
             None => {
                 let export = on_closed(host, group, run, Shard::salvage)?.ok_or(StepError::Interrupted)?;
-                Reading { run, keys: export.keys, read: 0, last: Vec::new() }
+                // A child that the placement lacks has slots of this group.
+                let children = unlisted_descendants(host, &host.placement(), group);
+                let mut children = children.ok_or(StepError::Interrupted)?;
+                children.retain(|_| !mutant::on("seed-without-an-unlisted-child"));
+                let add = |keys: Snapshot, child| Some(keys.followed_by(host.with_shard(child, Shard::salvage)??.keys));
+                let keys = children.into_iter().try_fold(export.keys, add).ok_or(StepError::Interrupted)?;
+                Reading { run, keys, read: 0, last: Vec::new() }
             }
         };
         if reading.read == before {

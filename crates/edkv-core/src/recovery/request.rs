@@ -12,7 +12,7 @@ use serde_bytes::ByteBuf;
 
 use super::desk::Adoption;
 use super::{Seed, Successor, known_version, may_adopt};
-use crate::rebalance::{Host, submit_recovery_step};
+use crate::rebalance::{Host, submit_recovery_step, unlisted_descendants};
 use crate::replica::Shard;
 
 /// Once a reply holds this many bytes of keys, its other steps are [`StepError::Busy`].
@@ -259,8 +259,9 @@ fn describe(host: &impl Host, placement: &Placement, known: &BTreeMap<ClusterId,
     let name_of = |id: NodeId| placement.id_of(id.0).map(str::to_owned);
     for (group, _) in placement.groups() {
         description.epochs.extend(host.leaders().of(group).map(|leader_info| (group, leader_info.epoch)));
+        let is_whole = unlisted_descendants(host, placement, group).is_some();
         host.with_shard(group, |shard: &mut Shard| {
-            description.replicas.push(shard.status(host.now(), name_of));
+            description.replicas.push(ReplicaStatus { lacks_slots: !is_whole, ..shard.status(host.now(), name_of) });
             description.closed.extend(shard.closed_by(host.now()).map(|run| (group, run)));
             let numbers = shard.replica().membership().members().iter().map(|member| member.id.0.saturating_add(1));
             description.numbers = numbers.fold(description.numbers, u32::max);

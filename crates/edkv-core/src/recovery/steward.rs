@@ -82,7 +82,14 @@ impl Steward {
     ) -> io::Result<()> {
         for &group in replaced {
             let old_keys = host.with_shard(group, |shard| shard.salvage().filter(|_| shard.may_have_keys())).flatten();
+            if host.with_shard(group, |shard| shard.is_lending()) == Some(true) {
+                continue;
+            }
             old_keys.filter(|_| group != META_GROUP).map_or(Ok(()), &mut set_aside)?;
+            if !placement.has_group(group) {
+                host.with_shard(group, Shard::delete);
+                continue;
+            }
             let seed = self.seed_for(placement, group)?;
             let restart = |seed| restart_replica(host, group, placement, self.boot, seed, &self.checkpoints);
             if unless_damaged(group, restart(seed))?.is_none() {

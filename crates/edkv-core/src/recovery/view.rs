@@ -58,7 +58,8 @@ impl View {
     /// The replicas that hold the history which the placement names for `group`.
     pub(super) fn copies(&self, group: u32) -> impl Iterator<Item = (u32, &ReplicaStatus)> {
         let named = self.placement.group(group).history.id.map(|id| id.to_string());
-        self.replicas(group).filter(move |(_, it)| it.history.is_some() && (named.is_none() || it.history == named))
+        let whole = self.replicas(group).filter(|(_, it)| !it.lacks_slots);
+        whole.filter(move |(_, it)| it.history.is_some() && (named.is_none() || it.history == named))
     }
 
     pub(super) fn has_answered(&self, node: u32) -> bool {

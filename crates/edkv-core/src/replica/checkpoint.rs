@@ -34,7 +34,8 @@ impl Shard {
     /// are unapplied, or while a snapshot is arriving, because the checkpoint would replace that snapshot's first
     /// records.
     pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
-        if self.incoming.is_some() || self.life.is_over() || !self.is_store_current() {
+        let is_lending = self.is_lending() && !mutant::on("checkpoint-a-lending-parent");
+        if is_lending || self.incoming.is_some() || self.life.is_over() || !self.is_store_current() {
             return None;
         }
         (self.awaits_checkpoint_since, self.checkpoint_bytes) = (None, self.store.memory() as u64);
@@ -62,6 +63,7 @@ impl Shard {
         self.checkpoint_bytes = 0;
         let is_wanted = instance == self.instance && self.life() != Life::Deleted;
         if is_wanted {
+            size.inspect(|_| self.splitting.note_own_files());
             self.output
                 .log
                 .push(size.map_or(LogEntry::AbandonCheckpoint { id }, |size| LogEntry::FinishCheckpoint { id, size }));

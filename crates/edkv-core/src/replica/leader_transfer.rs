@@ -226,7 +226,7 @@ impl Shard {
     }
 
     pub(super) fn update_paused(&mut self) {
-        let closing = self.is_closing().then_some(Refusal::HandingOver);
+        let closing = (self.is_closing() || self.splitting.is_pausing()).then_some(Refusal::HandingOver);
         let is_settling = || !self.is_store_current() || self.clock.is_awaited();
         self.paused = closing.or_else(|| is_settling().then_some(Refusal::Settling));
     }

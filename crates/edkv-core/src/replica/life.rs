@@ -12,6 +12,8 @@ use edkv_cluster::{ClusterId, History, Placement};
 use edkv_store::DecodeError;
 use serde::{Deserialize, Serialize};
 
+use super::Kinship;
+
 /// What a replica may do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Life {
@@ -76,6 +78,7 @@ pub(super) struct Holding {
     pub(super) history: Option<HistoryId>,
     /// Whether a build before cluster version 3 began the history, and never gave it all its voters.
     pub(super) lacks_voters: bool,
+    pub(super) kinship: Kinship,
 }
 
 #[derive(Default)]
@@ -130,10 +133,13 @@ impl LifeCycle {
         self.named = mandate.history.id.map(|id| HistoryId(id.0));
         self.life = match () {
             () if awaits_id => Life::AwaitsId,
+            () if holding.kinship == Kinship::Ahead => Life::AwaitsPlacement,
+            () if holding.kinship == Kinship::Stray => Life::Replaced,
             () if self.logged_version(mandate.cluster) > mandate.history.revision => Life::AwaitsPlacement,
             () if self.is_replaced(mandate, holding) => Life::Replaced,
             () if mandate.history.is_closed() && !mutant::on("run-a-closed-history") => Life::Closed,
             () if self.named.is_none() && holding.lacks_voters => Life::Closed,
+            () if holding.kinship == Kinship::Bereft => Life::Closed,
             () => Life::Active,
         };
         // A group that no recovery has touched logs nothing.

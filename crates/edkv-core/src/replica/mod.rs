@@ -30,6 +30,7 @@ mod request;
 mod resources;
 mod serving;
 mod snapshot_transfer;
+mod splitting;
 mod status;
 mod steps;
 mod waiting;
@@ -41,7 +42,7 @@ use std::task::Waker;
 use ed_raft::{
     Body, Change, ChangeError, Config, Entries, Floor, HistoryId, Message, NodeId, Refusal, Replica, Time, WriteId,
 };
-use edkv_store::{DecodeError, DurableRule, Store, Work, validate};
+use edkv_store::{Decision, DecodeError, DurableRule, Store, Work, validate};
 use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,9 @@ use self::resources::Drift;
 pub use self::resources::Relocated;
 use self::snapshot_transfer::{ChunkCounts, Incoming, Outgoing, Postponed};
 pub use self::snapshot_transfer::{SnapshotChunk, TransferId};
+pub(crate) use self::splitting::Claim;
+use self::splitting::Splitting;
+pub use self::splitting::{Kinship, Nursery, Order, SplitReport};
 pub use self::steps::{Step, Steps};
 use self::waiting::Waiter;
 pub use self::waiting::{Awaited, DurabilityQuery, DurabilityResult, Wait};
@@ -161,6 +165,8 @@ pub struct FlushToken {
     chunks_logged: u64,
     /// The number of [`Mandate`] records written.
     mandates: u32,
+    /// See [`Splitting::sequels_begun`].
+    sequels: u32,
 }
 
 /// How soon the host should call [`Shard::poll_ready`].
@@ -194,6 +200,7 @@ pub struct Shard {
     leader_transfer: LeaderTransfer,
     moving: Moving,
     deletion: Deletion,
+    splitting: Splitting,
     feed: FeedState,
     durable_keys: WantedRule,
     trails: Trails,
@@ -378,6 +385,10 @@ impl Shard {
 
     /// Reports that everything up to `token` is on disk. Tokens may come back in any order.
     pub fn flushed(&mut self, now: Now, token: FlushToken) {
+        if token.instance == self.instance && self.splitting.awaits_flush() {
+            self.splitting.note_flushed(self.number, token.sequels, &mut self.output.woken);
+            self.schedule(Urgency::Immediate);
+        }
         if token.instance == self.instance && !self.life.is_over() {
             let is_routine = self.is_serving(now);
             self.replica.flushed(now.time, token.write);
@@ -442,6 +453,7 @@ impl Shard {
             write: self.last_write,
             chunks,
             mandates: self.life.stored(),
+            sequels: self.splitting.sequels_begun(),
             chunks_logged: self.chunk_counts.logged,
         };
         self.output.token = (!self.output.log.is_empty()).then_some(token);
@@ -464,6 +476,7 @@ impl Shard {
         self.update_store(self.slice(false));
         // A new leader's marks must date from the start of its term, and not from its first transaction.
         _ = self.orphans(now);
+        let is_term_ending = self.splitting.is_busy() && self.decide_split(now);
         self.log_durable_rule(now);
         self.limit_feed(now);
         let expire_at = self.expire(now, limits);
@@ -478,7 +491,7 @@ impl Shard {
         messages.drain(..).for_each(|message| peer_messages.push(self.wrap(message)));
         peer_messages.rotate_left(earlier);
         (self.output.messages, self.output.peer_messages) = (messages, peer_messages);
-        let update_at = if self.is_store_current() { Time::NEVER } else { now.time };
+        let update_at = if self.is_store_current() && !is_term_ending { Time::NEVER } else { now.time };
         self.next_timer(now).min(update_at).min(expire_at).min(next_chunk_at)
     }
 
@@ -513,7 +526,11 @@ impl Shard {
     /// log: once that entry had committed, the node could neither continue nor restart.
     fn can_apply(&mut self, message: &Message) -> bool {
         let Body::AppendEntries(append) = &message.body else { return true };
-        validate_entries(&append.entries).map_err(|error| self.refuse_undecodable(error)).is_ok()
+        let has_decision = validate_entries(&append.entries).map_err(|error| self.refuse_undecodable(error));
+        if has_decision == Ok(true) {
+            self.splitting.expect_decision();
+        }
+        has_decision.is_ok()
     }
 
     /// Halts the replica, which could never get past a change that it cannot decode.
@@ -609,7 +626,7 @@ impl Shard {
 
     /// Whether the replica is deleted and its last output has been polled. The host should then drop the replica.
     pub fn is_gone(&self) -> bool {
-        self.life() == Life::Deleted && self.output.log.is_empty()
+        self.life() == Life::Deleted && self.output.log.is_empty() && !self.splitting.awaits_flush()
     }
 
     /// On a leader, takes the next step towards the target. On an unwanted replica, requests deletion.
@@ -639,13 +656,20 @@ impl Shard {
         }
     }
 
-    fn delete(&mut self) {
+    /// Deletes the replica, unless a child still borrows its files.
+    pub(crate) fn delete(&mut self) {
+        if self.is_lending() && !mutant::on("delete-a-lending-parent") {
+            return;
+        }
+        self.splitting.note_deletion();
+        self.schedule(Urgency::Immediate);
         self.life.end(Life::Deleted);
         self.attachments.end(&mut self.replica);
         self.output.log.push(LogEntry::Forget);
     }
 }
 
-fn validate_entries(entries: &Entries) -> Result<(), DecodeError> {
-    entries.writes().try_for_each(validate)
+/// Returns whether any entry holds a decision about a split.
+fn validate_entries(entries: &Entries) -> Result<bool, DecodeError> {
+    entries.writes().try_fold(false, |has_decision, it| validate(it).map(|()| has_decision | Decision::is_in(it)))
 }

@@ -29,13 +29,14 @@ pub struct Output {
     pub unreadable: Option<DecodeError>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "nearly every one is a record")]
 pub(super) enum LogEntry {
     Record(Record<'static>),
     BeginCheckpoint { id: u64 },
     FinishCheckpoint { id: u64, size: u64 },
     AbandonCheckpoint { id: u64 },
     Forget,
+    /// A record of the child with this number, which must be in one write with the parent's records.
+    OfChild(u32, Record<'static>),
 }
 
 impl Output {
@@ -74,6 +75,7 @@ impl Output {
                 LogEntry::FinishCheckpoint { id, size } => batch.finish_checkpoint(shard, id, size),
                 LogEntry::AbandonCheckpoint { id } => batch.abandon_checkpoint(shard, id),
                 LogEntry::Forget => batch.forget(shard),
+                LogEntry::OfChild(child, record) => record.add_to(batch, child),
             }
         }
         self.displaced.clear();

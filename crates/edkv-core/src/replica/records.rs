@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use ed_raft::{Boot, Config, Entries, Gap, HistoryId, Index, NodeId, Replica, Run, Stored, Term, Write, WriteId};
 use edkv_log::{Batch, Chunks, Log, Pieces, Preloaded, Recovered};
-use edkv_store::{DecodeError, Store, Work};
+use edkv_store::{Decision, DecodeError, Store, Work};
 use edkv_wire::Versions;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,11 @@ pub(super) enum Record<'a> {
     Fence(Term, Option<HistoryId>),
     /// Replaces the replica's mandate.
     Mandate(Mandate),
+    /// The decision about a split in this entry has been carried out. No later start bears that child.
+    Decided(Index),
+    /// Only as a first record. Takes the place of `Begin` and `Keys`: the keys are those that this parent's records give
+    /// to the shard.
+    BornOf(u32),
 }
 
 impl Record<'_> {
@@ -195,6 +200,9 @@ pub enum RecoveryError {
     /// A snapshot has no `Begin` record.
     #[error("a snapshot has no beginning")]
     MissingBegin,
+    /// The records rest on those of a parent, which are gone.
+    #[error("the records of its parent are missing")]
+    MissingParent,
 }
 
 impl RecoveryError {
@@ -223,6 +231,12 @@ struct Replay {
     kept_bytes: u64,
     /// The size of the entries read since entries were last applied.
     recent_bytes: u64,
+    /// Whether `stored` may hold a decision about a split. Only its [`Record::Decided`] lets the replay apply that.
+    may_hold_decision: bool,
+    /// The child of the last record, and its keys.
+    child: Option<(u32, Store)>,
+    /// See [`Record::BornOf`].
+    lender: Option<u32>,
 }
 
 impl Replay {
@@ -236,11 +250,15 @@ impl Replay {
             seed,
             kept_bytes,
             recent_bytes: 0,
+            may_hold_decision: false,
+            child: None,
+            lender: None,
         }
     }
 
-    fn take_all(&mut self, log: &Recovered, shard: u32) -> Result<(), RecoveryError> {
-        let preloaded = log.take_preloaded(shard).and_then(|state| state.downcast().ok());
+    /// Replays the records of `shard`, or only those up to the birth of `child`.
+    fn take_all(&mut self, log: &Recovered, shard: u32, child: Option<u32>) -> Result<(), RecoveryError> {
+        let preloaded = child.is_none().then(|| log.take_preloaded(shard)?.downcast().ok()).flatten();
         let needs_chunks = preloaded.map(|replay| *self = *replay).is_none();
         let chunks = || needs_chunks.then(|| log.chunks(shard)).into_iter().flatten();
         let records = || chunks().chain(log.records(shard)).enumerate();
@@ -253,7 +271,18 @@ impl Replay {
             {
                 self.reload(begin..number, again.get_or_insert_with(records))?;
             }
+            if let Record::BornOf(parent) = record {
+                let mut lender = Self::new(self.seed, 0);
+                (parent < shard).then(|| lender.take_all(log, parent, Some(shard))).transpose()?;
+                // Damage to the parent's files takes the child's keys too.
+                let Some((_, store)) = lender.child else { return Err(RecoveryError::MissingParent) };
+                self.unfinished = Some(Unfinished::Loading(store.into()));
+            }
             self.take(number, record)?;
+            self.child.take_if(|(born, _)| Some(*born) != child);
+            if self.child.is_some() {
+                break;
+            }
         }
         // Finish the second pass: only its last record shows whether the earlier records were read correctly.
         Ok(again.into_iter().flatten().try_for_each(|(_, record)| record.map(drop))?)
@@ -295,16 +324,27 @@ impl Replay {
                 {
                     self.store = *store;
                 }
-                validate_entries(&write.entries)?;
+                let has_decision = validate_entries(&write.entries)?;
                 self.recent_bytes += write.entries.size();
                 self.stored.apply(write)?;
-                if self.recent_bytes > self.kept_bytes / 4 {
+                self.may_hold_decision =
+                    has_decision || (self.may_hold_decision && self.stored.entries.writes().any(Decision::is_in));
+                if self.recent_bytes > self.kept_bytes / 4 && !self.may_hold_decision {
                     let (base, entries) = self.stored.take_committed(self.kept_bytes);
                     apply_all(&mut self.store, base, &entries);
                     self.recent_bytes = 0;
                 }
             }
             Record::Mandate(mandate) => self.mandate = Some(mandate),
+            Record::BornOf(parent) => self.lender = Some(parent),
+            Record::Decided(index) => {
+                let (base, entries) = self.stored.take_through(index);
+                apply_all(&mut self.store, base, &entries);
+                let decision = entries.writes().last().and_then(Decision::in_effect).ok_or(Gap(index))?;
+                if let (Some(store), Decision::Split(split)) = (self.store.decide(decision), decision) {
+                    self.child = Some((split.child, store));
+                }
+            }
             Record::Fence(_, history) => self.fenced_for = history,
             Record::NewHistory(write) => {
                 apply_all(&mut self.store, self.stored.committed_meta.last().index, &self.stored.entries);
@@ -342,8 +382,12 @@ impl Shard {
     pub fn recover(start: Start, log: Option<&Recovered>, now: impl FnOnce() -> Now) -> Result<Self, RecoveryError> {
         let mut rng = fastrand::Rng::with_seed(start.boot.seed);
         let mut replay = Replay::new(start.hash_seed.unwrap_or(rng.u64(..)), start.config.buffer_bytes);
+        let mut output = Output::default();
         if let Some(log) = log {
-            replay.take_all(log, start.shard)?;
+            match replay.take_all(log, start.shard, None) {
+                Err(RecoveryError::MissingParent) => output.log.push(super::LogEntry::Forget),
+                replayed => replayed?,
+            }
             if let Some(hard) = replay.stored.hard.as_mut().filter(|hard| log.loss_spares(start.shard, hard.loss)) {
                 hard.loss = start.boot.loss;
             }
@@ -363,6 +407,7 @@ impl Shard {
             leader_transfer: LeaderTransfer::default(),
             moving: Moving::default(),
             deletion: Default::default(),
+            splitting: super::Splitting::after_replay(replay.lender),
             feed: Default::default(),
             durable_keys: Default::default(),
             trails: Default::default(),
@@ -386,7 +431,7 @@ impl Shard {
             key_queues: Default::default(),
             audience: Default::default(),
             cancelled: Default::default(),
-            output: Output::default(),
+            output,
             last_write: WriteId::default(),
             uncommitted_on_disk: 0,
             urgency: Urgency::Idle,

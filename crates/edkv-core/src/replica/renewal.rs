@@ -2,6 +2,7 @@
 
 use std::io;
 use std::mem::{replace, take};
+use std::ops::RangeInclusive;
 
 use ed_raft::{Boot, Config, NodeId, Replica, Stored, Term};
 use edkv_cluster::ClusterId;
@@ -44,10 +45,10 @@ impl Seedling {
         Self { mandate, stored: Stored::default(), store: Store::new(hash_seed.unwrap_or(entropy)), hash_seed, log }
     }
 
-    /// Loads the `seed` of `group` on `node`, and writes it as a checkpoint. This blocks.
+    /// Loads the keys of `slots` from the `seed` of `group` on `node`, and writes them as a checkpoint. This blocks.
     pub fn load(
         seed: SeedReader,
-        (group, node): (u32, NodeId),
+        (group, node, slots): (u32, NodeId, RangeInclusive<u16>),
         mandate: Mandate,
         config: &Config,
         checkpoints: &Checkpoints,
@@ -58,6 +59,10 @@ impl Seedling {
         let mut store = Store::new(hash_seed.unwrap_or(rng.u64(..)));
         let stored = seed.load(node, config, &mut store)?;
         if group != META_GROUP {
+            // The seed may be from before a split.
+            if !mutant::on("seed-with-both-halves") {
+                store.keep_slots(slots);
+            }
             store.load_chunk(&edkv_store::every_slot_watched()).map_err(io::Error::other)?;
         }
         let state = (stored.clone(), store.snapshot());
@@ -80,7 +85,8 @@ impl Shard {
         let zones = self.moving.count_zones(self.replica.membership().voters().map(|voter| voter.id));
         let lacks_voters = committed_meta.seeded_in().is_some()
             && self.moving.target().is_some_and(|target| zones < target.members.len());
-        if self.life.follow(mandate, awaits_id, Holding { history: committed_meta.history(), lacks_voters }) {
+        let holding = Holding { history: committed_meta.history(), lacks_voters, kinship: self.splitting.kinship };
+        if self.life.follow(mandate, awaits_id, holding) {
             self.output.log.push(LogEntry::Record(Record::Mandate(mandate)));
             self.schedule(Urgency::Immediate);
         }
@@ -113,7 +119,7 @@ impl Shard {
     pub fn export(&mut self) -> Option<Export> {
         self.update_store(Work::UNLIMITED);
         let receipt = self.replica.committed_meta().receipt();
-        let receipt = receipt.filter(|_| matches!(self.life(), Life::Active | Life::Closed))?;
+        let receipt = receipt.filter(|_| matches!(self.life(), Life::Active | Life::Closed) && self.is_store_current())?;
         Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot().keys_only() })
     }
 
@@ -150,6 +156,7 @@ impl Shard {
             Default::default();
         self.reset_leader_transfer();
         self.output.log.extend(log);
+        self.splitting.note_own_files();
         self.update_store(Work::UNLIMITED);
         self.schedule(Urgency::Immediate);
     }

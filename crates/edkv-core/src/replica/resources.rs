@@ -94,7 +94,8 @@ impl Shard {
 
     /// The size that a checkpoint would have.
     pub fn state_size(&self) -> StateSize {
-        self.sizes().state_size()
+        let (is_borrowing, is_lending) = (self.splitting.is_borrowing(), self.is_lending());
+        StateSize { is_borrowing, is_lending, ..self.sizes().state_size() }
     }
 
     /// Sets the memory limits, which apply until the next call.
@@ -363,11 +364,18 @@ impl Shard {
             && !self.is_transferring()
             && !self.feed.is_crowded()
             && self.moving.is_over(&self.replica)
+            && !self.splitting.is_busy()
             && self.keeps_the_lead(now)
     }
 
     /// The protocol's deadline. For a resting replica, whatever its heartbeats' polls would have found due.
     pub(super) fn next_timer(&self, now: Now) -> Time {
+        // The host learns only from a poll that a loan has ended.
+        let loan_at = if self.is_lending() { now.time + self.replica.config().lease } else { Time::NEVER };
+        self.next_own_timer(now).min(loan_at)
+    }
+
+    fn next_own_timer(&self, now: Now) -> Time {
         let config = self.replica.config();
         if self.attachments.is_watched_over() {
             let is_receiving = self.incoming.is_some() || self.postponed.is_some();

@@ -403,7 +403,10 @@ impl Shard {
 
     fn install(&mut self, now: Now, snapshot_meta: SnapshotMeta) {
         let Some(Incoming { mut store, .. }) = self.incoming.take().map(|it| *it) else { return };
-        if self.replica.install(now.time, snapshot_meta) {
+        // The snapshot lacks the children's keys, so the old store must give them up first.
+        let history = snapshot_meta.committed_meta.history().filter(|_| !mutant::on("install-over-an-unborn-child"));
+        let may_install = store.splits().done().iter().all(|&split| self.learn_split(now, history, split));
+        if may_install && self.replica.install(now.time, snapshot_meta) {
             std::mem::swap(&mut self.store, &mut store);
             // The write that installs these keys must come before the records of any later snapshot.
             self.gather_writes();

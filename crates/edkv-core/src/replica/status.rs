@@ -62,6 +62,7 @@ impl Shard {
             is_home: replica.config().preferred,
             suspects_data_loss: replica.suspects_data_loss(),
             cuts: committed_meta.epochs().iter().filter(|epoch| epoch.ending == Some(Ending::Cut)).count() as u64,
+            lacks_slots: false,
             is_asleep: replica.is_asleep(),
             death_notices_used: replica.death_notices_used(),
             problem: self.problem(now).map(str::to_owned),

@@ -85,7 +85,8 @@ impl Shard {
     /// Returns the result, or `None` if the client should wait and ask again. After a refusal, the client may retry on
     /// any node.
     pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<DurabilityResult>, Refusal> {
-        if self.is_halted() {
+        let is_sync = matches!(wait.query, DurabilityQuery::Sync(_));
+        if self.is_halted() || (is_sync && self.splitting.may_hide_a_child(&self.replica)) {
             return self.serving(now).and(Err(Refusal::NotLeader(None)));
         }
         let barrier_state = wait.barrier.map_or(BarrierState::Void, |barrier| self.replica.barrier_state(barrier));

@@ -27,7 +27,7 @@ pub(super) struct Entry<'a> {
 }
 
 /// The block that is being filled. Nobody shares it, and adding an effect decodes nothing.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct OpenBlock {
     entries: Vec<u8>,
     last_index: u64,

@@ -43,8 +43,6 @@ pub struct FeedChange<'a> {
     pub source: Option<&'a [u8]>,
     /// The new expiry of the key or member, in Unix milliseconds.
     pub expires_at: Option<u64>,
-    /// The shard that has split off.
-    pub shard: Option<u32>,
 }
 
 pub(crate) const EMPTY: FeedChange = FeedChange {
@@ -61,7 +59,6 @@ pub(crate) const EMPTY: FeedChange = FeedChange {
     score: None,
     source: None,
     expires_at: None,
-    shard: None,
 };
 
 /// Stands for changes that the consumer does not follow, so that its id moves on.
@@ -110,7 +107,7 @@ impl FeedChange<'_> {
     fn write(&self, id: FeedId, out: &mut Writer) {
         let numbers = usize::from(self.score.is_some()) + usize::from(self.expires_at.is_some());
         let (ids, entry) = ([("id", self.id), ("through", self.through_id)], self.entry.unwrap_or_default());
-        let numbers = numbers + usize::from(self.shard.is_some()) + ids.iter().filter(|(_, id)| id.is_some()).count();
+        let numbers = numbers + ids.iter().filter(|(_, id)| id.is_some()).count();
         out.array(2);
         out.feed_id(id);
         out.array(2 * (1 + self.strings().count() + numbers) + strings_of_entry(entry).count());
@@ -125,9 +122,6 @@ impl FeedChange<'_> {
         }
         if let Some(expires_at) = self.expires_at {
             pair("expires_at", itoa::Buffer::new().format(expires_at).as_bytes());
-        }
-        if let Some(shard) = self.shard {
-            pair("shard", itoa::Buffer::new().format(shard).as_bytes());
         }
         for (name, id) in ids.into_iter().filter_map(|(name, id)| Some((name, id?))) {
             out.bulk(name);

@@ -54,7 +54,7 @@ pub enum Unreadable {
 }
 
 /// One shard's feed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Feed {
     setting: FeedSetting,
     rules: Rules,
@@ -241,7 +241,7 @@ impl Feed {
     fn keep_some(&mut self, index: u64, effect: &[u8]) {
         let mut kept = Vec::new();
         for (change, encoded) in decode::<Change>(effect) {
-            if matches!(change.kind, Kind::Clear | Kind::Split) || self.keys().prefixes.has(change.key) {
+            if change.kind == Kind::Clear || self.keys().prefixes.has(change.key) {
                 kept.extend_from_slice(encoded);
             }
         }
@@ -291,12 +291,6 @@ impl Feed {
             (self.start, self.bytes) = (oldest.last, self.bytes - oldest.entries.len());
             garbage.keep_block(oldest);
         }
-    }
-
-    /// The feed of a shard that splits off at the entry `index`. This feed keeps the earlier changes of both.
-    pub(crate) fn for_child(&self, index: u64) -> Self {
-        let start = FeedId { index: if mutant::on("begin-a-childs-feed-at-zero") { 0 } else { index }, place: 0 };
-        Self { setting: self.setting, rules: self.rules.clone(), start, ..Self::default() }
     }
 
     /// The feed as it is now, for a snapshot.

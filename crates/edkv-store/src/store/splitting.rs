@@ -24,7 +24,7 @@ impl Store {
         child.keyspace.table = self.keyspace.table.split_off(split.at);
         (child.splits, child.version) = (self.splits.clone(), self.version);
         child.splits.turn_to_child();
-        child.feed = self.feed.for_child(split.index);
+        child.feed = self.feed.clone();
         self.ceiling.snapshot().inspect(|ceiling| child.ceiling.commit(ceiling));
         self.watched_slots.committed().with_change(|change| child.watched_slots.apply(&change));
         self.durable_rule().with_change(|change| child.durable_keys.apply(&change));

@@ -378,9 +378,8 @@ impl<'a> Change<'a> {
             Kind::Clear => one(Some(FeedChange { op: "flush", ..EMPTY })),
             // Only the feed itself holds such a change, where `feed_keys` has changed.
             Kind::Feed if body.is_empty() => one(Some(feed::SKIP)),
-            Kind::Split => one(crate::Decision::from_body(body).and_then(crate::Decision::feed_change)),
             // No patch is logged while the feed is on.
-            Kind::Patch | Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule => one(None),
+            Kind::Patch | Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule | Kind::Split => one(None),
             Kind::Fields | Kind::ExpiringFields => many(Box::new(hash::feed_changes(key, body))),
             Kind::Set => many(Box::new(set::feed_changes(key, body))),
             Kind::Members => many(Box::new(zset::effect::feed_changes(key, body))),

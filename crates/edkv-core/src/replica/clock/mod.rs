@@ -90,6 +90,11 @@ impl Clock {
         }
     }
 
+    /// The clock of a child, whose members are on the same nodes.
+    pub(super) fn for_child(&self) -> Self {
+        Self { own: self.own, peers: self.peers.clone(), carried: self.carried, ..Self::new(self.own.latest) }
+    }
+
     pub(super) fn prefetch_heap(&self) {
         self.peers.prefetch_heap();
     }

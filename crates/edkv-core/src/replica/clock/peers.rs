@@ -78,6 +78,7 @@ impl HeardClock {
 }
 
 /// The last report from another replica.
+#[derive(Clone)]
 struct Peer {
     id: NodeId,
     term: Term,
@@ -88,7 +89,7 @@ struct Peer {
 }
 
 /// At most one for each member.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Peers(Vec<Peer>);
 
 impl Peers {

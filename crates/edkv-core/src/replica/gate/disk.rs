@@ -158,6 +158,7 @@ impl Gate<'_> {
                 // The report at the start of the transfer may be older than the deletes.
                 .and_then(|it| Some(self.reports.data_bytes_of(it.from)?.max(it.store.memory() as u64)))
                 .filter(|&bytes| repays(data, bytes)),
+            ..StateSize::default()
         }
     }
 
