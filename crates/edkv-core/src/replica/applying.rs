@@ -1,15 +1,19 @@
-//! Keeping the store consistent with the log: undoing the speculative writes of an ended term, and applying committed
-//! entries.
+//! Keeping the store consistent with the log: undoing the speculative writes of an ended term, applying committed
+//! entries, and exchanging the whole store for the entries that it reflects.
 //!
-//! Both are done in slices of bounded work. One small entry can be expensive, and a follower may learn of thousands of
-//! commits at once, while the same thread has other shards to replicate.
+//! The first two are done in slices of bounded work. One small entry can be expensive, and a follower may learn of
+//! thousands of commits at once, while the same thread has other shards to replicate.
 
-use ed_raft::{HistoryId, Index};
-use edkv_store::Work;
+use std::mem::{swap, take};
+
+use ed_raft::{HistoryId, Index, Time};
+use edkv_store::{Store, Work};
 
 use super::leading::Leading;
-use super::{Export, Shard};
+use super::snapshot_transfer::Offer;
+use super::{Checkpoint, Export, Life, Now, Shard, SnapshotChunk, Urgency};
 use crate::backup::Trail;
+use crate::flow::Limits;
 
 /// The work in a slice, per byte of `Config::batch_bytes`. By default a slice equals one command's work limit, which is
 /// enough for any message of plain puts.
@@ -32,7 +36,7 @@ impl Shard {
         let has_stepped_down = ended.is_some();
         if let Some(led) = ended {
             led.throttle.end(&self.replica);
-            self.feed.proposed = Default::default();
+            self.feed.end_term();
         }
         if let Some(term) = leading {
             let ledger = &mut self.leading.get_or_insert_with(|| Leading::begin(term)).ledger;
@@ -93,5 +97,113 @@ impl Shard {
             self.trails.extend(committed.history(), entries, self.replica.unapplied(), self.budget.retained);
         }
         self.replica.applied_through(through);
+    }
+}
+
+/// Copies of the whole store: checkpoints, and snapshots for followers.
+impl Shard {
+    /// Has the replica accept no further snapshot until a checkpoint has begun. A slow follower may need one snapshot
+    /// after another, and its log would otherwise never be reclaimed.
+    pub fn await_checkpoint(&mut self) {
+        self.checkpointing.await_next(self.clock.latest().time);
+    }
+
+    /// Logs the start of a checkpoint, and takes a cheap snapshot of the shard. Returns `None` while committed entries
+    /// are unapplied, or while a snapshot is arriving, because the checkpoint would replace that snapshot's first
+    /// records.
+    pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
+        if self.receiving.incoming().is_some() || self.life.is_over() || !self.is_store_current() {
+            return None;
+        }
+        self.gather_writes();
+        self.schedule(Urgency::Immediate);
+        let (name, state) = ((self.number, self.rng.u64(..)), (self.replica.image(), self.store.snapshot()));
+        let checkpoint = Checkpoint::new(name, self.instance, self.life.logged(), state);
+        self.output.log.push(self.checkpointing.begin(&checkpoint, self.store.memory() as u64));
+        Some(checkpoint)
+    }
+
+    /// Logs that a [written](Checkpoint::write) checkpoint replaces the records before its start. If the write failed,
+    /// logs that the checkpoint is abandoned. Returns false if the checkpoint's replica has been deleted. The host must
+    /// then [discard](Checkpoint::discard) the checkpoint.
+    pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
+        let entry = self.checkpointing.finish(checkpoint, self.instance);
+        let Some(entry) = entry.filter(|_| self.life() != Life::Deleted) else { return false };
+        self.output.log.push(entry);
+        self.schedule(Urgency::Immediate);
+        true
+    }
+
+    /// Whether the shard is sending a snapshot.
+    pub fn is_transferring(&self) -> bool {
+        !self.sending.is_empty()
+    }
+
+    /// Ends finished and stalled transfers, starts transfers if `may_start`, and requests the chunks that are due.
+    /// Returns when the next chunk is due.
+    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &mut Limits) -> Time {
+        let may_retry = |offer: &Offer| !self.checkpointing.delays_offer(offer.at, &self.replica);
+        if let Some(offer) = self.receiving.review(now.time, &self.replica, may_retry, &mut self.output) {
+            self.receive_chunk(now, offer, 0, SnapshotChunk::Begin);
+        }
+        let over = self.sending.take_finished(&gate!(self, now.time));
+        // A transfer that has just ended is not begun again at once, so that another shard can take its permit.
+        if may_start && self.is_store_current() {
+            let mut wanted = self.replica.snapshots_wanted(now.time);
+            wanted.retain(|&to| !over.includes(to) && self.gate(now.time).may_send_snapshot(to));
+            for to in wanted {
+                self.sending.start(now.time, to, &mut self.replica, limits, &mut self.rng);
+            }
+        }
+        over.end(&mut self.replica, &mut self.output);
+        if self.sending.is_empty() {
+            return Time::NEVER;
+        }
+        if self.is_store_current() {
+            self.sending.take_snapshots(now.time, &mut self.replica, &mut self.store, &mut self.moving);
+        }
+        let (mut sending, mut chunks) = (take(&mut self.sending), take(&mut self.output.chunks));
+        let in_flight = |to| limits.snapshot_bytes(to).max(self.paced_share(now, to, limits));
+        let due = sending.request_chunks(now.time, in_flight, &mut chunks);
+        (self.sending, self.output.chunks) = (sending, chunks);
+        due
+    }
+
+    /// Drops the incoming snapshot, and tells the sender that none of its chunks is stored.
+    pub fn abandon_incoming_snapshot(&mut self) {
+        self.receiving.abandon(self.replica.id(), &mut self.output);
+    }
+
+    /// Handles a chunk of the transfer that `offer` names.
+    pub(super) fn receive_chunk(&mut self, now: Now, offer: Offer, number: u64, chunk: SnapshotChunk) {
+        if number == 0 && self.receiving.considers(offer, &self.replica) {
+            self.answer_offer(now, offer);
+        }
+        match self.receiving.add_chunk(now.time, (offer.transfer, number), chunk, &mut self.output) {
+            Ok(None) => {}
+            Ok(Some((mut store, snapshot_meta))) => {
+                if self.replica.install(now.time, snapshot_meta) {
+                    swap(&mut self.store, &mut store);
+                    // The write that installs these keys must come before the records of any later snapshot.
+                    self.gather_writes();
+                }
+                self.output.garbage.push(Box::new(store));
+            }
+            Err(error) => self.refuse_undecodable(error),
+        }
+    }
+
+    fn answer_offer(&mut self, now: Now, offer: Offer) {
+        if self.checkpointing.delays_offer(now.time, &self.replica) {
+            // The leader has given up any earlier transfer, which would keep the checkpoint from beginning.
+            self.abandon_incoming_snapshot();
+            return self.receiving.postpone(offer);
+        }
+        let (gate, bytes) = (self.gate(now.time), self.reports.data_bytes_of(offer.from).unwrap_or(0));
+        if gate.awaits_disk_for_snapshot() || !gate.has_room_for_snapshot(bytes, self.checkpointing.bytes()) {
+            return self.receiving.postpone(offer);
+        }
+        let store = Store::new(self.hash_seed.unwrap_or(self.rng.u64(..)));
+        self.receiving.accept(now.time, offer, bytes, store, &mut self.output);
     }
 }

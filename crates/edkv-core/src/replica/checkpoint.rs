@@ -5,69 +5,54 @@
 
 use std::borrow::Cow;
 
-use ed_raft::{Stored, Time, Write};
+use ed_raft::{Replica, Stored, Time, Write};
 use edkv_log::{CheckpointWriter, Checkpoints};
 use edkv_store::Snapshot;
 
+use super::Mandate;
 use super::output::LogEntry;
 use super::records::Record;
-use super::{Life, Mandate, Shard, Urgency};
 
 /// The most leases for which a replica refuses offers of snapshots, so that a checkpoint can begin.
 const LEASES_TO_AWAIT_A_CHECKPOINT: u32 = 10;
 
-impl Shard {
-    /// Has the replica accept no further snapshot until a checkpoint has begun. A slow follower may need one snapshot
-    /// after another, and its log would otherwise never be reclaimed.
-    pub fn await_checkpoint(&mut self) {
-        self.awaits_checkpoint_since = Some(self.clock.latest().time);
+/// What a replica knows of its next checkpoint, and of the one being written.
+#[derive(Default)]
+pub(super) struct Checkpointing {
+    awaited_since: Option<Time>,
+    bytes: u64,
+}
+
+impl Checkpointing {
+    /// See [`Shard::await_checkpoint`](super::Shard::await_checkpoint).
+    pub(super) fn await_next(&mut self, now: Time) {
+        self.awaited_since = Some(now);
     }
 
     /// Whether a snapshot that was offered at `offered_at` must wait for a checkpoint. The end of the wait frees only later
     /// offers, since the leader may be about to give up this one.
-    pub(super) fn awaits_checkpoint(&self, offered_at: Time) -> bool {
-        let longest = self.replica.config().lease * LEASES_TO_AWAIT_A_CHECKPOINT;
-        self.awaits_checkpoint_since.is_some_and(|since| offered_at - since < longest)
+    pub(super) fn delays_offer(&self, offered_at: Time, replica: &Replica) -> bool {
+        let longest = replica.config().lease * LEASES_TO_AWAIT_A_CHECKPOINT;
+        self.awaited_since.is_some_and(|since| offered_at - since < longest)
     }
 
-    /// Logs the start of a checkpoint, and takes a cheap snapshot of the shard. Returns `None` while committed entries
-    /// are unapplied, or while a snapshot is arriving, because the checkpoint would replace that snapshot's first
-    /// records.
-    pub fn begin_checkpoint(&mut self) -> Option<Checkpoint> {
-        if self.incoming.is_some() || self.life.is_over() || !self.is_store_current() {
-            return None;
-        }
-        (self.awaits_checkpoint_since, self.checkpoint_bytes) = (None, self.store.memory() as u64);
-        self.gather_writes();
-        let id = self.rng.u64(..);
-        self.output.log.push(LogEntry::BeginCheckpoint { id });
-        self.schedule(Urgency::Immediate);
-        let (image, keys) = (self.replica.image(), self.store.snapshot());
-        Some(Checkpoint {
-            shard: self.number,
-            instance: self.instance,
-            id,
-            image,
-            mandate: self.life.logged(),
-            keys,
-            size: None,
-        })
+    /// The size of the keys that a checkpoint keeps alive while it is written, whatever becomes of the store.
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
     }
 
-    /// Logs that a [written](Checkpoint::write) checkpoint replaces the records before its start. If the write failed,
-    /// logs that the checkpoint is abandoned. Returns false if the checkpoint's replica has been deleted. The host must
-    /// then [discard](Checkpoint::discard) the checkpoint.
-    pub fn finish_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
-        let Checkpoint { id, size, instance, .. } = *checkpoint;
-        self.checkpoint_bytes = 0;
-        let is_wanted = instance == self.instance && self.life() != Life::Deleted;
-        if is_wanted {
-            self.output
-                .log
-                .push(size.map_or(LogEntry::AbandonCheckpoint { id }, |size| LogEntry::FinishCheckpoint { id, size }));
-            self.schedule(Urgency::Immediate);
-        }
-        is_wanted
+    /// Returns the entry that begins `checkpoint`, whose keys take `bytes`.
+    pub(super) fn begin(&mut self, checkpoint: &Checkpoint, bytes: u64) -> LogEntry {
+        *self = Self { awaited_since: None, bytes };
+        LogEntry::BeginCheckpoint { id: checkpoint.id }
+    }
+
+    /// Returns the entry that ends `checkpoint`, if that is of the replica `instance`.
+    pub(super) fn finish(&mut self, checkpoint: &Checkpoint, instance: u64) -> Option<LogEntry> {
+        let Checkpoint { id, size, .. } = *checkpoint;
+        self.bytes = 0;
+        let entry = size.map_or(LogEntry::AbandonCheckpoint { id }, |size| LogEntry::FinishCheckpoint { id, size });
+        (checkpoint.instance == instance).then_some(entry)
     }
 }
 
@@ -83,14 +68,23 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    pub(super) fn new(
+        (shard, id): (u32, u64),
+        instance: u64,
+        mandate: Option<Mandate>,
+        (image, keys): (Stored, Snapshot),
+    ) -> Self {
+        Self { shard, instance, id, image, mandate, keys, size: None }
+    }
+
     /// Writes the first state of a seeded replica. Returns the entries that make it the replica's only record.
     pub(super) fn write_first(
         (shard, id): (u32, u64),
         mandate: Mandate,
-        (image, keys): (Stored, Snapshot),
+        state: (Stored, Snapshot),
         checkpoints: &Checkpoints,
     ) -> edkv_log::Result<Vec<LogEntry>> {
-        let mut checkpoint = Self { shard, instance: 0, id, image, mandate: Some(mandate), keys, size: None };
+        let mut checkpoint = Self::new((shard, id), 0, Some(mandate), state);
         checkpoint.write(checkpoints).inspect_err(|_| checkpoints.discard(shard, id))?;
         let size = checkpoint.size.expect("it is written");
         Ok(vec![LogEntry::Forget, LogEntry::BeginCheckpoint { id }, LogEntry::FinishCheckpoint { id, size }])

@@ -5,13 +5,14 @@
 //! same entry. The leader also logs every limit that a lack of memory or disk sets. No replica drops a change by itself,
 //! so each new leader has what the last one had.
 
+use std::mem::replace;
 use std::time::Duration;
 
-use ed_raft::{Index, Refusal, Time};
-use edkv_store::{FeedChanges, FeedKeys, FeedSetting, Prefixes, Transaction, Unreadable};
+use ed_raft::{Index, Replica, Time};
+use edkv_store::{Feed, FeedKeys, FeedSetting, Transaction, Unreadable};
 use edkv_wire::FeedId;
 
-use super::{Now, Shard, Shortage};
+use super::gate::Gate;
 
 /// A shard counts as followed for this long after a consumer's read.
 const FOLLOWED_FOR: Duration = Duration::from_secs(1);
@@ -33,14 +34,24 @@ pub enum FeedError {
     NotKept,
 }
 
+impl From<Unreadable> for FeedError {
+    fn from(why: Unreadable) -> Self {
+        match why {
+            Unreadable::Dropped => Self::Dropped,
+            Unreadable::OtherKeys => Self::OtherKeys,
+            Unreadable::NotKept => Self::NotKept,
+        }
+    }
+}
+
 /// The part of a replica's feed that is not replicated.
 #[derive(Default)]
 pub(super) struct FeedState {
     /// The setting in this node's placement.
-    pub(super) wanted: FeedSetting,
+    wanted: FeedSetting,
     wanted_keys: FeedKeys,
     /// The log entry of the last setting or shrinking that this replica proposed in its current term.
-    pub(super) proposed: Index,
+    proposed: Index,
     followed_until: Time,
     /// Since when this replica has been serving.
     serving_since: Option<Time>,
@@ -55,154 +66,140 @@ impl FeedState {
     pub(super) fn is_crowded(&self) -> bool {
         self.crowded_since.is_some()
     }
-}
 
-impl Shard {
-    /// Sets how much the feed should keep. The setting takes effect when a leader has logged it.
-    pub fn configure_feed(&mut self, setting: FeedSetting) {
-        if std::mem::replace(&mut self.feed.wanted, setting) != setting && self.replica.is_asleep() {
-            self.schedule(super::Urgency::Writes);
-        }
+    /// The version of this node's placement that has the setting.
+    pub(super) fn version(&self) -> u64 {
+        self.wanted.version
     }
 
-    /// Like [`Self::configure_feed`], for the keys that the feed should keep.
-    pub fn configure_feed_keys(&mut self, keys: FeedKeys) {
-        if std::mem::replace(&mut self.feed.wanted_keys, keys) != self.feed.wanted_keys && self.replica.is_asleep() {
-            self.schedule(super::Urgency::Writes);
-        }
+    /// Takes the placement's setting. Returns whether it is new.
+    pub(super) fn want(&mut self, setting: FeedSetting) -> bool {
+        replace(&mut self.wanted, setting) != setting
     }
 
-    /// The shard's history, and the id of its last durable change.
-    pub fn feed_end(&self, now: Now) -> Result<Result<(u64, FeedId), FeedError>, Refusal> {
-        let (history, feed) = (self.serving(now)?.history, self.store.feed());
-        Ok(match (feed.is_on(), self.feed.wanted.keep) {
-            (true, _) => Ok((history, feed.end())),
+    /// Like [`Self::want`], for the keys that the feed should keep.
+    pub(super) fn want_keys(&mut self, keys: FeedKeys) -> bool {
+        replace(&mut self.wanted_keys, keys) != self.wanted_keys
+    }
+
+    /// The id of the last durable change.
+    pub(super) fn end_of(&self, feed: &Feed) -> Result<FeedId, FeedError> {
+        match (feed.is_on(), self.wanted.keep) {
+            (true, _) => Ok(feed.end()),
             (false, 0) => Err(FeedError::Off),
             (false, _) => Err(FeedError::Starting),
-        })
-    }
-
-    /// The durable changes that follow `after` in `history`, for a consumer of the `wanted` keys.
-    pub fn read_feed(
-        &mut self,
-        now: Now,
-        history: u64,
-        after: FeedId,
-        wanted: &Prefixes,
-    ) -> Result<Result<FeedChanges, FeedError>, Refusal> {
-        Ok(self.feed_end(now)?.and_then(|(ours, _)| {
-            self.feed.followed_until = now.time + FOLLOWED_FOR;
-            if ours != history {
-                return Err(FeedError::OtherHistory);
-            }
-            self.store.feed().read(after, wanted).map_err(|why| match why {
-                Unreadable::Dropped => FeedError::Dropped,
-                Unreadable::OtherKeys => FeedError::OtherKeys,
-                Unreadable::NotKept => FeedError::NotKept,
-            })
-        }))
-    }
-
-    /// Whether a consumer is waiting for the shard's writes to commit, or soon will be.
-    pub(super) fn is_followed(&self, now: Now) -> bool {
-        self.store.feed().is_on() && (now.time < self.feed.followed_until || self.has_feed_waiter())
-    }
-
-    /// Whether a consumer that was told `seen` by [`Self::feed_end`] would now be told something else.
-    pub(super) fn has_feed_moved(&self, now: Now, seen: Option<FeedId>) -> bool {
-        match self.feed_end(now) {
-            Ok(Ok((_, end))) => Some(end) > seen,
-            Ok(Err(FeedError::Starting)) => seen.is_some(),
-            Ok(Err(_)) | Err(_) => true,
         }
     }
 
-    /// On a leader, logs whatever keeps the feed within its setting, and within its members' room.
-    pub(super) fn limit_feed(&mut self, now: Now) {
-        let feed = self.store.feed();
-        let is_full = feed.is_on() && self.is_serving(now) && self.gate(now.time).is_out_of_memory();
-        self.feed.held_to = is_full.then(|| self.feed.held_to.unwrap_or(feed.size_to_hold()));
-        // The keys come first, or a feed that is being switched on would make its first consumers stale.
-        self.log_feed_keys(now);
-        self.log_feed_setting(now);
-        self.shrink_crowded_feed(now);
+    /// Notes that a consumer has read.
+    pub(super) fn note_read(&mut self, now: Time) {
+        self.followed_until = now + FOLLOWED_FOR;
+    }
+
+    /// Whether a consumer has read so recently that it will probably read again.
+    pub(super) fn was_just_read(&self, now: Time) -> bool {
+        now < self.followed_until
+    }
+
+    /// Whether the last [`FeedEntry`] of this term has yet to commit.
+    pub(super) fn is_pending(&self, replica: &Replica) -> bool {
+        self.proposed > replica.committed_meta().last().index
+    }
+
+    pub(super) fn note_proposal(&mut self, entry: &FeedEntry, index: Index) {
+        self.proposed = index;
+        self.crowded_since.take_if(|_| matches!(entry, FeedEntry::Shrink { .. }));
+    }
+
+    pub(super) fn end_term(&mut self) {
+        self.proposed = Index(0);
+    }
+
+    /// Holds the feed to its size while the node is out of memory. `is_served`: the feed is on, and this replica serves.
+    pub(super) fn review_fullness(&mut self, gate: &Gate, is_served: bool) {
+        let is_full = is_served && gate.is_out_of_memory();
+        self.held_to = is_full.then(|| self.held_to.unwrap_or(gate.store.feed().size_to_hold()));
     }
 
     /// The most that every member has room for.
-    fn room_for_feed(&self, now: Now) -> u64 {
-        let keep = self.store.feed().setting().keep;
-        let room_of = |it: Shortage| Some(it.feed?.max(if self.is_outdated(it.version) { keep } else { 0 }));
-        let rooms = self.shortages(now).filter_map(|(_, it, _)| room_of(it));
-        rooms.chain(self.feed.held_to).fold(self.budget.feed, u64::min)
+    fn room(&self, gate: &Gate) -> u64 {
+        let feed = gate.store.feed();
+        let least = |version| if self.is_outdated(feed, version) { feed.setting().keep } else { 0 };
+        let rooms = gate.reports.shortages(gate.now).filter_map(|(_, it, _)| Some(it.feed?.max(least(it.version))));
+        rooms.chain(self.held_to).fold(gate.budget.feed, u64::min)
     }
 
-    /// On a leader, shrinks a feed that exceeds its part of any member's crowded node, as one large change makes it do.
+    /// What shrinks a feed that exceeds its part of any member's crowded node, as one large change makes it do.
     /// That is logged, so that the next leader has the same changes. A consumer that is following the shard first gets
     /// time to read that change, and later changes get their own time. There is no such time once memory has run out.
-    fn shrink_crowded_feed(&mut self, now: Now) {
-        if !self.store.feed().is_on() || !self.is_serving(now) {
-            (self.feed.serving_since, self.feed.crowded_since) = (None, None);
-            return;
+    pub(super) fn shrinking_to_log(
+        &mut self,
+        gate: &Gate,
+        is_served: bool,
+        has_waiter: impl FnOnce() -> bool,
+    ) -> Option<FeedEntry> {
+        if !is_served {
+            (self.serving_since, self.crowded_since) = (None, None);
+            return None;
         }
+        let (now, feed, lease) = (gate.now, gate.store.feed(), gate.replica.config().lease);
         // The last leader's consumers may not have found this one yet.
-        let is_new = now.time - *self.feed.serving_since.get_or_insert(now.time) < FOLLOWED_FOR;
-        let (feed, lease) = (self.store.feed(), self.replica.config().lease);
-        let current = self.shortages(now).filter(|(_, it, age)| *age <= lease && !self.is_outdated(it.version));
-        let own = self.budget.crowded_feed.filter(|_| !self.is_outdated(self.feed.wanted.version));
-        let while_full = self.feed.held_to.map(|_| self.room_for_feed(now));
+        let is_new = now - *self.serving_since.get_or_insert(now) < FOLLOWED_FOR;
+        let current =
+            gate.reports.shortages(now).filter(|(_, it, age)| *age <= lease && !self.is_outdated(feed, it.version));
+        let own = gate.budget.crowded_feed.filter(|_| !self.is_outdated(feed, self.wanted.version));
+        let while_full = self.held_to.map(|_| self.room(gate));
         let parts = current.filter_map(|(_, it, _)| it.crowded_feed).chain(own).chain(while_full);
         let Some(part) = parts.min().filter(|&part| feed.exceeds(part)) else {
-            self.feed.crowded_since = None;
-            return;
+            self.crowded_since = None;
+            return None;
         };
-        let (since, end_then) = *self.feed.crowded_since.get_or_insert((now.time, feed.end()));
+        let (since, end_then) = *self.crowded_since.get_or_insert((now, feed.end()));
         let is_urgent = while_full.is_some_and(|room| feed.exceeds(room));
-        let through = match !is_urgent && (is_new || self.is_followed(now)) {
-            true if now.time - since < FOLLOWED_FOR => return,
+        let through = match !is_urgent && (is_new || self.was_just_read(now) || has_waiter()) {
+            true if now - since < FOLLOWED_FOR => return None,
             true => end_then,
             false => feed.end(),
         };
-        if self.feed.proposed > self.replica.committed_meta().last().index || self.writable(now).is_err() {
-            return;
-        }
-        let shrink = |transaction: &mut Transaction, _: &mut _| transaction.shrink_feed(part, through);
-        if let Ok(receipt) = self.execute(now, &mut Default::default(), shrink) {
-            (self.feed.proposed, self.feed.crowded_since) = (Index(receipt.index), None);
-        }
+        Some(FeedEntry::Shrink { part, through })
     }
 
-    /// On a leader, logs the setting, or as much as every member has room for, if that differs from the committed one. A
-    /// leader that has just restarted may have an old placement, which must not switch the feed off.
-    fn log_feed_setting(&mut self, now: Now) {
-        let current = self.store.feed().setting();
-        let most = self.room_for_feed(now);
-        let wanted = FeedSetting { keep: self.feed.wanted.keep.min(most.max(1)), ..self.feed.wanted };
-        let is_pending = self.feed.proposed > self.replica.committed_meta().last().index;
+    /// The setting, or as much as every member has room for, if that differs from the committed one. A leader that has
+    /// just restarted may have an old placement, which must not switch the feed off.
+    pub(super) fn setting_to_log(&self, gate: &Gate) -> Option<FeedEntry> {
+        let current = gate.store.feed().setting();
+        let wanted = FeedSetting { keep: self.wanted.keep.min(self.room(gate).max(1)), ..self.wanted };
         let is_old = wanted.version < current.version && !mutant::on("feed-off-by-an-old-placement");
-        if wanted.keep == current.keep || is_old || is_pending || self.writable(now).is_err() {
-            return;
-        }
-        let logged = self.execute(now, &mut Default::default(), |transaction, _| transaction.set_feed(wanted));
-        self.feed.proposed = logged.map_or(Index(0), |receipt| Index(receipt.index));
+        (wanted.keep != current.keep && !is_old).then_some(FeedEntry::Setting(wanted))
     }
 
-    /// Like [`Self::log_feed_setting`], for `feed_keys`.
-    fn log_feed_keys(&mut self, now: Now) {
-        let (wanted, current) = (&self.feed.wanted_keys, self.store.feed().keys());
-        if self.feed.wanted.keep == 0 || wanted.prefixes == current.prefixes || wanted.version < current.version {
-            return;
-        }
-        if self.feed.proposed <= self.replica.committed_meta().last().index && self.writable(now).is_ok() {
-            let wanted = wanted.clone();
-            let logged =
-                self.execute(now, &mut Default::default(), |transaction, _| transaction.set_feed_keys(&wanted));
-            self.feed.proposed = logged.map_or(Index(0), |receipt| Index(receipt.index));
-        }
+    /// Like [`Self::setting_to_log`], for `feed_keys`.
+    pub(super) fn keys_to_log(&self, feed: &Feed) -> Option<FeedEntry> {
+        let (wanted, current) = (&self.wanted_keys, feed.keys());
+        let is_news = self.wanted.keep != 0 && wanted.prefixes != current.prefixes && wanted.version >= current.version;
+        is_news.then(|| FeedEntry::Keys(wanted.clone()))
     }
 
     /// Whether a placement of `version` has been replaced. Its `max_memory` may have been raised since, so no change is
     /// dropped for its sake.
-    fn is_outdated(&self, version: u64) -> bool {
-        version < self.feed.wanted.version.max(self.store.feed().setting().version)
+    fn is_outdated(&self, feed: &Feed, version: u64) -> bool {
+        version < self.wanted.version.max(feed.setting().version)
+    }
+}
+
+/// What a leader logs about its feed.
+pub(super) enum FeedEntry {
+    Keys(FeedKeys),
+    Setting(FeedSetting),
+    Shrink { part: u64, through: FeedId },
+}
+
+impl FeedEntry {
+    pub(super) fn write(&self, transaction: &mut Transaction) {
+        match *self {
+            Self::Keys(ref keys) => transaction.set_feed_keys(keys),
+            Self::Setting(setting) => transaction.set_feed(setting),
+            Self::Shrink { part, through } => transaction.shrink_feed(part, through),
+        }
     }
 }

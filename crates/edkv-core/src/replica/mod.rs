@@ -4,6 +4,26 @@
 //! The host passes in a client's command ([`Shard::execute`], [`Shard::ask`]), a [`PeerMessage`] ([`Shard::receive`])
 //! or a completed flush ([`Shard::flushed`]). None of these calls blocks. Later the host calls [`Shard::poll_ready`],
 //! like etcd's `Ready`, releases the shard's lock, and calls [`Output::deliver`].
+//!
+//! [`Shard`] joins its parts in this file and in `serving`, `waiting`, `applying`, `resources`, `placed` and `renewal`.
+//! Every other module is a part, which is given what it needs and never the shard.
+
+/// A shard's [`gate::Gate`]. Unlike [`Shard::gate`], this leaves the shard's other parts free to be changed.
+macro_rules! gate {
+    ($shard:expr, $now:expr) => {
+        $crate::replica::gate::Gate {
+            now: $now,
+            replica: &$shard.replica,
+            store: &$shard.store,
+            budget: &$shard.budget,
+            disk_limits: &$shard.disk_limits,
+            reports: &$shard.reports,
+            deletion: &$shard.deletion,
+            incoming: $shard.receiving.incoming(),
+            ledger: $shard.leading.as_ref().map_or(&$crate::replica::gate::Ledger::EMPTY, |it| &it.ledger),
+        }
+    };
+}
 
 mod applying;
 mod attachments;
@@ -23,6 +43,7 @@ mod life;
 mod moving;
 mod orphans;
 mod output;
+mod placed;
 mod records;
 mod renewal;
 mod reports;
@@ -38,17 +59,17 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::task::Waker;
 
-use ed_raft::{
-    Body, Change, ChangeError, Config, Entries, Floor, HistoryId, Message, NodeId, Refusal, Replica, Time, WriteId,
-};
-use edkv_store::{DecodeError, DurableRule, Store, Work, validate};
+use ed_raft::{Body, Config, Entries, HistoryId, Message, NodeId, Refusal, Replica, Time, WriteId};
+use edkv_store::{DecodeError, Store, Work, validate};
 use edkv_wire::Version;
+use edkv_wire::status::ReplicaStatus;
 use serde::{Deserialize, Serialize};
 
 use self::attachments::Attachments;
 pub use self::attachments::LeaseKeeper;
 use self::audience::Audience;
 pub use self::checkpoint::Checkpoint;
+use self::checkpoint::Checkpointing;
 use self::clock::Clock;
 pub use self::clock::WallTime;
 pub(crate) use self::clock::has_stepped;
@@ -79,8 +100,9 @@ pub use self::reports::{Report, Shortage};
 pub use self::request::{Action, Blank, DataCommand, Interpreter, Outcome, Program, Ran, Request, Unserved, Withhold};
 use self::resources::Drift;
 pub use self::resources::Relocated;
-use self::snapshot_transfer::{ChunkCounts, Incoming, Outgoing, Postponed};
+use self::snapshot_transfer::{Incoming, Offer, Receiving, Sending};
 pub use self::snapshot_transfer::{SnapshotChunk, TransferId};
+use self::status::Inspection;
 pub use self::steps::{Step, Steps};
 use self::waiting::Waiter;
 pub use self::waiting::{Awaited, DurabilityQuery, DurabilityResult, Wait};
@@ -157,7 +179,7 @@ pub struct FlushToken {
     instance: u64,
     write: WriteId,
     chunks: Option<(TransferId, u64)>,
-    /// See [`ChunkCounts::logged`].
+    /// See [`Receiving::chunks_logged`].
     chunks_logged: u64,
     /// The number of [`Mandate`] records written.
     mandates: u32,
@@ -207,15 +229,9 @@ pub struct Shard {
     cluster_version: Version,
     /// Why the shard refuses clients even when the protocol would allow serving.
     paused: Option<Refusal>,
-    /// The snapshots being sent, at most one to each follower.
-    outgoing: Vec<Outgoing>,
-    incoming: Option<Box<Incoming>>,
-    postponed: Option<Postponed>,
-    /// See [`Shard::await_checkpoint`].
-    awaits_checkpoint_since: Option<Time>,
-    /// The size of the keys that a checkpoint keeps alive while it is written, whatever becomes of the store.
-    checkpoint_bytes: u64,
-    chunk_counts: ChunkCounts,
+    sending: Sending,
+    receiving: Receiving,
+    checkpointing: Checkpointing,
     orphans: Orphans,
     freshness: Freshness,
     committed_copy: Option<Box<CommittedCopy>>,
@@ -277,6 +293,37 @@ impl Shard {
         self.urgency
     }
 
+    /// The replica's state, and its problem if it has one. `name_of` gives a node's id.
+    pub fn status(&self, now: Now, name_of: impl Fn(NodeId) -> Option<String>) -> ReplicaStatus {
+        let postponed = self.receiving.postponed_since();
+        let inspection = Inspection {
+            shard: self.number,
+            gate: self.gate(now.time),
+            moving: &self.moving,
+            leading: self.leading.as_deref(),
+            wanted_rule: self.durable_keys.rule(),
+            life: self.life(),
+            serving: self.serving(now).map(drop),
+            is_ready: self.is_ready(now),
+            has_moved_away: self.has_moved_away(),
+            lacks_room_for_snapshot: postponed.is_some_and(|at| !self.checkpointing.delays_offer(at, &self.replica)),
+            fenced_for: self.fenced_for,
+            backpressure: self.backpressure,
+            throttled: self.throttled,
+        };
+        inspection.status(name_of)
+    }
+
+    /// How far this node's wall clock is ahead of the shard's. `None` on a follower that has no report from its leader.
+    pub fn clock_skew_ms(&self, now: Now) -> Option<i64> {
+        self.clock.skew_ms(&self.replica, now)
+    }
+
+    /// Whether another member of the group can be restarted.
+    pub fn is_ready(&self, now: Now) -> bool {
+        self.replica.is_ready(now.time) && !self.is_halted() && !self.clock.is_awaited()
+    }
+
     /// Starts to fetch all that a round reads, so that the cache misses overlap.
     pub fn prefetch(&self) {
         ed_raft::prefetch(self);
@@ -308,9 +355,13 @@ impl Shard {
             _ if self.is_halted() => return,
             PeerMessage::Raft(message, report) => self.step(now, from, message, report),
             PeerMessage::SnapshotChunk { transfer, number, chunk } => {
-                self.receive_chunk(now, from, transfer, number, chunk)
+                self.receive_chunk(now, Offer { from, transfer, at: now.time }, number, chunk)
             }
-            PeerMessage::ChunksStored { transfer, chunks } => self.chunks_stored(now, from, transfer, chunks),
+            PeerMessage::ChunksStored { transfer, chunks } => {
+                if let Some(sample) = self.sending.chunks_stored(now.time, from, transfer, chunks) {
+                    self.time_answer(now, from, Some(sample));
+                }
+            }
             PeerMessage::GcRequest => self.on_gc_request(now, from),
             PeerMessage::GcAck(gc_ack) => self.on_gc_ack(gc_ack),
             PeerMessage::MarkQuery(query) => return self.answer_mark_query(now, from, query),
@@ -327,7 +378,7 @@ impl Shard {
     fn step(&mut self, now: Now, from: NodeId, mut message: Message, report: Option<Report>) {
         if message.header.from == from && self.can_apply(&message) && self.life.admits(message.header.history) {
             self.drop_excess_entries(now, &mut message);
-            self.leader_transfer.note_homecoming(now, report.and_then(|it| it.homecoming));
+            self.leader_transfer.note_homecoming(now.time, report.and_then(|it| it.homecoming));
             let header @ ed_raft::Header { term, .. } = message.header;
             self.replica.step(now.time, message);
             self.revoke_credit();
@@ -381,7 +432,7 @@ impl Shard {
         if token.instance == self.instance && !self.life.is_over() {
             let is_routine = self.is_serving(now);
             self.replica.flushed(now.time, token.write);
-            self.chunks_flushed(token);
+            self.receiving.note_flushed(token, self.replica.id(), &mut self.output);
             self.life.note_flushed(token.mandates);
             self.after_step(now, is_routine, self.slice(false));
         }
@@ -436,13 +487,13 @@ impl Shard {
         let due = if self.freshness.is_read() { due.min(self.send_mark_query(now)) } else { due };
         let wake_at = self.wake_waiters(now).min(self.review_tail(now));
 
-        let chunks = self.incoming.as_deref().map(Incoming::progress);
+        let chunks = self.receiving.incoming().map(Incoming::progress);
         let token = FlushToken {
             instance: self.instance,
             write: self.last_write,
             chunks,
             mandates: self.life.stored(),
-            chunks_logged: self.chunk_counts.logged,
+            chunks_logged: self.receiving.chunks_logged(),
         };
         self.output.token = (!self.output.log.is_empty()).then_some(token);
         self.output.unreadable = if let Life::Unreadable(error) = self.life() { Some(error) } else { None };
@@ -497,6 +548,12 @@ impl Shard {
         !self.life.is_active()
     }
 
+    fn update_paused(&mut self) {
+        let closing = self.leader_transfer.is_closing().then_some(Refusal::HandingOver);
+        let is_settling = || !self.is_store_current() || self.clock.is_awaited();
+        self.paused = closing.or_else(|| is_settling().then_some(Refusal::Settling));
+    }
+
     fn gather_writes(&mut self) {
         while let Some((id, write)) = self.replica.poll_write() {
             (self.last_write, self.uncommitted_on_disk) = (id, self.replica.uncommitted_bytes());
@@ -520,129 +577,6 @@ impl Shard {
     fn refuse_undecodable(&mut self, error: DecodeError) {
         self.life.end(Life::Unreadable(error));
         self.schedule(Urgency::Immediate);
-    }
-}
-
-/// Following the placement.
-impl Shard {
-    /// Sets the desired membership. Before the first call, the membership is left unchanged.
-    pub fn set_target(&mut self, target: Target) {
-        if self.moving.target() != Some(&target) {
-            if self.moving.set_target(target) {
-                self.renew_copy_rates();
-            }
-            self.schedule(Urgency::Immediate);
-        }
-    }
-
-    /// Sets the rule for durable keys. It holds here at once, and for every later leader once this shard has logged it.
-    pub fn set_durable_rule(&mut self, rule: DurableRule) {
-        self.store.announce_durable_rule(&rule);
-        if self.durable_keys.set(rule) {
-            self.schedule(Urgency::Immediate);
-        }
-    }
-
-    fn log_durable_rule(&mut self, now: Now) {
-        if self.durable_keys.replaces(self.store.durable_rule())
-            && self.serving(now).is_ok_and(|current| !self.durable_keys.is_pending(current))
-            && self.writable(now).is_ok()
-        {
-            let rule = self.durable_keys.rule().clone();
-            let logged = self.execute(now, &mut Default::default(), |keys, _| keys.set_durable_rule(&rule));
-            self.durable_keys.note_proposal(logged.ok());
-        }
-    }
-
-    /// Sets the age of the oldest state that [`Self::serve_durable`] may show.
-    pub fn set_replica_max_age(&mut self, age: std::time::Duration) {
-        self.freshness.set_max_age(age);
-    }
-
-    /// Sets which keyspace events later writes have.
-    pub fn want_events(&mut self, classes: edkv_wire::EventClasses) {
-        self.store.want_events(classes);
-        self.audience.classes = classes;
-    }
-
-    /// Sets where those events go, and the invalidations of clients' caches. The meta group has neither.
-    pub fn share_hub(&mut self, hub: std::sync::Arc<edkv_push::Hub>) {
-        if self.number != edkv_wire::META_GROUP {
-            self.audience.set_hub(hub);
-        }
-    }
-
-    /// Sets the nodes' zones. Call this before setting a target that names a new node.
-    pub fn set_zones(&mut self, zones: Zones) {
-        self.moving.set_zones(zones);
-    }
-
-    /// Sets the floor that the meta group has stored. Call this before the replica's first message, and with each target.
-    pub fn set_floor(&mut self, now: Now, floor: Option<Floor>) {
-        if self.replica.floor() != floor && !self.life.is_over() {
-            self.replica.set_floor(now.time, floor);
-            self.after_step(now, false, self.slice(true));
-        }
-    }
-
-    /// Begins one membership change, for a host that sets no target and chooses each step itself.
-    pub fn change(&mut self, now: Now, change: Change) -> Result<(), ChangeError> {
-        self.schedule(Urgency::Immediate);
-        self.replica.change(now.time, change)
-    }
-
-    /// What this replica, if it leads, needs the meta group to store.
-    pub fn move_report(&self) -> Option<MoveReport> {
-        self.moving.report(&self.replica)
-    }
-
-    /// Whether the target excludes this replica, which is then only waiting for permission to be deleted.
-    pub fn is_unwanted(&self) -> bool {
-        self.moving.excludes(self.replica.id())
-    }
-
-    /// Whether a move has taken this replica out of the shard. A removed member hears from no leader, so the node must hold
-    /// no command here, and must learn of leaders as a node with no replica does.
-    pub fn has_moved_away(&self) -> bool {
-        self.leading.is_none() && self.moving.has_left(&self.replica)
-    }
-
-    /// Whether the replica is deleted and its last output has been polled. The host should then drop the replica.
-    pub fn is_gone(&self) -> bool {
-        self.life() == Life::Deleted && self.output.log.is_empty()
-    }
-
-    /// On a leader, takes the next step towards the target. On an unwanted replica, requests deletion.
-    fn advance_move(&mut self, now: Now) {
-        if self.leading.is_some() {
-            let steps = self.moving.steps(&self.replica, now.time);
-            steps.into_iter().find(|&step| self.replica.change(now.time, step).is_ok());
-        }
-        if !self.is_unwanted() || self.is_halted() {
-            return;
-        }
-        if Deletion::needs_no_ack(&self.replica) {
-            self.delete();
-        } else if self.deletion.should_ask(&self.replica, now.time) {
-            self.output.peer_messages.extend(self.moving.holders().map(|holder| (holder, PeerMessage::GcRequest)));
-        }
-    }
-
-    fn on_gc_request(&mut self, now: Now, asker: NodeId) {
-        let gc_ack = self.deletion.answer(&self.replica, now.time, asker);
-        self.output.peer_messages.extend(gc_ack.map(|gc_ack| (asker, PeerMessage::GcAck(gc_ack))));
-    }
-
-    fn on_gc_ack(&mut self, gc_ack: GcAck) {
-        if self.is_unwanted() && gc_ack.frees(&self.replica) {
-            self.delete();
-        }
-    }
-
-    fn delete(&mut self) {
-        self.life.end(Life::Deleted);
-        self.attachments.end(&mut self.replica);
-        self.output.log.push(LogEntry::Forget);
     }
 }
 

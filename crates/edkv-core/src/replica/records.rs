@@ -6,17 +6,13 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use ed_raft::{Boot, Config, Entries, Gap, HistoryId, Index, NodeId, Replica, Run, Stored, Term, Write, WriteId};
+use ed_raft::{Boot, Config, Entries, Gap, HistoryId, Index, NodeId, Run, Stored, Term, Write};
 use edkv_log::{Batch, Chunks, Log, Pieces, Preloaded, Recovered};
 use edkv_store::{DecodeError, Store, Work};
-use edkv_wire::Versions;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
-use super::life::LifeCycle;
-use super::{
-    Budget, DiskLimits, LeaderTransfer, Mandate, Moving, Now, Output, Reports, Shard, Urgency, validate_entries,
-};
+use super::{Mandate, validate_entries};
 use crate::framing::{Appender, Undecodable, decode};
 
 /// The variants' order is the format on disk: add new variants at the end, and never change an old one.
@@ -336,69 +332,26 @@ fn apply_all(store: &mut Store, base: Index, entries: &Entries) {
         .unwrap_or_else(|error| panic!("cannot apply an entry after {base}: {error}"));
 }
 
-impl Shard {
-    /// Starts a replica from its records in `log`, if any. `now` is called after the replay, because the timers start
-    /// then.
-    pub fn recover(start: Start, log: Option<&Recovered>, now: impl FnOnce() -> Now) -> Result<Self, RecoveryError> {
-        let mut rng = fastrand::Rng::with_seed(start.boot.seed);
-        let mut replay = Replay::new(start.hash_seed.unwrap_or(rng.u64(..)), start.config.buffer_bytes);
+/// What a replica's records hold.
+pub(super) struct Replayed {
+    pub(super) stored: Stored,
+    pub(super) store: Store,
+    pub(super) mandate: Option<Mandate>,
+    /// The history for which a recovery by an earlier build has stopped the replica.
+    pub(super) fenced_for: Option<HistoryId>,
+}
+
+impl Replayed {
+    /// Replays the replica's records in `log`, if any, into a store with `hash_seed`.
+    pub(super) fn read(start: &Start, hash_seed: u64, log: Option<&Recovered>) -> Result<Self, RecoveryError> {
+        let mut replay = Replay::new(hash_seed, start.config.buffer_bytes);
         if let Some(log) = log {
             replay.take_all(log, start.shard)?;
             if let Some(hard) = replay.stored.hard.as_mut().filter(|hard| log.loss_spares(start.shard, hard.loss)) {
                 hard.loss = start.boot.loss;
             }
         }
-        let boot = Boot { seed: rng.u64(..), ..start.boot };
         let fenced_for = replay.fenced_for.filter(|&it| Some(it) != replay.stored.committed_meta.history());
-        let config = Config { tie_break: fastrand::Rng::with_seed(start.shard.into()).u32(..), ..start.config };
-        let now = now();
-        let mut shard = Self {
-            number: start.shard,
-            instance: rng.u64(..),
-            replica: Replica::start(start.node, config, replay.stored, boot, now.time),
-            store: replay.store,
-            hash_seed: start.hash_seed,
-            leading: None,
-            is_undoing: false,
-            leader_transfer: LeaderTransfer::default(),
-            moving: Moving::default(),
-            deletion: Default::default(),
-            feed: Default::default(),
-            durable_keys: Default::default(),
-            trails: Default::default(),
-            reports: Reports::default(),
-            attachments: Default::default(),
-            clock: super::Clock::new(now),
-            life: LifeCycle::new(replay.mandate),
-            fenced_for,
-            cluster_version: Versions::of_build().newest,
-            paused: None,
-            outgoing: Vec::new(),
-            incoming: None,
-            postponed: None,
-            awaits_checkpoint_since: None,
-            checkpoint_bytes: 0,
-            chunk_counts: Default::default(),
-            orphans: Default::default(),
-            waiters: Vec::new(),
-            committed_copy: None,
-            freshness: Default::default(),
-            key_queues: Default::default(),
-            audience: Default::default(),
-            cancelled: Default::default(),
-            output: Output::default(),
-            last_write: WriteId::default(),
-            uncommitted_on_disk: 0,
-            urgency: Urgency::Idle,
-            backpressure: 0,
-            throttled: 0,
-            drift: Default::default(),
-            budget: Budget::default(),
-            disk_limits: DiskLimits::default(),
-            rng,
-        };
-        shard.update_store(Work::UNLIMITED);
-        shard.uncommitted_on_disk = shard.replica.uncommitted_bytes();
-        Ok(shard)
+        Ok(Self { stored: replay.stored, store: replay.store, mandate: replay.mandate, fenced_for })
     }
 }

@@ -1,18 +1,19 @@
-//! What a replica does as its [life](super::life) changes: stopping, giving up its keys, and starting again.
+//! What a replica does as its [life](super::life) changes: starting, stopping, giving up its keys, and starting again.
 
 use std::io;
 use std::mem::{replace, take};
 
 use ed_raft::{Boot, Config, NodeId, Replica, Stored, Term};
 use edkv_cluster::ClusterId;
-use edkv_log::Checkpoints;
+use edkv_log::{Checkpoints, Recovered};
 use edkv_store::{Snapshot, Store, Work};
-use edkv_wire::{META_GROUP, Receipt};
+use edkv_wire::{META_GROUP, Receipt, Versions};
 
+use super::leader_transfer::Stage;
 use super::life::{Holding, LifeCycle};
 use super::output::LogEntry;
-use super::records::Record;
-use super::{Checkpoint, Life, Mandate, Now, Shard, Urgency};
+use super::records::{Record, Replayed};
+use super::{Checkpoint, Life, Mandate, Now, RecoveryError, Shard, Start, StopStatus, Urgency};
 use crate::recovery::SeedReader;
 
 /// No election reaches this epoch, so gossip of it is wrong, and must not use up the terms.
@@ -68,6 +69,62 @@ impl Seedling {
 }
 
 impl Shard {
+    /// Starts a replica from its records in `log`, if any. `now` is called after the replay, because the timers start
+    /// then.
+    pub fn recover(start: Start, log: Option<&Recovered>, now: impl FnOnce() -> Now) -> Result<Self, RecoveryError> {
+        let mut rng = fastrand::Rng::with_seed(start.boot.seed);
+        let hash_seed = start.hash_seed.unwrap_or(rng.u64(..));
+        let Replayed { stored, store, mandate, fenced_for } = Replayed::read(&start, hash_seed, log)?;
+        let boot = Boot { seed: rng.u64(..), ..start.boot };
+        let config = Config { tie_break: fastrand::Rng::with_seed(start.shard.into()).u32(..), ..start.config };
+        let now = now();
+        let mut shard = Self {
+            number: start.shard,
+            instance: rng.u64(..),
+            replica: Replica::start(start.node, config, stored, boot, now.time),
+            store,
+            hash_seed: start.hash_seed,
+            leading: None,
+            is_undoing: false,
+            leader_transfer: Default::default(),
+            moving: Default::default(),
+            deletion: Default::default(),
+            feed: Default::default(),
+            durable_keys: Default::default(),
+            trails: Default::default(),
+            reports: Default::default(),
+            attachments: Default::default(),
+            clock: super::Clock::new(now),
+            life: LifeCycle::new(mandate),
+            fenced_for,
+            cluster_version: Versions::of_build().newest,
+            paused: None,
+            sending: Default::default(),
+            receiving: Default::default(),
+            checkpointing: Default::default(),
+            orphans: Default::default(),
+            waiters: Vec::new(),
+            committed_copy: None,
+            freshness: Default::default(),
+            key_queues: Default::default(),
+            audience: Default::default(),
+            cancelled: Default::default(),
+            output: Default::default(),
+            last_write: Default::default(),
+            uncommitted_on_disk: 0,
+            urgency: Urgency::Idle,
+            backpressure: 0,
+            throttled: 0,
+            drift: Default::default(),
+            budget: Default::default(),
+            disk_limits: Default::default(),
+            rng,
+        };
+        shard.update_store(Work::UNLIMITED);
+        shard.uncommitted_on_disk = shard.replica.uncommitted_bytes();
+        Ok(shard)
+    }
+
     /// What the replica may do.
     pub fn life(&self) -> Life {
         self.life.life()
@@ -86,7 +143,8 @@ impl Shard {
         }
         if self.life() != before {
             self.replica.become_follower(now.time, self.replica.term());
-            self.output.garbage.push(Box::new((self.incoming.take(), take(&mut self.outgoing))));
+            self.receiving.discard(&mut self.output);
+            self.output.garbage.push(Box::new(take(&mut self.sending)));
             self.update_store(self.slice(false));
             self.schedule(Urgency::Immediate);
         }
@@ -146,9 +204,10 @@ impl Shard {
         self.output.garbage.push(Box::new(replace(&mut self.store, store)));
         (self.hash_seed, self.orphans) = (hash_seed, Default::default());
         (self.instance, self.life) = (self.rng.u64(..), LifeCycle::anew(mandate));
-        (self.last_write, self.uncommitted_on_disk, self.is_undoing, self.postponed, self.fenced_for) =
-            Default::default();
-        self.reset_leader_transfer();
+        (self.last_write, self.uncommitted_on_disk, self.is_undoing, self.fenced_for) = Default::default();
+        self.receiving.forget_offer();
+        let stage = self.leader_transfer.reset();
+        self.advance_stop(stage);
         self.output.log.extend(log);
         self.update_store(Work::UNLIMITED);
         self.schedule(Urgency::Immediate);
@@ -163,6 +222,31 @@ impl Shard {
         if is_rival && epoch < UNREACHABLE_EPOCH && self.is_serving(now) {
             self.replica.become_follower(now.time, epoch);
             self.update_store(self.slice(false));
+            self.schedule(Urgency::Immediate);
+        }
+    }
+
+    /// Begins a shutdown: hands over as soon as a successor is fit, and accepts no leadership back. A leader that finds
+    /// no successor in time is [closed](Self::close).
+    pub fn retire(&mut self) {
+        self.advance_stop(Stage::Retiring);
+    }
+
+    /// Stops serving, and ends the term once every acknowledged write has committed.
+    pub fn close(&mut self) {
+        self.advance_stop(Stage::Closed);
+    }
+
+    /// The progress of the shutdown.
+    pub fn stop_status(&self) -> StopStatus {
+        self.leader_transfer.stop_status(&self.replica, self.is_halted())
+    }
+
+    fn advance_stop(&mut self, stage: Stage) {
+        let is_halted = self.is_halted();
+        if self.leader_transfer.advance(stage, &self.replica, is_halted) {
+            self.replica.retire();
+            self.update_paused();
             self.schedule(Urgency::Immediate);
         }
     }

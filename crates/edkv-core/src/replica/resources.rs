@@ -9,7 +9,7 @@ use edkv_log::StateSize;
 use edkv_store::Relocation;
 use smallvec::SmallVec;
 
-use super::gate::{Gate, Ledger};
+use super::gate::Gate;
 use super::leading::Recipient;
 use super::{Budget, DiskLimits, Now, PeerMessage, Shard, Shortage, Urgency, Usage};
 use crate::flow::{Bottleneck, Haste, Limits, Load, Sample, TailShare};
@@ -45,17 +45,7 @@ pub enum Relocated {
 impl Shard {
     #[inline(always)]
     pub(super) fn gate(&self, now: Time) -> Gate<'_> {
-        Gate {
-            now,
-            replica: &self.replica,
-            store: &self.store,
-            budget: &self.budget,
-            disk_limits: &self.disk_limits,
-            reports: &self.reports,
-            deletion: &self.deletion,
-            incoming: self.incoming.as_deref(),
-            ledger: self.leading.as_ref().map_or(&Ledger::EMPTY, |it| &it.ledger),
-        }
+        gate!(self, now)
     }
 
     /// The gate, for questions about sizes. Those do not depend on the time.
@@ -139,7 +129,7 @@ impl Shard {
     pub fn set_shortage(&mut self, shortage: Shortage) {
         let DiskLimits { is_short, room, window, .. } = self.disk_limits;
         let disk_window = (window < self.replica.config().window.bytes).then_some(window);
-        let (disk, version) = (shortage.disk.or(is_short.then_some(room)), self.feed.wanted.version);
+        let (disk, version) = (shortage.disk.or(is_short.then_some(room)), self.feed.version());
         self.reports.set_shortage(Shortage { disk, disk_window, version, ..shortage }, self.sizes().data_bytes());
     }
 
@@ -151,7 +141,7 @@ impl Shard {
     /// Who may be waiting for this replica's flushes.
     pub fn haste(&self, now: Now) -> Haste {
         let is_steady = self.replica.committed_meta().epoch() == self.replica.term() && !self.is_transferring();
-        match self.replica.leader().filter(|_| is_steady && self.incoming.is_none()) {
+        match self.replica.leader().filter(|_| is_steady && self.receiving.incoming().is_none()) {
             Some(leader) if leader != self.replica.id() => match self.reports.loads(leader)[1].is_unawaited {
                 true => Haste::None,
                 false => Haste::Leader,
@@ -231,9 +221,9 @@ impl Shard {
         if let Some(bottleneck) = waited_for.or(self.has_throttled_waiter().then_some(Bottleneck::Quorum)) {
             limits.pacing.note_wait(now.time, bottleneck, self.replica.config());
         }
-        let draining_for = self.drain_for_home(now, limits);
+        let draining_for = self.leader_transfer.drain_for_home(&gate!(self, now.time), &self.sending, limits);
         let recipient = |it: FollowerState| Recipient {
-            snapshot_bytes: self.take_snapshot_bytes(it.id),
+            snapshot_bytes: self.sending.take_snapshot_bytes(it.id),
             ..self.recipient(now, it)
         };
         let recipients: SmallVec<[_; 4]> = self.replica.followers().map(recipient).collect();
@@ -363,15 +353,14 @@ impl Shard {
             && !self.is_transferring()
             && !self.feed.is_crowded()
             && self.moving.is_over(&self.replica)
-            && self.keeps_the_lead(now)
+            && self.leader_transfer.keeps_the_lead(&self.gate(now.time), &self.attachments)
     }
 
     /// The protocol's deadline. For a resting replica, whatever its heartbeats' polls would have found due.
     pub(super) fn next_timer(&self, now: Now) -> Time {
         let config = self.replica.config();
         if self.attachments.is_watched_over() {
-            let is_receiving = self.incoming.is_some() || self.postponed.is_some();
-            let is_waiting = is_receiving || self.leader_transfer.homecoming().is_some();
+            let is_waiting = self.receiving.is_busy() || self.leader_transfer.homecoming().is_some();
             return if is_waiting { now.time.next_multiple_of(config.lease) } else { Time::NEVER };
         }
         if !self.replica.is_asleep() {
@@ -384,8 +373,8 @@ impl Shard {
                 if self.replica.membership().members().len() == 1 { LONE_EXPIRY_CHECK } else { Duration::MAX };
             (now.time + (left - left / 8).min(longest)).next_multiple_of(config.heartbeat)
         });
-        let confirm_at =
-            if self.awaits_grant_of_home() { now.time.next_multiple_of(config.lease) } else { Time::NEVER };
+        let awaits_grant = self.leader_transfer.awaits_grant_of_home(&self.reports, &self.attachments);
+        let confirm_at = if awaits_grant { now.time.next_multiple_of(config.lease) } else { Time::NEVER };
         self.replica
             .deadline()
             .min(expire_at)

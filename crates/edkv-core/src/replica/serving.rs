@@ -433,7 +433,7 @@ impl Shard {
         self.lead().throttle.note_wait();
         self.lead().ledger.note_refusal(room, memory_room);
         if self.gate(now.time).is_blocked_by_a_snapshot() {
-            self.outgoing.iter_mut().for_each(|it| it.note_blocked_write(self.clock.latest().time));
+            self.sending.note_blocked_write(self.clock.latest().time);
         }
         Refusal::WindowFull
     }

@@ -15,14 +15,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{Config, NodeId, SnapshotMeta, Time};
-use edkv_store::{Snapshot, Store};
+use ed_raft::{Config, NodeId, Replica, SnapshotMeta, Time};
+use edkv_store::{DecodeError, Snapshot, Store};
+use fastrand::Rng;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::gate::Gate;
+use super::moving::Moving;
 use super::output::LogEntry;
 use super::records::Record;
-use super::{FlushToken, Now, PeerMessage, Shard};
+use super::{FlushToken, Output, PeerMessage};
 use crate::flow::{Limits, Sample, Traffic, TransferPermit};
 
 /// The most chunks that may be sent and not yet flushed by the follower.
@@ -53,7 +56,7 @@ pub enum SnapshotChunk {
     End(Box<SnapshotMeta>),
 }
 
-pub(super) struct Outgoing {
+struct Outgoing {
     source: Source,
     _permit: TransferPermit,
     has_snapshot: bool,
@@ -90,7 +93,7 @@ struct Rest {
     bytes: u64,
     /// The sizes of the last chunks produced, newest first.
     last_bytes: [u64; CHUNKS_IN_FLIGHT as usize - 1],
-    /// The bytes produced since [`Shard::take_snapshot_bytes`].
+    /// The bytes produced since [`Sending::take_snapshot_bytes`].
     uncounted_bytes: u64,
     /// Set from the flush of the first chunk until the last chunk is produced.
     snapshot: Option<(Snapshot, SnapshotMeta)>,
@@ -98,30 +101,22 @@ struct Rest {
 
 pub(super) struct Incoming {
     pub(super) from: NodeId,
-    pub(super) transfer: TransferId,
+    transfer: TransferId,
     pub(super) store: Store,
     /// The size of the leader's keys when the transfer began.
     pub(super) expected_bytes: u64,
-    pub(super) received: u64,
-    pub(super) reported: u64,
-    pub(super) progressed_at: Time,
+    received: u64,
+    reported: u64,
+    progressed_at: Time,
 }
 
-/// A transfer whose first chunk the follower has not answered, because there is no memory or disk for the rest, or
-/// because a checkpoint must begin first.
+/// The first chunk of a transfer.
 #[derive(Clone, Copy)]
-pub(super) struct Postponed {
-    from: NodeId,
-    transfer: TransferId,
-    pub(super) offered_at: Time,
-}
-
-/// Counts the chunks of all the snapshots that a replica has received.
-#[derive(Default)]
-pub(super) struct ChunkCounts {
-    /// The number of chunks given to the log.
-    pub(super) logged: u64,
-    flushed: u64,
+pub(super) struct Offer {
+    pub(super) from: NodeId,
+    pub(super) transfer: TransferId,
+    /// When the chunk arrived.
+    pub(super) at: Time,
 }
 
 impl Source {
@@ -149,7 +144,7 @@ impl Source {
 
 impl Outgoing {
     /// The first blocked write begins a period, so that what the follower stored earlier does not prolong the wait.
-    pub(super) fn note_blocked_write(&mut self, now: Time) {
+    fn note_blocked_write(&mut self, now: Time) {
         if !self.has_blocked_a_write {
             self.period = (now, self.stored);
         }
@@ -194,14 +189,19 @@ impl Incoming {
     pub(super) fn progress(&self) -> (TransferId, u64) {
         (self.transfer, self.received)
     }
+
+    fn acknowledgement(&self, me: NodeId, chunks: u64) -> Option<(NodeId, PeerMessage)> {
+        (self.from != me).then_some((self.from, PeerMessage::ChunksStored { transfer: self.transfer, chunks }))
+    }
 }
 
-impl Shard {
-    /// Whether the shard is sending a snapshot.
-    pub fn is_transferring(&self) -> bool {
-        !self.outgoing.is_empty()
-    }
+/// The snapshots that a leader is sending, at most one to each follower.
+#[derive(Default)]
+pub(super) struct Sending {
+    outgoing: Vec<Outgoing>,
+}
 
+impl Sending {
     /// Whether follower `id` is being sent a snapshot's keys.
     pub(super) fn is_sending_keys_to(&self, id: NodeId) -> bool {
         self.outgoing.iter().any(|it| it.has_snapshot && it.source.to == id)
@@ -213,66 +213,55 @@ impl Shard {
         Some(std::mem::take(&mut outgoing.source.rest.lock().uncounted_bytes))
     }
 
-    /// Ends finished and stalled transfers, starts transfers if `may_start`, and requests the chunks that are due.
-    /// Returns when the next chunk is due.
-    pub(super) fn drive_transfers(&mut self, now: Now, may_start: bool, limits: &mut Limits) -> Time {
-        let timeout: Duration = self.replica.config().lease * TIMEOUT_IN_LEASES;
-        let longest_queue = self.replica.config().lease * LONGEST_QUEUE_IN_LEASES;
-        // Only the leader can measure the queue, so a follower assumes the longest while the sender still leads.
-        let is_stalled = |incoming: &mut Box<Incoming>| {
-            let is_from_leader = self.replica.leader() == Some(incoming.from);
-            now.time - incoming.progressed_at > if is_from_leader { timeout + longest_queue } else { timeout }
-        };
-        if let Some(stalled) = self.incoming.take_if(is_stalled) {
-            self.output.garbage.push(stalled);
-        }
-        self.postponed.take_if(|it| now.time - it.offered_at >= timeout);
-        if let Some(Postponed { from, transfer, offered_at }) = self.postponed
-            && !self.awaits_checkpoint(offered_at)
-        {
-            self.postponed = None;
-            self.receive_chunk(now, from, transfer, 0, SnapshotChunk::Begin);
-            self.postponed.iter_mut().for_each(|postponed| postponed.offered_at = offered_at);
-        }
-        let mut transfers = std::mem::take(&mut self.outgoing);
+    pub(super) fn is_empty(&self) -> bool {
+        self.outgoing.is_empty()
+    }
+
+    /// Notes that the values which the snapshots keep alive have blocked a write.
+    pub(super) fn note_blocked_write(&mut self, now: Time) {
+        self.outgoing.iter_mut().for_each(|it| it.note_blocked_write(now));
+    }
+
+    /// Takes out the transfers that have finished or stalled. The caller must [end](Self::end) them.
+    pub(super) fn take_finished(&mut self, gate: &Gate) -> Self {
+        let Gate { now, replica, .. } = *gate;
         let is_over = |outgoing: &mut Outgoing| {
-            let follower = self.replica.followers().find(|it| it.id == outgoing.source.to);
+            let (to, lease) = (outgoing.source.to, replica.config().lease);
+            let (timeout, longest_queue) = (lease * TIMEOUT_IN_LEASES, lease * LONGEST_QUEUE_IN_LEASES);
+            let follower = replica.followers().find(|it| it.id == to);
             let queue = follower.map_or(Duration::ZERO, |it| longest_queue.min(it.answered - it.answered_append));
             // Commits may need a voter that lacked room only until its next checkpoints. Others keep the whole timeout,
             // because each attempt takes some of their room.
-            let to = outgoing.source.to;
-            let may_retry = self.replica.membership().is_voter(to) && self.gate(now.time).short_disk_of(to).is_none();
-            !self.replica.is_awaiting_snapshot(to)
-                || outgoing.dropped_at.is_some_and(|at| may_retry && now.time - at > self.replica.config().lease)
-                || now.time - outgoing.progressed_at > timeout + queue
-                || outgoing.holds_writers_back(now.time, self.replica.config())
+            let may_retry = replica.membership().is_voter(to) && gate.short_disk_of(to).is_none();
+            !replica.is_awaiting_snapshot(to)
+                || outgoing.dropped_at.is_some_and(|at| may_retry && now - at > lease)
+                || now - outgoing.progressed_at > timeout + queue
+                || outgoing.holds_writers_back(now, replica.config())
         };
-        let over: Vec<Outgoing> = transfers.extract_if(.., is_over).collect();
-        self.outgoing = transfers;
-        // A transfer that has just ended is not begun again at once, so that another shard can take its permit.
-        if may_start && self.is_store_current() {
-            let mut wanted = self.replica.snapshots_wanted(now.time);
-            wanted.retain(|&to| over.iter().all(|it| it.source.to != to) && self.gate(now.time).may_send_snapshot(to));
-            wanted.into_iter().for_each(|to| self.start_transfer(now, to, limits));
-        }
-        for Outgoing { source, .. } in over {
-            if self.replica.is_awaiting_snapshot(source.to) {
-                self.replica.abandon_snapshot(source.to);
-            }
-            self.output.garbage.push(Box::new(source));
-        }
-
-        let mut outgoing = std::mem::take(&mut self.outgoing);
-        let due = outgoing.iter_mut().map(|it| self.advance_transfer(now, it, limits)).fold(Time::NEVER, Time::min);
-        self.outgoing = outgoing;
-        due
+        Self { outgoing: self.outgoing.extract_if(.., is_over).collect() }
     }
 
-    fn start_transfer(&mut self, now: Now, to: NodeId, limits: &mut Limits) {
-        let Some(permit) = limits.permit_transfer(to, self.replica.membership().is_voter(to)) else { return };
+    /// Whether there is a transfer to follower `id`.
+    pub(super) fn includes(&self, id: NodeId) -> bool {
+        self.outgoing.iter().any(|it| it.source.to == id)
+    }
+
+    /// Ends these transfers. The protocol asks again for any that had not finished.
+    pub(super) fn end(self, replica: &mut Replica, output: &mut Output) {
+        for Outgoing { source, .. } in self.outgoing {
+            if replica.is_awaiting_snapshot(source.to) {
+                replica.abandon_snapshot(source.to);
+            }
+            output.garbage.push(Box::new(source));
+        }
+    }
+
+    /// Begins a transfer to follower `to`, if `limits` permit.
+    pub(super) fn start(&mut self, now: Time, to: NodeId, replica: &mut Replica, limits: &mut Limits, rng: &mut Rng) {
+        let Some(permit) = limits.permit_transfer(to, replica.membership().is_voter(to)) else { return };
         // This call only registers the transfer with the protocol. The metadata to send is taken later, with the
         // snapshot.
-        self.replica.begin_snapshot(to, 0);
+        replica.begin_snapshot(to, 0);
         let rest = Arc::new(Mutex::new(Rest {
             made: 0,
             bytes: 0,
@@ -281,144 +270,203 @@ impl Shard {
             snapshot: None,
         }));
         self.outgoing.push(Outgoing {
-            source: Source { to, transfer: TransferId(self.rng.u64(..)), chunk_bytes: 0, rest },
+            source: Source { to, transfer: TransferId(rng.u64(..)), chunk_bytes: 0, rest },
             _permit: permit,
             has_snapshot: false,
             requested: 0,
             stored: 0,
-            progressed_at: now.time,
+            progressed_at: now,
             rate: None,
-            next_chunk_at: now.time,
+            next_chunk_at: now,
             timed: None,
-            period: (now.time, 0),
+            period: (now, 0),
             has_blocked_a_write: false,
             dropped_at: None,
         });
     }
 
-    /// Takes the snapshot once the first chunk is stored, and requests chunks. Returns when the next chunk is due.
-    fn advance_transfer(&mut self, now: Now, outgoing: &mut Outgoing, limits: &Limits) -> Time {
-        let to = outgoing.source.to;
-        if self.is_store_current()
-            && (outgoing.stored > 0 || mutant::on("snapshot-after-snapshot"))
-            && !outgoing.has_snapshot
-            && let Some(snapshot_meta) = self.replica.begin_snapshot(to, self.store.memory() as u64)
-        {
-            outgoing.source.rest.lock().snapshot = Some((self.store.snapshot(), snapshot_meta));
-            (outgoing.has_snapshot, outgoing.period) = (true, (now.time, outgoing.stored));
-            outgoing.rate = self.moving.next_copy_rate(&self.replica, to);
+    /// Takes the snapshot for each follower that has stored the first chunk. `store` must be current.
+    pub(super) fn take_snapshots(&mut self, now: Time, replica: &mut Replica, store: &mut Store, moving: &mut Moving) {
+        for outgoing in &mut self.outgoing {
+            let to = outgoing.source.to;
+            if (outgoing.stored > 0 || mutant::on("snapshot-after-snapshot"))
+                && !outgoing.has_snapshot
+                && let Some(snapshot_meta) = replica.begin_snapshot(to, store.memory() as u64)
+            {
+                outgoing.source.rest.lock().snapshot = Some((store.snapshot(), snapshot_meta));
+                (outgoing.has_snapshot, outgoing.period) = (true, (now, outgoing.stored));
+                outgoing.rate = moving.next_copy_rate(replica, to);
+            }
         }
-        let share = self.paced_share(now, to, limits);
-        outgoing.source.chunk_bytes = limits.snapshot_bytes(to).max(share) / CHUNKS_IN_FLIGHT;
-        outgoing.request_chunks(now.time, &mut self.output.chunks)
+    }
+
+    /// Adds the chunks that are due to `chunks`, sized for `in_flight` bytes to each follower. Returns when the next is due.
+    pub(super) fn request_chunks(
+        &mut self,
+        now: Time,
+        in_flight: impl Fn(NodeId) -> u64,
+        chunks: &mut Vec<Source>,
+    ) -> Time {
+        let request = |outgoing: &mut Outgoing| {
+            outgoing.source.chunk_bytes = in_flight(outgoing.source.to) / CHUNKS_IN_FLIGHT;
+            outgoing.request_chunks(now, chunks)
+        };
+        self.outgoing.iter_mut().map(request).fold(Time::NEVER, Time::min)
     }
 
     /// Gives the copies that are under way the rate that they would have if they began now.
-    pub(super) fn renew_copy_rates(&mut self) {
-        let mut transfers = std::mem::take(&mut self.outgoing);
-        for outgoing in transfers.iter_mut().filter(|it| it.has_snapshot) {
-            (outgoing.rate, outgoing.next_chunk_at) =
-                (self.moving.next_copy_rate(&self.replica, outgoing.source.to), Time::ZERO);
+    pub(super) fn renew_copy_rates(&mut self, replica: &Replica, moving: &mut Moving) {
+        for outgoing in self.outgoing.iter_mut().filter(|it| it.has_snapshot) {
+            (outgoing.rate, outgoing.next_chunk_at) = (moving.next_copy_rate(replica, outgoing.source.to), Time::ZERO);
         }
-        self.outgoing = transfers;
+    }
+
+    /// Handles [`PeerMessage::ChunksStored`]. Returns the timed round trip that the message ends, if any.
+    pub(super) fn chunks_stored(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        transfer: TransferId,
+        chunks: u64,
+    ) -> Option<Sample> {
+        let outgoing = self.outgoing.iter_mut().find(|it| (it.source.to, it.source.transfer) == (from, transfer))?;
+        if chunks == 0 {
+            outgoing.dropped_at = Some(now);
+        }
+        if chunks <= outgoing.stored || chunks > outgoing.requested {
+            return None;
+        }
+        (outgoing.stored, outgoing.progressed_at) = (chunks, now);
+        outgoing.timed.take_if(|(count, _)| *count <= chunks).map(|(_, sample)| sample)
+    }
+}
+
+/// A follower's side of the transfers.
+#[derive(Default)]
+pub(super) struct Receiving {
+    incoming: Option<Box<Incoming>>,
+    /// An offer that has no answer yet, because there is no memory or disk for the keys, or because a checkpoint must
+    /// begin first.
+    postponed: Option<Offer>,
+    /// The number of chunks given to the log, and (below) flushed, of all the snapshots that the replica has received.
+    logged: u64,
+    flushed: u64,
+}
+
+impl Receiving {
+    #[inline(always)]
+    pub(super) fn incoming(&self) -> Option<&Incoming> {
+        self.incoming.as_deref()
+    }
+
+    /// Whether a snapshot is arriving, or has been put off.
+    pub(super) fn is_busy(&self) -> bool {
+        self.incoming.is_some() || self.postponed.is_some()
+    }
+
+    pub(super) fn postponed_since(&self) -> Option<Time> {
+        self.postponed.map(|it| it.at)
+    }
+
+    /// The number of chunks given to the log so far.
+    pub(super) fn chunks_logged(&self) -> u64 {
+        self.logged
+    }
+
+    /// Drops a stalled transfer and an old offer. Returns the postponed offer, if it `may_retry`.
+    pub(super) fn review(
+        &mut self,
+        now: Time,
+        replica: &Replica,
+        may_retry: impl FnOnce(&Offer) -> bool,
+        output: &mut Output,
+    ) -> Option<Offer> {
+        let lease = replica.config().lease;
+        // Only the leader can measure the queue, so a follower assumes the longest while the sender still leads.
+        let is_stalled = |incoming: &mut Box<Incoming>| {
+            let queue = if replica.leader() == Some(incoming.from) { LONGEST_QUEUE_IN_LEASES } else { 0 };
+            now - incoming.progressed_at > lease * (TIMEOUT_IN_LEASES + queue)
+        };
+        if let Some(stalled) = self.incoming.take_if(is_stalled) {
+            output.garbage.push(stalled);
+        }
+        self.postponed.take_if(|it| now - it.at >= lease * TIMEOUT_IN_LEASES);
+        self.postponed.take_if(|it| may_retry(it))
+    }
+
+    /// Whether `offer` should be accepted or postponed, and not ignored.
+    pub(super) fn considers(&self, offer: Offer, replica: &Replica) -> bool {
+        let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == offer.transfer);
+        // The disk paces each transfer, but a series of restarted transfers could queue chunks without limit. A few
+        // unflushed chunks are allowed, because a refusal costs the leader a whole timeout.
+        let has_flushed = self.logged - self.flushed < CHUNKS_IN_FLIGHT || mutant::on("snapshot-after-snapshot");
+        !is_known && has_flushed && replica.leader() == Some(offer.from)
+    }
+
+    pub(super) fn postpone(&mut self, offer: Offer) {
+        self.postponed = Some(offer);
+    }
+
+    pub(super) fn forget_offer(&mut self) {
+        self.postponed = None;
+    }
+
+    /// Begins to gather the offered keys in `store`, in place of any earlier transfer's.
+    pub(super) fn accept(
+        &mut self,
+        now: Time,
+        Offer { from, transfer, .. }: Offer,
+        expected_bytes: u64,
+        store: Store,
+        output: &mut Output,
+    ) {
+        let incoming = Incoming { from, transfer, store, expected_bytes, received: 0, reported: 0, progressed_at: now };
+        self.postponed = None;
+        output.garbage.extend(self.incoming.replace(Box::new(incoming)).map(|old| old as _));
+    }
+
+    /// Adds the chunk at `place`, if that is the next. After the last chunk, returns the snapshot to install.
+    pub(super) fn add_chunk(
+        &mut self,
+        now: Time,
+        place @ (_, number): (TransferId, u64),
+        chunk: SnapshotChunk,
+        output: &mut Output,
+    ) -> Result<Option<(Store, SnapshotMeta)>, DecodeError> {
+        let Some(incoming) = self.incoming.as_mut().filter(|it| it.progress() == place) else { return Ok(None) };
+        let record = match chunk {
+            SnapshotChunk::Begin if number == 0 => Record::Begin,
+            SnapshotChunk::Keys(keys) if number > 0 => {
+                incoming.store.load_chunk(&keys)?;
+                Record::Keys(keys.into())
+            }
+            SnapshotChunk::End(meta) if number > 0 => return Ok(self.incoming.take().map(|it| (it.store, *meta))),
+            _ => return Ok(None),
+        };
+        (incoming.received, incoming.progressed_at) = (number + 1, now);
+        self.logged += 1;
+        output.log.push(LogEntry::Record(record));
+        Ok(None)
+    }
+
+    /// Drops the incoming snapshot, and tells nobody.
+    pub(super) fn discard(&mut self, output: &mut Output) {
+        output.garbage.extend(self.incoming.take().map(|it| it as _));
     }
 
     /// Drops the incoming snapshot, and tells the sender that none of its chunks is stored.
-    pub fn abandon_incoming_snapshot(&mut self) {
-        let Some(incoming) = self.incoming.take() else { return };
-        if incoming.from != self.replica.id() {
-            let message = PeerMessage::ChunksStored { transfer: incoming.transfer, chunks: 0 };
-            self.output.peer_messages.push((incoming.from, message));
-        }
-        self.output.garbage.push(incoming);
+    pub(super) fn abandon(&mut self, me: NodeId, output: &mut Output) {
+        output.peer_messages.extend(self.incoming().and_then(|it| it.acknowledgement(me, 0)));
+        self.discard(output);
     }
 
-    pub(super) fn chunks_stored(&mut self, now: Now, from: NodeId, transfer: TransferId, chunks: u64) {
-        if chunks == 0 {
-            let dropped = self.outgoing.iter_mut().filter(|it| (it.source.to, it.source.transfer) == (from, transfer));
-            return dropped.for_each(|it| it.dropped_at = Some(now.time));
-        }
-        let is_new = |it: &&mut Outgoing| {
-            (it.source.to, it.source.transfer) == (from, transfer) && chunks > it.stored && chunks <= it.requested
-        };
-        let Some(outgoing) = self.outgoing.iter_mut().find(is_new) else { return };
-        (outgoing.stored, outgoing.progressed_at) = (chunks, now.time);
-        if let Some((_, sample)) = outgoing.timed.take_if(|(count, _)| *count <= chunks) {
-            self.time_answer(now, from, Some(sample));
-        }
-    }
-
-    pub(super) fn receive_chunk(
-        &mut self,
-        now: Now,
-        from: NodeId,
-        transfer: TransferId,
-        number: u64,
-        chunk: SnapshotChunk,
-    ) {
-        let is_known = self.incoming.as_ref().is_some_and(|incoming| incoming.transfer == transfer);
-        // The disk paces each transfer, but a series of restarted transfers could queue chunks without limit. A few
-        // unflushed chunks are allowed, because a refusal costs the leader a whole timeout.
-        let has_flushed = self.chunk_counts.logged - self.chunk_counts.flushed < CHUNKS_IN_FLIGHT
-            || mutant::on("snapshot-after-snapshot");
-        if number == 0 && !is_known && has_flushed && self.replica.leader() == Some(from) {
-            let bytes = self.reports.data_bytes_of(from).unwrap_or(0);
-            let awaits_checkpoint = self.awaits_checkpoint(now.time);
-            if awaits_checkpoint {
-                // The leader has given up any earlier transfer, which would keep the checkpoint from beginning.
-                self.abandon_incoming_snapshot();
-            }
-            let gate = self.gate(now.time);
-            self.postponed = (awaits_checkpoint
-                || gate.awaits_disk_for_snapshot()
-                || !gate.has_room_for_snapshot(bytes, self.checkpoint_bytes))
-            .then_some(Postponed { from, transfer, offered_at: now.time });
-            if self.postponed.is_none() {
-                self.expect_chunks(now, from, transfer, bytes);
-            }
-        }
-        let Some(incoming) = self.incoming.as_mut().filter(|incoming| incoming.progress() == (transfer, number)) else {
-            return;
-        };
-        let record = match chunk {
-            SnapshotChunk::Begin if number == 0 => Record::Begin,
-            SnapshotChunk::Keys(keys) if number > 0 => match incoming.store.load_chunk(&keys) {
-                Ok(()) => Record::Keys(keys.into()),
-                Err(error) => return self.refuse_undecodable(error),
-            },
-            SnapshotChunk::End(snapshot_meta) if number > 0 => return self.install(now, *snapshot_meta),
-            _ => return,
-        };
-        (incoming.received, incoming.progressed_at) = (number + 1, now.time);
-        self.chunk_counts.logged += 1;
-        self.output.log.push(LogEntry::Record(record));
-    }
-
-    pub(super) fn expect_chunks(&mut self, now: Now, from: NodeId, transfer: TransferId, expected_bytes: u64) {
-        let store = Store::new(self.hash_seed.unwrap_or(self.rng.u64(..)));
-        let incoming =
-            Incoming { from, transfer, store, expected_bytes, received: 0, reported: 0, progressed_at: now.time };
-        self.output.garbage.extend(self.incoming.replace(Box::new(incoming)).map(|old| old as _));
-    }
-
-    fn install(&mut self, now: Now, snapshot_meta: SnapshotMeta) {
-        let Some(Incoming { mut store, .. }) = self.incoming.take().map(|it| *it) else { return };
-        if self.replica.install(now.time, snapshot_meta) {
-            std::mem::swap(&mut self.store, &mut store);
-            // The write that installs these keys must come before the records of any later snapshot.
-            self.gather_writes();
-        }
-        self.output.garbage.push(Box::new(store));
-    }
-
-    pub(super) fn chunks_flushed(&mut self, token: FlushToken) {
-        self.chunk_counts.flushed = self.chunk_counts.flushed.max(token.chunks_logged);
+    /// Acknowledges the chunks that `token` covers.
+    pub(super) fn note_flushed(&mut self, token: FlushToken, me: NodeId, output: &mut Output) {
+        self.flushed = self.flushed.max(token.chunks_logged);
         let Some((incoming, (transfer, chunks))) = self.incoming.as_mut().zip(token.chunks) else { return };
         if incoming.transfer == transfer && chunks > incoming.reported {
             incoming.reported = chunks;
-            if incoming.from != self.replica.id() {
-                self.output.peer_messages.push((incoming.from, PeerMessage::ChunksStored { transfer, chunks }));
-            }
+            output.peer_messages.extend(incoming.acknowledgement(me, chunks));
         }
     }
 }

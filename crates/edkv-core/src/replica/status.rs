@@ -1,23 +1,45 @@
 //! A replica's status, for operators.
 
-use ed_raft::{Ending, Member, NodeId, Refusal, RoleName, Standing, Status, Tail, Window};
+use ed_raft::{Ending, HistoryId, Member, NodeId, Refusal, RoleName, Standing, Status, Tail, Window};
+use edkv_store::DurableRule;
 use edkv_wire::status::{LifeStatus, ReplicaStatus, Role};
 
-use super::gate::Closed;
-use super::{Life, Now, Shard};
+use super::Life;
+use super::gate::{Closed, Gate};
+use super::leading::Leading;
+use super::moving::Moving;
 
-impl Shard {
-    /// The replica's state, and its problem if it has one. `name_of` gives a node's id.
-    pub fn status(&self, now: Now, name_of: impl Fn(NodeId) -> Option<String>) -> ReplicaStatus {
-        let (replica, committed_meta) = (&self.replica, self.replica.committed_meta());
-        let tail = replica.tail(now.time).unwrap_or_default();
+/// What a status is made from, at one moment.
+pub(super) struct Inspection<'a> {
+    pub(super) shard: u32,
+    pub(super) gate: Gate<'a>,
+    pub(super) moving: &'a Moving,
+    pub(super) leading: Option<&'a Leading>,
+    /// The rule for durable keys in this node's placement.
+    pub(super) wanted_rule: &'a DurableRule,
+    pub(super) life: Life,
+    pub(super) serving: Result<(), Refusal>,
+    pub(super) is_ready: bool,
+    pub(super) has_moved_away: bool,
+    pub(super) lacks_room_for_snapshot: bool,
+    pub(super) fenced_for: Option<HistoryId>,
+    pub(super) backpressure: u64,
+    pub(super) throttled: u64,
+}
+
+impl Inspection<'_> {
+    /// See [`Shard::status`](super::Shard::status).
+    pub(super) fn status(&self, name_of: impl Fn(NodeId) -> Option<String>) -> ReplicaStatus {
+        let Gate { now, replica, store, .. } = self.gate;
+        let committed_meta = replica.committed_meta();
+        let tail = replica.tail(now).unwrap_or_default();
         let lag_of = |member: &Member| replica.lag(member.id).and_then(|lag| Some((name_of(member.id)?, lag)));
         // A voter counts towards the quorum even if the placement has forgotten it.
         let name_or_number = |member: &Member| name_of(member.id).unwrap_or_else(|| format!("#{}", member.id.0));
         let set_aside = replica.membership().voters().filter(|voter| voter.standing != Standing::Good);
-        let rule = self.store.durable_rule();
+        let rule = store.durable_rule();
         ReplicaStatus {
-            shard: self.number,
+            shard: self.shard,
             role: match replica.role() {
                 RoleName::Follower => Role::Follower,
                 RoleName::PreCandidate | RoleName::Candidate => Role::Candidate,
@@ -25,8 +47,8 @@ impl Shard {
             },
             term: replica.term().0,
             epoch: committed_meta.epoch().0,
-            leader: replica.possible_leader(now.time).and_then(&name_of),
-            serving: self.is_serving(now),
+            leader: replica.possible_leader(now).and_then(&name_of),
+            serving: self.serving.is_ok(),
             verified: replica.is_verified(),
             has_lost_data: replica.disk_state().status.has_lost_data(),
             voters: replica.membership().voters().map(name_or_number).collect(),
@@ -37,70 +59,60 @@ impl Shard {
             below_floor: replica.is_below_floor().then(|| self.moving.holders().filter_map(&name_of).collect()),
             history: committed_meta.history().map(|history| format!("{:016x}", history.0)),
             is_recovered: committed_meta.seeded_in().is_some(),
-            life: match self.life() {
+            life: match self.life {
                 Life::Active => LifeStatus::Active,
                 Life::Closed => LifeStatus::Closed,
                 Life::Replaced => LifeStatus::Replaced,
                 Life::AwaitsPlacement | Life::AwaitsId | Life::Deleted | Life::Unreadable(_) => LifeStatus::Waiting,
             },
             fenced_for: self.fenced_for.map(|history| format!("{:016x}", history.0)),
-            durable_keys_version: if rule == self.durable_keys.rule() { rule.version } else { 0 },
+            durable_keys_version: if rule == self.wanted_rule { rule.version } else { 0 },
             last_term: replica.last().term.0,
             last_index: replica.last().index.0,
             commit_index: committed_meta.last().index.0,
-            keys: self.store.len() as u64,
+            keys: store.len() as u64,
             window_entries: tail.entries,
-            memory_bytes: self.usage().keys,
+            memory_bytes: store.memory() as u64,
             window_bytes: tail.bytes,
             window_age_ms: tail.age.as_millis() as u64,
             window_percent: percent_of(replica.config().window, tail),
             backpressure: self.backpressure,
             throttled: self.throttled,
-            flow_limit_bytes: self.leading.as_ref().and_then(|it| it.throttle.limit()).unwrap_or(0),
-            queue_micros: self.leading.as_ref().map_or(0, |it| it.sender.queue().as_micros() as u64),
+            flow_limit_bytes: self.leading.and_then(|it| it.throttle.limit()).unwrap_or(0),
+            queue_micros: self.leading.map_or(0, |it| it.sender.queue().as_micros() as u64),
             lags: replica.membership().members().iter().filter_map(lag_of).collect(),
             is_home: replica.config().preferred,
             suspects_data_loss: replica.suspects_data_loss(),
             cuts: committed_meta.epochs().iter().filter(|epoch| epoch.ending == Some(Ending::Cut)).count() as u64,
             is_asleep: replica.is_asleep(),
             death_notices_used: replica.death_notices_used(),
-            problem: self.problem(now).map(str::to_owned),
+            problem: self.problem().map(str::to_owned),
         }
     }
 
-    /// How far this node's wall clock is ahead of the shard's. `None` on a follower that has no report from its leader.
-    pub fn clock_skew_ms(&self, now: Now) -> Option<i64> {
-        self.clock.skew_ms(&self.replica, now)
-    }
-
-    /// Whether another member of the group can be restarted.
-    pub fn is_ready(&self, now: Now) -> bool {
-        self.replica.is_ready(now.time) && !self.is_halted() && !self.clock.is_awaited()
-    }
-
-    fn problem(&self, now: Now) -> Option<&'static str> {
-        if let Some(problem) = self.life().problem() {
+    fn problem(&self) -> Option<&'static str> {
+        if let Some(problem) = self.life.problem() {
             return Some(problem);
         }
-        let replica = &self.replica;
-        let room = self.gate(now.time).room();
-        Some(match self.serving(now) {
+        let replica = self.gate.replica;
+        let room = self.gate.room();
+        Some(match self.serving {
             _ if replica.conflicts_with().is_some() => {
                 "a leader's log contradicts what this replica has committed, so it refuses that leader: old disks have \
                  come back, and synced data may be only here; copy this node's data directory before wiping it"
             }
-            _ if self.postponed.is_some_and(|it| !self.awaits_checkpoint(it.offered_at)) => {
+            _ if self.lacks_room_for_snapshot => {
                 "this replica needs a snapshot, and waits for the memory to hold it; if this lasts, raise max_memory, \
                  delete keys, or move shards off the node"
             }
             _ if replica.suspects_data_loss() => {
                 "half or more of its replicas have lost their disks, so synced data may be gone and it will not serve"
             }
-            Ok(_) if room.is_ok() => return None,
-            Ok(_) if room == Err(Closed::Disk) => {
+            Ok(()) if room.is_ok() => return None,
+            Ok(()) if room == Err(Closed::Disk) => {
                 "its writes wait, as when its window is full: a replica's disk must first free some space"
             }
-            Ok(_) | Err(Refusal::WindowFull) => {
+            Ok(()) | Err(Refusal::WindowFull) => {
                 "its window is full, so writes are refused: a majority of its replicas, or this node's disk, is slow"
             }
             Err(Refusal::NoLease) => "its leader hears from no majority; check the other replicas and the network",
@@ -108,7 +120,7 @@ impl Shard {
             Err(Refusal::Settling) => "its new leader is waiting for a majority to flush; this should pass at once",
             Err(Refusal::HandingOver) => "its leader is handing over; this should pass at once",
             // A removed member is not notified, so having no leader is normal here.
-            Err(Refusal::NotLeader(None)) if self.has_moved_away() => return None,
+            Err(Refusal::NotLeader(None)) if self.has_moved_away => return None,
             Err(Refusal::NotLeader(None)) if replica.last().index.0 == 0 => {
                 "it has no leader, and this replica is empty, so it must be filled from another: \
                  start or reconnect the missing nodes"
@@ -130,7 +142,7 @@ impl Shard {
                  every replica agrees: start or reconnect the missing nodes"
             }
             Err(Refusal::NotLeader(Some(_))) => match replica.disk_state().status {
-                Status::Verified(_) if self.is_ready(now) => return None,
+                Status::Verified(_) if self.is_ready => return None,
                 Status::Empty | Status::Damaged => {
                     "this replica is being rebuilt from its leader; stop no other node yet"
                 }

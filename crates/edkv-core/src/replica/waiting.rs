@@ -1,4 +1,4 @@
-//! Durability queries (sync and fate), and blocked clients.
+//! Durability queries (sync and fate), consumers of the feed, and other blocked clients.
 //!
 //! The client keeps its own [`Wait`], and calls [`Shard::ask`] again when woken. The shard keeps only a waker, so a
 //! closed connection or an ended term leaves no state that could get a wrong answer.
@@ -7,10 +7,11 @@ use std::task::Waker;
 use std::time::Duration;
 
 use ed_raft::{Barrier, BarrierState, Cut, Fate, Refusal, SyncError, Time};
+use edkv_store::{FeedChanges, Prefixes};
 use edkv_wire::{FeedId, Loss, Receipt};
 
 use super::serving::for_protocol;
-use super::{Now, Shard, Urgency};
+use super::{FeedError, Now, Shard, Urgency};
 use crate::waiters::KeyWait;
 
 /// The capacity that the list of waiters keeps after a crowd has gone. No connection is charged for it by then.
@@ -67,6 +68,13 @@ pub(super) struct Waiter {
     awaited: Awaited,
     until: Time,
     waker: Waker,
+}
+
+impl Waiter {
+    /// Whether the client waits for the feed.
+    pub(super) fn is_consumer(&self) -> bool {
+        matches!(self.awaited, Awaited::Feed(_))
+    }
 }
 
 impl Wait {
@@ -148,11 +156,6 @@ impl Shard {
         if self.key_queues.has_news() {
             self.schedule(Urgency::Awaited);
         }
-    }
-
-    /// Whether a consumer of the feed is blocked.
-    pub(super) fn has_feed_waiter(&self) -> bool {
-        self.waiters.iter().any(|waiter| matches!(waiter.awaited, Awaited::Feed(_)))
     }
 
     /// Whether a client waits for anything but another client's write.
@@ -247,5 +250,45 @@ impl Shard {
 
     fn lost(&self, cut: Cut) -> DurabilityResult {
         DurabilityResult::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.for_client(cut.resume) })
+    }
+}
+
+/// Reading the feed.
+impl Shard {
+    /// The shard's history, and the id of its last durable change.
+    pub fn feed_end(&self, now: Now) -> Result<Result<(u64, FeedId), FeedError>, Refusal> {
+        let history = self.serving(now)?.history;
+        Ok(self.feed.end_of(self.store.feed()).map(|end| (history, end)))
+    }
+
+    /// The durable changes that follow `after` in `history`, for a consumer of the `wanted` keys.
+    pub fn read_feed(
+        &mut self,
+        now: Now,
+        history: u64,
+        after: FeedId,
+        wanted: &Prefixes,
+    ) -> Result<Result<FeedChanges, FeedError>, Refusal> {
+        Ok(self.feed_end(now)?.and_then(|(ours, _)| {
+            self.feed.note_read(now.time);
+            if ours != history {
+                return Err(FeedError::OtherHistory);
+            }
+            Ok(self.store.feed().read(after, wanted)?)
+        }))
+    }
+
+    /// Whether a consumer is waiting for the shard's writes to commit, or soon will be.
+    pub(super) fn is_followed(&self, now: Now) -> bool {
+        self.store.feed().is_on() && (self.feed.was_just_read(now.time) || self.waiters.iter().any(Waiter::is_consumer))
+    }
+
+    /// Whether a consumer that was told `seen` by [`Self::feed_end`] would now be told something else.
+    fn has_feed_moved(&self, now: Now, seen: Option<FeedId>) -> bool {
+        match self.feed_end(now) {
+            Ok(Ok((_, end))) => Some(end) > seen,
+            Ok(Err(FeedError::Starting)) => seen.is_some(),
+            Ok(Err(_)) | Err(_) => true,
+        }
     }
 }
