@@ -9,6 +9,7 @@ use edkv_acl::UsersChange;
 use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
+use crate::order::{self, AppliedOrder, OrderName};
 use crate::{Error, Node, NodeEntry, NodeState, Placement};
 
 /// A requested change to the cluster. Nodes are named by id.
@@ -112,6 +113,18 @@ impl Placement {
             ));
         }
         Ok(self.succeeded_by(draft))
+    }
+
+    /// Like [`Self::apply`], but changes nothing if the order has been applied before. Refuses an order that is so old
+    /// that it may have been applied and forgotten.
+    pub fn apply_once(&self, op: &AdminOp, name: OrderName) -> Result<Option<Self>, BadAdminOp> {
+        if name.is_among(&self.orders)? {
+            return Ok(None);
+        }
+        Ok(self.apply(op)?.map(|mut next| {
+            order::remember(&mut next.orders, [AppliedOrder { id: name.id, revision: next.version }]);
+            next
+        }))
     }
 
     fn set(&mut self, name: &str, value: &str) -> Result<(), BadAdminOp> {

@@ -3,9 +3,9 @@
 
 use crate::{ClusterFile, Placement};
 
-impl Placement {
-    /// One line for each value in `file` that differs from the cluster's, with any command that would make the change.
-    pub fn unused_in(&self, file: &ClusterFile) -> Vec<String> {
+impl ClusterFile {
+    /// One line for each value in the file that differs from the cluster's, with any command that would make the change.
+    pub fn unused_by(&self, placement: &Placement) -> Vec<String> {
         let mut lines = Vec::new();
         let mut compare = |what: &str, in_file: &str, in_force: &str, advice: &str| {
             if in_file != in_force {
@@ -13,16 +13,16 @@ impl Placement {
             }
         };
         let fixed = "only a new cluster can have another: `edkv backup`, then `edkv init --from`";
-        compare("`name`", &file.name, &self.name, fixed);
-        compare("`shards`", &file.shards.to_string(), &self.shards.len().to_string(), fixed);
-        compare("`replicas`", &file.replicas.to_string(), &self.copies().to_string(), fixed);
-        for ((name, in_file), in_force) in file.settings().list().iter().zip(self.settings.list().values()) {
+        compare("`name`", &self.name, &placement.name, fixed);
+        compare("`shards`", &self.shards.to_string(), &placement.shards.len().to_string(), fixed);
+        compare("`replicas`", &self.replicas.to_string(), &placement.copies().to_string(), fixed);
+        for ((name, in_file), in_force) in self.settings().list().iter().zip(placement.settings.list().values()) {
             compare(&format!("`{name}`"), in_file, in_force, &format!("`edkv config set {name}` changes it"));
         }
 
-        let homes = self.shards.iter().map(|placed| &placed.home_zone);
+        let homes = placement.shards.iter().map(|placed| &placed.home_zone);
         if let Some((shard, (in_file, in_force))) =
-            file.leader_zones.iter().cycle().zip(homes).enumerate().find(|(_, (in_file, in_force))| in_file != in_force)
+            self.leader_zones.iter().cycle().zip(homes).enumerate().find(|(_, (in_file, in_force))| in_file != in_force)
         {
             compare(
                 &format!("the home of shard {shard} (`leader_zones`)"),
@@ -31,11 +31,13 @@ impl Placement {
                 "`edkv home` changes it",
             );
         }
-        for entry in &file.nodes {
+        for entry in &self.nodes {
             let what = format!("node {}", entry.id);
-            match self.node_named(&entry.id) {
+            match placement.node_named(&entry.id) {
                 Some(node) => compare(&format!("the zone of {what}"), &entry.zone, &node.zone, "it cannot change"),
-                None if self.has_removed(&entry.id) => compare(&what, "a member", "removed", "take it out of the file"),
+                None if placement.has_removed(&entry.id) => {
+                    compare(&what, "a member", "removed", "take it out of the file")
+                }
                 None => compare(&what, "a member", "unknown", "`edkv node add` adds it"),
             }
         }

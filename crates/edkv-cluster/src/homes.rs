@@ -21,19 +21,11 @@ struct Count {
     at_home: usize,
 }
 
-impl Placement {
-    /// The preferred leader of `group`. For many groups, use [`Self::homes`].
-    pub fn home_node(&self, group: u32) -> &Node {
-        self.homes().node_of(group)
-    }
-
-    /// Returns a cache for finding the home nodes of many groups.
-    pub fn homes(&self) -> Homes<'_> {
-        Homes { placement: self, counts: BTreeMap::new() }
-    }
-}
-
 impl<'a> Homes<'a> {
+    pub(crate) fn of(placement: &'a Placement) -> Self {
+        Self { placement, counts: BTreeMap::new() }
+    }
+
     /// The preferred leader of `group`.
     pub fn node_of(&mut self, group: u32) -> &'a Node {
         let (placement, zone) = (self.placement, &self.placement.group(group).home_zone);

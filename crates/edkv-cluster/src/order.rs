@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AdminOp, BadAdminOp, Placement};
+use crate::BadAdminOp;
 
 /// The placement remembers this many orders.
 const KEPT_ORDERS: usize = 1000;
@@ -28,28 +28,24 @@ pub struct AppliedOrder {
     pub revision: u64,
 }
 
-impl Placement {
-    /// Like [`Self::apply`], but changes nothing if the order has been applied before. Refuses an order that is so old
-    /// that it may have been applied and forgotten.
-    pub fn apply_once(&self, op: &AdminOp, name: OrderName) -> Result<Option<Self>, BadAdminOp> {
-        if self.orders.iter().any(|it| it.id == name.id) && !mutant::on("apply-an-order-again") {
-            return Ok(None);
+impl OrderName {
+    /// Whether this order is among the `applied` ones. Fails if it is so old that it may have been applied and forgotten.
+    pub(crate) fn is_among(self, applied: &[AppliedOrder]) -> Result<bool, BadAdminOp> {
+        if applied.iter().any(|it| it.id == self.id) && !mutant::on("apply-an-order-again") {
+            return Ok(true);
         }
         // Every order that has been forgotten made an earlier version than the oldest that is kept.
-        if self.orders.len() >= KEPT_ORDERS && name.after.saturating_add(1) < self.orders[0].revision {
+        if applied.len() >= KEPT_ORDERS && self.after.saturating_add(1) < applied[0].revision {
             let why =
                 format!("{KEPT_ORDERS} operations have come since this one was given, so it may have been applied");
             return Err(BadAdminOp(format!("{why}; look at the cluster, and give it again if it is still wanted")));
         }
-        Ok(self.apply(op)?.map(|mut next| {
-            next.note_orders([AppliedOrder { id: name.id, revision: next.version }]);
-            next
-        }))
+        Ok(false)
     }
+}
 
-    /// Adds later orders, oldest first.
-    pub(crate) fn note_orders(&mut self, orders: impl IntoIterator<Item = AppliedOrder>) {
-        self.orders.extend(orders);
-        self.orders.drain(..self.orders.len().saturating_sub(KEPT_ORDERS));
-    }
+/// Adds `later` orders, oldest first, to the `applied` ones.
+pub(crate) fn remember(applied: &mut Vec<AppliedOrder>, later: impl IntoIterator<Item = AppliedOrder>) {
+    applied.extend(later);
+    applied.drain(..applied.len().saturating_sub(KEPT_ORDERS));
 }

@@ -16,7 +16,7 @@ use edkv_acl::Users;
 use edkv_wire::{META_GROUP, SlotMap, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{AppliedOrder, Founding, History, NodeEntry, Settings};
+use crate::{AppliedOrder, Founding, History, Homes, NodeEntry, Settings};
 
 /// An id that `edkv init` or `edkv recover` chose. It names a cluster, or a history of some of its groups.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -328,6 +328,16 @@ impl Placement {
     /// The nodes that should hold `group`.
     pub fn replicas(&self, group: u32) -> impl Iterator<Item = &Node> {
         self.group(group).replicas.iter().filter_map(|&number| self.node(number))
+    }
+
+    /// The preferred leader of `group`. For many groups, use [`Self::homes`].
+    pub fn home_node(&self, group: u32) -> &Node {
+        self.homes().node_of(group)
+    }
+
+    /// Returns a cache for finding the home nodes of many groups.
+    pub fn homes(&self) -> Homes<'_> {
+        Homes::of(self)
     }
 
     /// The nodes that should hold `group`, and during a move also the nodes that the group is leaving.

@@ -115,7 +115,10 @@ impl Placement {
                 Err(position) => next.nodes.insert(position, node),
             }
         }
-        next.note_orders(update.orders.into_iter().filter(|order| order.revision > self.version));
+        crate::order::remember(
+            &mut next.orders,
+            update.orders.into_iter().filter(|order| order.revision > self.version),
+        );
         for gone in update.removed.into_iter().filter(|gone| gone.revision > self.version) {
             next.nodes.retain(|node| node.number != gone.number);
             next.removed.push(gone);

@@ -10,7 +10,8 @@ pub(crate) fn all() -> Vec<String> {
     ["crates", "testing"].iter().flat_map(|folder| under(&Path::new(ROOT).join(folder))).collect()
 }
 
-fn under(path: &Path) -> Vec<String> {
+/// The text of every Rust file in `path`.
+pub(crate) fn under(path: &Path) -> Vec<String> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     if path.is_dir() && !name.starts_with('.') && name != "target" && name != "node_modules" {
         fs::read_dir(path).unwrap().flat_map(|entry| under(&entry.unwrap().path())).collect()

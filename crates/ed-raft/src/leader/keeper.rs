@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::Leader;
 use crate::raft_core::RaftCore;
 use crate::{Body, Header, Message, NodeId, RoundId, Time};
 
@@ -24,6 +23,22 @@ pub struct LeaseKeeper {
 }
 
 impl LeaseKeeper {
+    /// Stands in for a leader whose last round was `round`, and whose next heartbeat is due at `heartbeat_at`.
+    pub(super) fn new(
+        core: &RaftCore,
+        followers: impl Iterator<Item = NodeId>,
+        round: u64,
+        heartbeat_at: Time,
+    ) -> Self {
+        Self {
+            header: core.header(),
+            followers: followers.collect(),
+            round_id: RoundId { round, sent: Time::ZERO, lease: core.config.lease },
+            grace_period: core.config.grace_period(),
+            until: heartbeat_at + core.config.grace_period(),
+        }
+    }
+
     /// Notes that the leader is out of reach at `now`. Returns whether it has been so for long enough to count as hung.
     pub fn gives_up(&mut self, now: Time) -> bool {
         // A sleeping leader has no heartbeat to miss.
@@ -36,17 +51,5 @@ impl LeaseKeeper {
         let body = Body::LeaseProbe(RoundId { sent: now, ..self.round_id });
         let followers = self.followers.iter().filter(move |_| now < self.until);
         followers.map(move |&to| Message { to, header: self.header, body: body.clone() })
-    }
-}
-
-impl Leader {
-    pub(crate) fn lease_keeper(&self, core: &RaftCore) -> LeaseKeeper {
-        LeaseKeeper {
-            header: core.header(),
-            followers: self.followers.keys().copied().collect(),
-            round_id: RoundId { round: self.round, sent: Time::ZERO, lease: core.config.lease },
-            grace_period: core.config.grace_period(),
-            until: self.heartbeat_at() + core.config.grace_period(),
-        }
     }
 }

@@ -9,6 +9,7 @@
 
 use super::Leader;
 use super::progress::Progress;
+use super::write_off;
 use crate::raft_core::RaftCore;
 use crate::{
     Admission, DiskState, Floor, Member, Membership, NodeId, Payload, Phase, Position, Refusal, Standing, Time, Vote,
@@ -166,6 +167,29 @@ impl Leader {
         core.append(Payload::Membership(Box::new(membership)));
         self.track_members(core);
         self.review_lease(core);
+    }
+
+    /// Moves one voter's standing by one step, if one is due and the group would keep a fit majority.
+    pub(crate) fn review_standings(&mut self, core: &mut RaftCore, now: Time) {
+        let membership = core.log.membership();
+        let stepped = |it: &Member| {
+            let is_absent = now >= self.write_off_at(core, it.id);
+            let standing = write_off::next_standing(it.standing, is_absent, || self.is_current(core, now, it))?;
+            Some(membership.with(Member { standing, ..*it }))
+        };
+        let next = membership.voters().filter_map(stepped).find(|next| self.has_fit_majority(core, now, next));
+        if let Some(next) = next
+            && self.serving(core, now).is_ok()
+            && (membership == core.log.committed_meta().membership() || mutant::on("write-off-without-a-commit"))
+        {
+            self.adopt(core, next);
+        }
+    }
+
+    /// When voter `id` will have been silent for too long.
+    pub(super) fn write_off_at(&self, core: &RaftCore, id: NodeId) -> Time {
+        let heard = self.followers.get(&id).map(|it| it.heard().map_or(self.elected_at, |it| it.sent));
+        heard.map_or(Time::NEVER, |heard| write_off::due_at(&core.config, heard))
     }
 
     /// Adds and removes `Progress` records to match the latest membership.

@@ -136,8 +136,7 @@ pub(crate) struct Leader {
     draining: Option<Handover>,
     /// Once set, the term is released: the leader appends nothing and serves no client.
     handover: Option<Handover>,
-    /// While set, nothing beyond its point commits.
-    hold: Option<Hold>,
+    hold: Hold,
 }
 
 impl Leader {
@@ -167,7 +166,7 @@ impl Leader {
             failed: None,
             draining: None,
             handover: None,
-            hold: None,
+            hold: Hold::default(),
         };
         leader.track_members(core);
 
@@ -281,6 +280,36 @@ impl Leader {
         let index = if mutant::on("sync-before-the-open-run") { core.log.last_sealed() } else { core.log.last().index };
         self.barrier_round = self.round + 1;
         Ok(Barrier { term: core.term(), index, round: self.barrier_round })
+    }
+
+    pub(crate) fn hold(&mut self, core: &RaftCore, now: Time, limit: Duration) -> Result<Receipt, Refusal> {
+        let point = Receipt { index: core.log.last().index, ..self.serving(core, now)? };
+        self.hold.begin(point.index, now + limit.min(core.config.lease));
+        Ok(point)
+    }
+
+    pub(crate) fn end_hold(&mut self, core: &mut RaftCore, point: Receipt) -> bool {
+        let is_own = point.epoch == core.term() && Some(point.history) == core.log.history();
+        let has_held = is_own && core.log.commit() <= point.index;
+        if is_own && self.hold.release(point.index) {
+            self.advance_commit(core);
+        }
+        has_held
+    }
+
+    /// Ends a hold whose time is up.
+    pub(crate) fn review_hold(&mut self, core: &mut RaftCore, now: Time) {
+        if self.hold.expire(now) {
+            self.advance_commit(core);
+        }
+    }
+
+    pub(crate) fn hold_ends_at(&self) -> Time {
+        self.hold.ends_at()
+    }
+
+    pub(crate) fn lease_keeper(&self, core: &RaftCore) -> LeaseKeeper {
+        LeaseKeeper::new(core, self.followers.keys().copied(), self.round, self.heartbeat_at())
     }
 
     pub(crate) fn barrier_state(&self, core: &RaftCore, barrier: Barrier) -> BarrierState {

@@ -204,7 +204,7 @@ impl Leader {
         // The slower followers answer after the commit.
         let flushed =
             if core.log.is_all_committed() && core.log.membership().leaver().is_none() { None } else { quorum() };
-        let flushed = flushed.map(|index| self.within_hold(index));
+        let flushed = flushed.map(|index| self.hold.limit(index));
         // Raft's figure 8: an entry of an earlier term commits only behind an entry of the current term.
         let ours = flushed.and_then(|index| core.log.position(index)).filter(|entry| entry.term == core.term());
         if let Some(entry) = ours {

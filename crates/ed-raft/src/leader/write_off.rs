@@ -3,42 +3,25 @@
 //! The other voters can then reboot without it. In return, the voter counts in no majority until they have committed its
 //! return.
 
-use super::Leader;
-use crate::raft_core::RaftCore;
-use crate::{Member, NodeId, Standing, Time};
+use crate::{Config, Standing, Time};
 
-impl Leader {
-    /// Moves one voter's standing by one step, if one is due and the group would keep a fit majority.
-    pub(crate) fn review_standings(&mut self, core: &mut RaftCore, now: Time) {
-        let membership = core.log.membership();
-        let stepped =
-            |it: &Member| Some(membership.with(Member { standing: self.next_standing(core, now, it)?, ..*it }));
-        let next = membership.voters().filter_map(stepped).find(|next| self.has_fit_majority(core, now, next));
-        if let Some(next) = next
-            && self.serving(core, now).is_ok()
-            && (membership == core.log.committed_meta().membership() || mutant::on("write-off-without-a-commit"))
-        {
-            self.adopt(core, next);
-        }
-    }
+/// When a voter that was last `heard` then will have been silent for too long.
+pub(super) fn due_at(config: &Config, heard: Time) -> Time {
+    // A healthy follower may be silent for most of a lease.
+    config.write_off_after.map_or(Time::NEVER, |after| heard + after.max(config.lease))
+}
 
-    /// When voter `id` will have been silent for too long.
-    pub(super) fn write_off_at(&self, core: &RaftCore, id: NodeId) -> Time {
-        let heard = self.followers.get(&id).map(|it| it.heard().map_or(self.elected_at, |it| it.sent));
-        // A healthy follower may be silent for most of a lease.
-        heard
-            .zip(core.config.write_off_after)
-            .map_or(Time::NEVER, |(heard, after)| heard + after.max(core.config.lease))
-    }
-
-    fn next_standing(&self, core: &RaftCore, now: Time, voter: &Member) -> Option<Standing> {
-        let is_absent = now >= self.write_off_at(core, voter.id);
-        match voter.standing {
-            Standing::Good => is_absent.then_some(Standing::Suspended),
-            Standing::Suspended if is_absent => Some(Standing::WrittenOff),
-            _ if is_absent || !self.is_current(core, now, voter) => None,
-            Standing::WrittenOff if !mutant::on("reinstate-in-one-entry") => Some(Standing::Suspended),
-            Standing::WrittenOff | Standing::Suspended => Some(Standing::Good),
-        }
+/// The step that is due for a voter of this `standing`, if any.
+pub(super) fn next_standing(
+    standing: Standing,
+    is_absent: bool,
+    is_current: impl FnOnce() -> bool,
+) -> Option<Standing> {
+    match standing {
+        Standing::Good => is_absent.then_some(Standing::Suspended),
+        Standing::Suspended if is_absent => Some(Standing::WrittenOff),
+        _ if is_absent || !is_current() => None,
+        Standing::WrittenOff if !mutant::on("reinstate-in-one-entry") => Some(Standing::Suspended),
+        Standing::WrittenOff | Standing::Suspended => Some(Standing::Good),
     }
 }

@@ -20,7 +20,7 @@ pub(super) async fn identify(options: &Options, placement: &Placement) -> Result
     }
     let mut me = placement.node_named(id).ok_or_else(|| Error::UnknownNode(id.clone()))?.clone();
     if let Some(file) = options.origin.file() {
-        placement.unused_in(file).iter().for_each(|line| tracing::warn!("not used: {line}"));
+        file.unused_by(placement).iter().for_each(|line| tracing::warn!("not used: {line}"));
     }
     if let Some(entry) = options.listed_nodes().iter().find(|entry| entry.id == *id) {
         if entry.peer != me.peer {
