@@ -34,7 +34,8 @@ impl Candidate {
             own_vote = core.disk.write_for(&core.hard);
         }
         core.await_campaign(now);
-        let mut candidate = Self { pre, is_successor: false, own_vote, votes: BTreeMap::new(), resend_at: now, short_pause: None };
+        let mut candidate =
+            Self { pre, is_successor: false, own_vote, votes: BTreeMap::new(), resend_at: now, short_pause: None };
         candidate.request_votes(core, now);
         candidate
     }

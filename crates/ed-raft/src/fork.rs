@@ -50,7 +50,9 @@ impl Replica {
         let lineage = |incarnation: Incarnation| incarnation.lineage().unwrap_or(Incarnation::FIRST_LINEAGE);
         // An admission after the fork says nothing of what this disk has forgotten in the other group.
         let status = match admission {
-            _ if mutant::on("trust-a-disk-in-the-child") => Status::Verified(admission.map_or(entry.index, |it| it.index)),
+            _ if mutant::on("trust-a-disk-in-the-child") => {
+                Status::Verified(admission.map_or(entry.index, |it| it.index))
+            }
             _ if own.status.has_lost_data() => Status::Damaged,
             Some(it) if it.incarnation == own.incarnation && own.status == Status::Verified(it.index) => own.status,
             Some(it) if lineage(it.incarnation) == lineage(own.incarnation) => Status::Unverified,

@@ -48,6 +48,11 @@ impl Host for Listener {
         unreachable!("no frame moves a node to another cluster")
     }
 
+    fn nursery(&self) -> &Arc<edkv_core::replica::Nursery> {
+        static UNUSED: std::sync::LazyLock<Arc<edkv_core::replica::Nursery>> = std::sync::LazyLock::new(Arc::default);
+        &UNUSED
+    }
+
     fn desk(&self) -> &Desk {
         &self.2
     }

@@ -78,6 +78,8 @@ pub enum Target {
     Rivals,
     /// Like `cluster`, with clients whose writes depend on each other across shards, and one backup after another.
     Backups,
+    /// `cluster`, `rewind`, `relapse` and `rivals`, with shards that split, checkpoints, and faults that are aimed at the splits.
+    Splits,
     /// Like `cluster`, with real sessions, and clients that behave as stock Redis libraries do.
     Libraries,
     /// Like `libraries`, with clients that share a few counters, which the operator makes durable keys.
@@ -169,6 +171,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::Memory => World::<Node>::new(seed, trace, |it| it.with_little_memory(seed)).run(),
         Target::Cluster => cluster::run(seed, trace),
         Target::Rewind => cluster::run_rewinds(seed, trace),
+        Target::Splits => cluster::run_splits(seed, trace),
         Target::Backups => cluster::run_backups(seed, trace),
         Target::ReplicaReads => cluster::run_replica_reads(seed, trace),
         Target::DurableKeys => cluster::run_durable_keys(seed, trace),

@@ -60,6 +60,8 @@ counts! {
     RepairTrials "trials in which repair had to rebuild a node",
     RestraintTrials "trials in which repair had to hold back",
     FaultsAmidMoves "faults while the planner had moves under way",
+    Splits "splits of a shard",
+    FaultsAmidSplits "faults on a machine that was in the middle of a split",
     Partitions "partitions and stalled links",
     NarrowLinks "narrow links",
     SmallPacketLinks "links that pass only small messages",

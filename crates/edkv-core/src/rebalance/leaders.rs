@@ -145,7 +145,14 @@ mod tests {
         let keeps = |leaders: [u32; 2]| {
             let table = Leaders::default();
             for leader in leaders.map(NodeId) {
-                table.learn(LeaderInfo { shard: 0, epoch: Term(11), leader, history: ClusterId(1), move_report: None, split_report: None });
+                table.learn(LeaderInfo {
+                    shard: 0,
+                    epoch: Term(11),
+                    leader,
+                    history: ClusterId(1),
+                    move_report: None,
+                    split_report: None,
+                });
             }
             table.of(0)
         };

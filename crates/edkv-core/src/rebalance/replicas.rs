@@ -10,7 +10,7 @@ use ed_raft::{Boot, Config, Floor, HistoryId, Index, NodeId, Position, Term, Win
 use edkv_cluster::{Node, Placement, Settings, Timing};
 use edkv_log::{Checkpoints, Chunks, Preload, Preloaded, Recovered};
 use edkv_store::{DurableRule, FeedKeys, FeedSetting, Prefixes, SlotSet};
-use edkv_wire::{META_GROUP, SLOTS, group_label};
+use edkv_wire::{META_GROUP, group_label};
 
 use super::Host;
 use super::splits::{apply_splits, may_renew, may_start_empty, placed_as};
@@ -120,8 +120,8 @@ pub(crate) fn restart_replica(
     let (mandate, config) = (Mandate::of(placement, group), protocol_config(placement, group, Duration::ZERO));
     let seedling = match seed {
         Some(seed) => Seedling::load(
-            seed,
-            (group, host.id(), if group == META_GROUP { 0..=SLOTS - 1 } else { placement.slots.slots_of(group) }),
+            if group == META_GROUP { seed } else { seed.within(placement.slots.slots_of(group)) },
+            (group, host.id()),
             mandate,
             &config,
             checkpoints,
@@ -171,7 +171,8 @@ impl Reconciling {
                 continue;
             };
             replaced.extend((life == Life::Replaced).then_some(group));
-            self.unsettled.extend((life != Life::Active || is_unwanted || !placement.has_group(group)).then_some(group));
+            self.unsettled
+                .extend((life != Life::Active || is_unwanted || !placement.has_group(group)).then_some(group));
         }
         replaced.retain(|&group| may_renew(host, placement, group));
         host.desk().note_in_force(placement);

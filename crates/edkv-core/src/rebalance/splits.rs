@@ -79,7 +79,8 @@ fn kinship(shard: &Shard, placement: &Placement) -> Kinship {
             && placement.group(split.parent).history.id == Some(history)
     };
     let origins = || shard.splits().iter().filter_map(|&split| origin_of(shard, split));
-    let undone = || origins().filter(|&it| it.split.order <= placement.version && !is_listed(placement, it) && !is_ordered(it));
+    let undone =
+        || origins().filter(|&it| it.split.order <= placement.version && !is_listed(placement, it) && !is_ordered(it));
     let birth = origins().find(|it| it.split.child == number);
     match () {
         () if undone().any(|it| it.split.child == number) => Kinship::Stray,

@@ -290,6 +290,11 @@ impl Host for Node {
         self.placement.replace(placement);
     }
 
+    fn nursery(&self) -> &Arc<crate::replica::Nursery> {
+        static UNUSED: std::sync::LazyLock<Arc<crate::replica::Nursery>> = std::sync::LazyLock::new(Arc::default);
+        &UNUSED
+    }
+
     fn desk(&self) -> &Desk {
         &self.parts.0
     }

@@ -253,7 +253,9 @@ impl Options {
             Some((_, it)) if it.history.is_some() && best.is_none_or(|(_, best)| best.history != it.history) => {
                 Some("another history")
             }
-            Some((_, replica)) if !replica.has_lost_data && !replica.lacks_slots => (!replica.verified).then_some("disk not verified"),
+            Some((_, replica)) if !replica.has_lost_data && !replica.lacks_slots => {
+                (!replica.verified).then_some("disk not verified")
+            }
             _ => Some("lost data"),
         };
         let holders = view.placement.holders(group);

@@ -6,6 +6,7 @@
 //! The file `seed-GROUP` is a series of [`framing`] frames: a header, chunks of keys, and an end.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use ed_raft::{Config, HistoryId, NodeId, Stored, Term};
 use edkv_cluster::ClusterId;
@@ -91,6 +92,7 @@ pub struct SeedReader {
     frames: Frames,
     seed: Seed,
     loss: Option<u64>,
+    slots: Option<RangeInclusive<u16>>,
 }
 
 struct Frames {
@@ -106,7 +108,12 @@ impl SeedReader {
             opened => Frames { file: opened?, offset: 0 },
         };
         let Frame::Header(seed, loss) = frames.next()? else { return Err(damage("it has no header")) };
-        Ok(Some(Self { frames, seed, loss }))
+        Ok(Some(Self { frames, seed, loss, slots: None }))
+    }
+
+    /// Leaves out the keys of other slots. The seed may be from before a split.
+    pub(crate) fn within(self, slots: RangeInclusive<u16>) -> Self {
+        Self { slots: Some(slots).filter(|_| !mutant::on("seed-with-both-halves")), ..self }
     }
 
     /// The history that the seed begins.
@@ -125,6 +132,7 @@ impl SeedReader {
             }
             loaded += 1;
         }
+        self.slots.into_iter().for_each(|slots| store.keep_slots(slots));
         let Seed { history, term, voters } = self.seed;
         Ok(Stored::seeded(HistoryId(history.0), term, &voters, node, self.loss, config.lease))
     }

@@ -13,11 +13,13 @@ use edkv_store::{Decision, Store, Work};
 use edkv_wire::Split;
 
 use super::leading::Leading;
-use super::snapshot_transfer::Offer;
 use super::output::LogEntry;
 use super::records::Record;
+use super::snapshot_transfer::Offer;
 use super::splitting::Step;
-use super::{Checkpoint, Export, Kinship, Life, Now, Nursery, Order, Shard, SnapshotChunk, SplitReport, Start, Urgency};
+use super::{
+    Checkpoint, Export, Kinship, Life, Now, Nursery, Order, Shard, SnapshotChunk, SplitReport, Start, Urgency,
+};
 use crate::backup::Trail;
 use crate::flow::Limits;
 
@@ -336,7 +338,8 @@ impl Shard {
             Ok(None) => {}
             Ok(Some((mut store, snapshot_meta))) => {
                 // The snapshot lacks the children's keys, so the old store must give them up first.
-                let history = snapshot_meta.committed_meta.history().filter(|_| !mutant::on("install-over-an-unborn-child"));
+                let history =
+                    snapshot_meta.committed_meta.history().filter(|_| !mutant::on("install-over-an-unborn-child"));
                 let may_install = store.splits().done().iter().all(|&split| self.learn_split(now, history, split));
                 if may_install && self.replica.install(now.time, snapshot_meta) {
                     swap(&mut self.store, &mut store);

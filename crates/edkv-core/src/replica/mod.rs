@@ -562,7 +562,8 @@ impl Shard {
     }
 
     fn update_paused(&mut self) {
-        let closing = (self.leader_transfer.is_closing() || self.splitting.is_pausing()).then_some(Refusal::HandingOver);
+        let closing =
+            (self.leader_transfer.is_closing() || self.splitting.is_pausing()).then_some(Refusal::HandingOver);
         let is_settling = || !self.is_store_current() || self.clock.is_awaited();
         self.paused = closing.or_else(|| is_settling().then_some(Refusal::Settling));
     }

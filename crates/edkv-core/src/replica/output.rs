@@ -31,9 +31,16 @@ pub struct Output {
 
 pub(super) enum LogEntry {
     Record(Record<'static>),
-    BeginCheckpoint { id: u64 },
-    FinishCheckpoint { id: u64, size: u64 },
-    AbandonCheckpoint { id: u64 },
+    BeginCheckpoint {
+        id: u64,
+    },
+    FinishCheckpoint {
+        id: u64,
+        size: u64,
+    },
+    AbandonCheckpoint {
+        id: u64,
+    },
     Forget,
     /// A record of the child with this number, which must be in one write with the parent's records.
     OfChild(u32, Record<'static>),

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use ed_raft::{Boot, Config, Entries, Gap, HistoryId, Index, NodeId, Run, Stored, Term, Write};
 use edkv_log::{Batch, Chunks, Log, Pieces, Preloaded, Recovered};
-use edkv_store::{DecodeError, Store, Work};
+use edkv_store::{Decision, DecodeError, Store, Work};
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
@@ -400,6 +400,6 @@ impl Replayed {
         }
         let fenced_for = replay.fenced_for.filter(|&it| Some(it) != replay.stored.committed_meta.history());
         let Replay { stored, store, mandate, lender, .. } = replay;
-Ok(Self { stored, store, mandate, fenced_for, lender, is_orphan })
+        Ok(Self { stored, store, mandate, fenced_for, lender, is_orphan })
     }
 }

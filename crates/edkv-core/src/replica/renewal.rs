@@ -2,7 +2,6 @@
 
 use std::io;
 use std::mem::{replace, take};
-use std::ops::RangeInclusive;
 
 use ed_raft::{Boot, Config, NodeId, Replica, Stored, Term};
 use edkv_cluster::ClusterId;
@@ -46,10 +45,10 @@ impl Seedling {
         Self { mandate, stored: Stored::default(), store: Store::new(hash_seed.unwrap_or(entropy)), hash_seed, log }
     }
 
-    /// Loads the keys of `slots` from the `seed` of `group` on `node`, and writes them as a checkpoint. This blocks.
+    /// Loads the `seed` of `group` on `node`, and writes it as a checkpoint. This blocks.
     pub fn load(
         seed: SeedReader,
-        (group, node, slots): (u32, NodeId, RangeInclusive<u16>),
+        (group, node): (u32, NodeId),
         mandate: Mandate,
         config: &Config,
         checkpoints: &Checkpoints,
@@ -60,10 +59,6 @@ impl Seedling {
         let mut store = Store::new(hash_seed.unwrap_or(rng.u64(..)));
         let stored = seed.load(node, config, &mut store)?;
         if group != META_GROUP {
-            // The seed may be from before a split.
-            if !mutant::on("seed-with-both-halves") {
-                store.keep_slots(slots);
-            }
             store.load_chunk(&edkv_store::every_slot_watched()).map_err(io::Error::other)?;
         }
         let state = (stored.clone(), store.snapshot());
@@ -79,7 +74,8 @@ impl Shard {
     pub fn recover(start: Start, log: Option<&Recovered>, now: impl FnOnce() -> Now) -> Result<Self, RecoveryError> {
         let mut rng = fastrand::Rng::with_seed(start.boot.seed);
         let hash_seed = start.hash_seed.unwrap_or(rng.u64(..));
-        let Replayed { stored, store, mandate, fenced_for, lender, is_orphan } = Replayed::read(&start, hash_seed, log)?;
+        let Replayed { stored, store, mandate, fenced_for, lender, is_orphan } =
+            Replayed::read(&start, hash_seed, log)?;
         let boot = Boot { seed: rng.u64(..), ..start.boot };
         let config = Config { tie_break: fastrand::Rng::with_seed(start.shard.into()).u32(..), ..start.config };
         let now = now();
@@ -179,7 +175,8 @@ impl Shard {
     pub fn export(&mut self) -> Option<Export> {
         self.update_store(Work::UNLIMITED);
         let receipt = self.replica.committed_meta().receipt();
-        let receipt = receipt.filter(|_| matches!(self.life(), Life::Active | Life::Closed) && self.is_store_current())?;
+        let receipt =
+            receipt.filter(|_| matches!(self.life(), Life::Active | Life::Closed) && self.is_store_current())?;
         Some(Export { as_of: self.for_client(receipt), keys: self.store.snapshot().keys_only() })
     }
 

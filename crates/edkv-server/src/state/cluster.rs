@@ -63,6 +63,7 @@ pub(crate) struct Cluster {
     /// Notified when a node turns out to be of another cluster, which may be a refounding of this one.
     pub(crate) met_other_cluster: Notify,
     pub(crate) desk: Desk,
+    pub(crate) nursery: Arc<edkv_core::replica::Nursery>,
     /// Notified when the desk has something to store.
     pub(crate) desk_work: Arc<Notify>,
     /// The peers that refused or closed the latest dial, as a dead process does. Most partitions are silent instead.
@@ -114,6 +115,7 @@ impl Cluster {
             met_other_cluster: Notify::new(),
             desk: Desk::new(required_id, 0, clock::entropy(), move || on_work.notify_one()),
             desk_work,
+            nursery: Arc::default(),
             closed_peers: Mutex::default(),
             broken_links: Mutex::default(),
             latest_admin_op: Mutex::default(),

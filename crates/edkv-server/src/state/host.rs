@@ -94,6 +94,10 @@ impl Host for LocalHost {
         self.cluster.adopt(Arc::unwrap_or_clone(placement));
     }
 
+    fn nursery(&self) -> &Arc<edkv_core::replica::Nursery> {
+        &self.cluster.nursery
+    }
+
     fn desk(&self) -> &Desk {
         &self.cluster.desk
     }

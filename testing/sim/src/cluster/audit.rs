@@ -38,7 +38,10 @@ pub(super) struct Audit {
     /// The recoveries that the operator has approved.
     pub(super) recoveries: Vec<Rc<RefCell<RunState>>>,
     pub(super) groups: BTreeMap<u32, Group>,
+    /// The first slots of the shards.
     pub(super) slots: SlotMap,
+    /// The parent of each shard that has been born, by the shard and its first history.
+    pub(super) parents: BTreeMap<(u32, u64), u32>,
     /// The puts that await a sync, each with the machine that accepted the put, the key and the receipt.
     pub(super) syncing: Vec<(MachineId, u64, Receipt, Wait)>,
 }
@@ -71,7 +74,7 @@ impl Audit {
     }
 
     pub(super) fn group_mut(&mut self, group: u32) -> &mut Group {
-        self.groups.get_mut(&group).expect("every group is audited")
+        self.groups.entry(group).or_default()
     }
 
     /// Whether no node has held a later version of the cluster's placement.
@@ -94,7 +97,12 @@ impl Audit {
         self.groups.values().any(|group| !group.served.is_empty())
     }
 
-    /// The keys that `history` of `group` must hold.
+    /// Every key that was ever synced in `history`, in any group.
+    pub(super) fn synced_in(&self, history: u64) -> impl Iterator<Item = u64> {
+        self.groups.values().flat_map(|it| &it.synced).filter(move |it| it.0.history == history).map(|it| it.1)
+    }
+
+    /// The keys that `history` of `group` must hold, unless a split has given their slots to another group.
     pub(super) fn keys(&self, group: u32, history: u64) -> &[u64] {
         self.groups[&group].keys.get(&history).map_or(&[], Vec::as_slice)
     }
@@ -122,7 +130,12 @@ impl Audit {
     /// The keys that the operator was told `history` would begin with, or the reason why the history was never
     /// approved.
     pub(super) fn first_keys(&self, group: u32, history: u64) -> Result<Vec<u64>, &'static str> {
-        let of_group = |keys: &[u64]| keys.iter().copied().filter(|&key| self.shard_of(key) == group).collect();
+        let may_have = |&key: &u64| self.shard_of(key) == group || !self.slots.shards().contains(&group);
+        let of_group = |keys: &[u64]| keys.iter().copied().filter(may_have).collect();
+        if let Some(&parent) = self.parents.get(&(group, history)) {
+            let synced = self.groups[&parent].synced.iter().filter(|(it, _)| it.history == history);
+            return Ok(self.first_keys(parent, history)?.into_iter().chain(synced.map(|&(_, key)| key)).collect());
+        }
         if history == self.id.0 {
             return Ok(of_group(&self.restored));
         }
@@ -173,6 +186,7 @@ impl Cluster {
             groups: placement.group_numbers().map(|group| (group, Group::default())).collect(),
             slots: placement.slots.clone(),
             placements: BTreeMap::from([((id, placement.version), Arc::new(placement))]),
+            parents: BTreeMap::new(),
             restored,
             recoveries: Vec::new(),
             syncing: Vec::new(),
@@ -194,6 +208,7 @@ impl Cluster {
             return self.violations.require(known == placement, Rule::Placement, twice);
         }
         audit.placements.insert((placement.cluster_id, version), placement.clone());
+        placement.slots.shards().for_each(|shard| _ = audit.group_mut(shard));
         if let Some(before) = version.checked_sub(1).and_then(|it| audit.placements.get(&(placement.cluster_id, it))) {
             check_succession(audit, before, placement, &mut self.violations);
         }
@@ -233,7 +248,9 @@ impl Cluster {
                 last: shard.replica().last(),
             })
         };
-        shards.iter().filter_map(held).collect()
+        let is_at_hand = |child| placement.has_group(child) || shards.contains_key(&child);
+        let is_whole = |(_, shard): &(_, &Shard)| shard.splits().iter().all(|split| is_at_hand(split.child));
+        shards.iter().filter(is_whole).filter_map(held).collect()
     }
 
     /// Call when the operator has approved a plan. The plan must not skip a better replica of the history that served

@@ -14,7 +14,8 @@ use crate::{Count, Rule};
 impl Cluster {
     pub(super) fn be_a_client(&mut self) {
         let key = self.now.0;
-        let Some((shards, owner)) = self.audit.as_ref().map(|it| (it.slots.shards(), it.shard_of(key))) else { return };
+        let Some(slots) = self.slots_for_a_client() else { return };
+        let (shards, owner) = (slots.shards(), slots.shard_of_key(format!("k{key}")));
         if self.rng.percent(20)
             && let Some((id, _, receipt)) = self.run(owner, &format!("incrby k{key} 1"))
             && let Some(audit) = &mut self.audit
@@ -35,7 +36,12 @@ impl Cluster {
     pub(super) fn keys_served(&self, id: MachineId, shard: u32) -> Vec<u64> {
         let history =
             self.node(id).and_then(|node| node.with_shard(shard, |it| it.replica().committed_meta().history())?);
-        self.audit.as_ref().zip(history).map_or(Vec::new(), |(audit, history)| audit.keys(shard, history.0).to_vec())
+        let keys = self.audit.as_ref().zip(history).map_or(&[][..], |(audit, history)| audit.keys(shard, history.0));
+        let slots = self.splitter.as_ref().and(self.node(id)).map(|node| node.placement().slots.clone());
+        keys.iter()
+            .copied()
+            .filter(|key| slots.as_ref().is_none_or(|it| it.shard_of_key(format!("k{key}")) == shard))
+            .collect()
     }
 
     fn await_syncs(&mut self) {
@@ -63,7 +69,7 @@ impl Cluster {
     }
 
     pub(super) fn read_everything_back(&mut self) {
-        for shard in self.audit.as_ref().map_or(0..0, |audit| audit.slots.shards()) {
+        for shard in self.placement().map_or(0..0, |placement| placement.slots.shards()) {
             for id in Vec::from_iter(self.serving(shard).map(|(id, _)| id)) {
                 self.keys_served(id, shard).into_iter().for_each(|key| self.read_back(id, shard, key));
             }
@@ -88,6 +94,12 @@ impl Cluster {
 
     fn run_at(&self, id: MachineId, group: u32, command: &str) -> Option<(Option<i64>, Receipt)> {
         let (node, mut value) = (self.node(id)?, None);
+        if self.splitter.is_some() {
+            // What a session does.
+            let slot = edkv_wire::slot(command.split(' ').nth(1)?.as_bytes());
+            node.with_shard(group, |it| it.owns(slot))
+                .filter(|&owns| owns && node.placement().slots.shard_of(slot) == group)?;
+        }
         let receipt = node.with_shard(group, |shard| {
             shard.execute(node.now(), &mut Writer::default(), |keys, out| value = call(keys, command, out))
         });

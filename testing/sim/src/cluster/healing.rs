@@ -115,7 +115,8 @@ impl Cluster {
         if let Some(machine) = self.machines.iter().find(|machine| machine.unmounted.is_some() && !machine.has_left) {
             return Some(format!("{} has yet to get its volume back", machine.name));
         }
-        if latest.groups().any(|(_, placed)| placed.is_moving()) || latest.advance(|_, _| true).is_some() {
+        let is_busy = latest.splitting.is_some() || latest.groups().any(|(_, placed)| placed.is_moving());
+        if is_busy || latest.advance(|_, _| true).is_some() {
             return Some(format!("there is more to do after version {}", latest.version));
         }
         let of_machine = |machine: &Machine| {
@@ -134,6 +135,9 @@ impl Cluster {
                     Some(format!("{name} has an old placement"))
                 }
                 (Some(process), _) if !process.is_ready() => Some(format!("{name} is not ready")),
+                (Some(process), _) if process.node.shards.borrow().keys().any(|&it| !latest.has_group(it)) => {
+                    Some(format!("{name} has a shard that the placement lacks"))
+                }
                 (Some(process), _) => {
                     latest.groups().find_map(|(group, _)| out_of_place(&process.node, &latest, group))
                 }

@@ -8,7 +8,7 @@
 //! `operator` submits admin operations and starts the `commands`, and `faults` injects faults. `clients` write and
 //! read, `audit` knows what the clients must find, and `healing` waits for the cluster to converge. In half of the
 //! seeds automatic repair is on, and `repair` then runs a trial of it. `rewind`, `relapse`, `rivals`, `backups` and `libraries` are other ways to play the
-//! same cluster.
+//! same cluster, and `splits` adds splits to some of those.
 
 mod audit;
 mod backups;
@@ -31,6 +31,7 @@ mod replica_reads;
 mod rewind;
 mod rivals;
 mod sessions;
+mod splits;
 mod users;
 mod witnessing;
 
@@ -94,6 +95,8 @@ struct Cluster {
     /// Without witnesses, old disks go undetected, as they do when no reachable node has heard of their later state.
     has_witnesses: bool,
     is_healed: bool,
+    /// Set if shards split during the run.
+    splitter: Option<splits::Splitter>,
     violations: Violations,
     stats: Stats,
 }
@@ -149,6 +152,12 @@ pub(crate) fn run_push(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
 pub(crate) fn run_users(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
     let play = |cluster: &mut Cluster| cluster.play_libraries(Some(durable_keys::Counters::of_a_durable_user()));
     judge(Cluster::new(Rng::with_seed(seed), is_traced), play)
+}
+
+pub(crate) fn run_splits(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    let mut cluster = Cluster::new(Rng::with_seed(seed), is_traced);
+    let play = cluster.add_splits(seed);
+    judge(cluster, play)
 }
 
 fn judge(mut cluster: Cluster, play: fn(&mut Cluster)) -> (Vec<Violation>, Stats) {
@@ -216,6 +225,7 @@ impl Cluster {
             audit: None,
             has_witnesses: false,
             is_healed: false,
+            splitter: None,
             violations: Violations::default(),
             stats: Stats::default(),
         }
@@ -256,6 +266,7 @@ impl Cluster {
                 self.turn(id);
             }
         }
+        self.split_now_and_then();
         self.watch_histories();
         self.watch_logs();
         self.watch_zones();

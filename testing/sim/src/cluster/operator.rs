@@ -177,7 +177,8 @@ impl Cluster {
     fn take_a_backup(&mut self, placement: &Placement) {
         let copy = |shard| {
             let (id, node) = self.serving(shard).next()?;
-            let export = node.with_shard(shard, |replica| replica.export())??;
+            let last = *placement.slots.slots_of(shard).end();
+            let export = node.with_shard(shard, |replica| replica.export().filter(|_| replica.owns(last)))??;
             Some((chunks_of(export.keys), self.keys_served(id, shard)))
         };
         if let Some((chunks, keys)) = placement.slots.shards().map(copy).collect::<Option<(Vec<_>, Vec<_>)>>() {

@@ -14,7 +14,7 @@ use edkv_core::leases::{LeaseMessage, NodeState};
 use edkv_core::node::{Conditions, Resources, Round};
 use edkv_core::rebalance::{self, Detector, Host, LeaderInfo, Leaders, Planning, Reconciling};
 use edkv_core::recovery::{Desk, Steward};
-use edkv_core::replica::{Now, Shard};
+use edkv_core::replica::{Checkpoint, Now, Nursery, Shard};
 use edkv_core::witnesses::Witnesses;
 use edkv_log::{Log, Maintenance, MemDisk, Recovered, Standing};
 use edkv_push::Hub;
@@ -33,6 +33,8 @@ pub(super) struct Process {
     round: Round,
     planning: Planning,
     reconciling: Reconciling,
+    /// The checkpoint that has begun, with its group.
+    checkpoint: Option<(u32, Checkpoint)>,
     /// The grants that wait for the next round.
     grants: RefCell<Vec<(NodeId, LeaseMessage)>>,
 }
@@ -45,6 +47,7 @@ pub(super) struct Node {
     /// The id in the cluster file when the process started.
     pub(super) file_id: Option<ClusterId>,
     desk: Desk,
+    nursery: Arc<Nursery>,
     /// The reconciler's rounds since this process first dialled a node of a working refounding of its cluster.
     pub(super) since_successor: Cell<Option<u32>>,
     /// Tells this process from the machine's earlier ones.
@@ -81,6 +84,7 @@ impl Process {
             cluster_id: placement.first_id(),
             file_id,
             desk: Desk::new(file_id, boot.disk_incarnation, rng.u64(..), || ()),
+            nursery: Arc::default(),
             since_successor: None.into(),
             started_at: time,
             time: time.into(),
@@ -113,6 +117,7 @@ impl Process {
             log,
             planning: Planning::default(),
             reconciling: Reconciling::default(),
+            checkpoint: None,
             grants: RefCell::default(),
         }
     }
@@ -204,6 +209,20 @@ impl Process {
         has_data
     }
 
+    /// Finishes the checkpoint that has begun, or else begins one of any group. Returns whether one has been finished.
+    pub(super) fn advance_checkpoint(&mut self, rng: &mut Rng) -> bool {
+        let Some((group, mut checkpoint)) = self.checkpoint.take() else {
+            let group = rng.choice(self.node.shards.borrow().keys().copied());
+            self.checkpoint = group.and_then(|it| Some((it, self.node.with_shard(it, Shard::begin_checkpoint)??)));
+            return false;
+        };
+        checkpoint.write(&self.log.checkpoints()).expect("the disk works");
+        if self.node.with_shard(group, |shard| shard.finish_checkpoint(&checkpoint)) != Some(true) {
+            checkpoint.discard(&self.log.checkpoints());
+        }
+        true
+    }
+
     /// Stores what waits at the desk.
     pub(super) fn serve_desk(&mut self, disk: &MemDisk) -> io::Result<()> {
         if let Some(adopted) = self.steward.serve_desk(&self.node, disk)? {
@@ -271,6 +290,10 @@ impl Host for Node {
 
     fn adopt(&self, placement: Arc<Placement>) {
         self.placement.replace(placement);
+    }
+
+    fn nursery(&self) -> &Arc<Nursery> {
+        &self.nursery
     }
 
     fn desk(&self) -> &Desk {
