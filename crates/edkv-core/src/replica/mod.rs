@@ -328,7 +328,7 @@ impl Shard {
 
     /// Whether another member of the group can be restarted.
     pub fn is_ready(&self, now: Now) -> bool {
-        self.replica.is_ready(now.time) && !self.is_halted() && !self.clock.is_awaited()
+        self.replica.is_ready(now.time) && !self.is_halted() && !self.clock.is_awaited() && !self.splitting.is_pausing()
     }
 
     /// Starts to fetch all that a round reads, so that the cache misses overlap.
