@@ -75,7 +75,7 @@ impl ShardPlacement {
     /// The group as its new history begins: on `replicas`, and with nothing left of the old history or of a move.
     fn opened(&self, history: History) -> Self {
         let (home_zone, replicas) = (self.home_zone.clone(), self.replicas.clone());
-        Self { home_zone, replicas, history, revision: self.revision, ..Self::default() }
+        Self { home_zone, replicas, history, origin: self.origin, revision: self.revision, ..Self::default() }
     }
 }
 

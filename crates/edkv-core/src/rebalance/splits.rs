@@ -87,6 +87,8 @@ fn kinship(shard: &Shard, placement: &Placement) -> Kinship {
         () if has_group && undone().any(|it| it.split.parent == number) => Kinship::Bereft,
         () if has_group || birth.is_some_and(is_ordered) => Kinship::Known,
         () if birth.is_some() || shard.logged_version(placement.cluster_id) > placement.version => Kinship::Ahead,
+        // Only a refounding can forget a shard that has been recovered since its birth.
+        () if shard.replica().committed_meta().history().is_some() && placement.foundings.is_empty() => Kinship::Ahead,
         () => Kinship::Stray,
     }
 }

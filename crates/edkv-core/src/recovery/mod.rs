@@ -70,7 +70,7 @@ pub fn follow_refounding(host: &impl Host, answers: &[Answer]) {
 /// Whether the node could run with `other` in place of `own`. Its disk belongs to one first id and one node number.
 fn may_adopt(host: &impl Host, own: &Placement, other: &Placement) -> bool {
     let is_same_node = other.id_of(host.id().0).is_some_and(|id| own.id_of(host.id().0) == Some(id));
-    other.is_valid() && other.first_id() == own.first_id() && other.shards.len() == own.shards.len() && is_same_node
+    other.is_valid() && other.first_id() == own.first_id() && is_same_node
 }
 
 /// The latest version of its cluster's placement that the node has acted on, even if it has lost that placement since.

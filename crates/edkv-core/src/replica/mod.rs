@@ -328,7 +328,9 @@ impl Shard {
 
     /// Whether another member of the group can be restarted.
     pub fn is_ready(&self, now: Now) -> bool {
-        self.replica.is_ready(now.time) && !self.is_halted() && !self.clock.is_awaited() && !self.splitting.is_pausing()
+        // Nobody asks about a child before the placement has it, and this node may lack its keys.
+        let is_splitting = self.splitting.is_pausing() || self.split_report().is_some_and(|it| it.done.is_some());
+        self.replica.is_ready(now.time) && !self.is_halted() && !self.clock.is_awaited() && !is_splitting
     }
 
     /// Starts to fetch all that a round reads, so that the cache misses overlap.

@@ -104,7 +104,8 @@ impl Cluster {
             return self.violations.require(is_last, Rule::Superseded, || says("a later one has served"));
         }
         let may_affect = audit.recovery_of(history).and_then(|record| record.borrow().may_affect.clone());
-        let has_failed = may_affect.is_some_and(|groups| !groups.contains(&group) && !audit.parents.contains_key(&(group, history)));
+        let has_failed =
+            may_affect.is_some_and(|groups| !groups.contains(&group) && !audit.parents.contains_key(&(group, history)));
         self.violations.require(!has_failed, Rule::Failure, || says("its command reported that it changed nothing"));
         let first_keys =
             audit.first_keys(group, history).inspect_err(|why| self.violations.report(Rule::Consent, || says(why)));
