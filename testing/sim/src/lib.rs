@@ -80,6 +80,8 @@ pub enum Target {
     Backups,
     /// `cluster`, `rewind`, `relapse` and `rivals`, with shards that split, checkpoints, and faults that are aimed at the splits.
     Splits,
+    /// Short runs of `cluster`, in each of which one split meets one narrow situation.
+    SplitTrials,
     /// Like `cluster`, with real sessions, and clients that behave as stock Redis libraries do.
     Libraries,
     /// Like `libraries`, with clients that share a few counters, which the operator makes durable keys.
@@ -172,6 +174,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::Cluster => cluster::run(seed, trace),
         Target::Rewind => cluster::run_rewinds(seed, trace),
         Target::Splits => cluster::run_splits(seed, trace),
+        Target::SplitTrials => cluster::run_split_trials(seed, trace),
         Target::Backups => cluster::run_backups(seed, trace),
         Target::ReplicaReads => cluster::run_replica_reads(seed, trace),
         Target::DurableKeys => cluster::run_durable_keys(seed, trace),

@@ -24,13 +24,14 @@ const TARGETS: [(Target, u64); 13] = [
     (Target::Sleep, 400),
 ];
 /// These have not been swept for long enough to get seeds that are drawn from the commit.
-const NEW_TARGETS: [(Target, u64); 17] = [
+const NEW_TARGETS: [(Target, u64); 18] = [
     (Target::FeedKeys, 500),
     (Target::FieldExpiry, 1_000),
     (Target::Relapse, 100),
     (Target::Rivals, 100),
     (Target::Backups, 100),
-    (Target::Splits, 80),
+    (Target::Splits, 48),
+    (Target::SplitTrials, 70),
     (Target::Libraries, 100),
     (Target::DurableKeys, 100),
     (Target::ReplicaReads, 100),
@@ -81,6 +82,7 @@ fn must_reach(target: Target, count: Count) -> bool {
         _ if matches!(count, LossyStops) => target == Target::Trials,
         Target::HeldLocks => matches!(count, KeeperProbes | Elections | Handovers | Changes | Syncs | Gets),
         Target::Splits => matches!(count, Splits | FaultsAmidSplits | Moves | OldDisks | Recoveries | Backups),
+        Target::SplitTrials => matches!(count, Splits | Moves | Recoveries | Refoundings),
         _ if matches!(count, Splits | FaultsAmidSplits) => false,
         Target::Rivals => matches!(count, RecoveredMoves | Recoveries | KilledCommands | Syncs),
         Target::ReplicaReads => matches!(count, ReplicaReads | Moves | Crashes | Partitions),

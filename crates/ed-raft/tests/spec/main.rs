@@ -2,8 +2,10 @@
 //!
 //! Each file under `tests/scripts` tests one behaviour, in the language of [`script`]. The [`exhaustive`] search tries
 //! every sequence of events up to a small size. Both run real replicas in the same minimal [`host`].
+//! [`forks`] is an abstract model of what a host must do when a group forks.
 
 mod exhaustive;
+mod forks;
 mod group;
 mod host;
 mod known_issues;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ed_raft::{Boot, Time};
 use edkv_cluster::{OldPlacement, Placement};
 use edkv_log::{Log, Recovered};
 use edkv_wire::META_GROUP;
@@ -9,6 +10,8 @@ use serde::Deserialize;
 
 use super::Stage;
 use super::files::Identity;
+use crate::rebalance::could_be_meta_group;
+use crate::replica::{Now, Shard, Start};
 
 #[derive(Deserialize)]
 pub(super) struct OldIdentity {
@@ -23,12 +26,13 @@ impl From<OldIdentity> for Identity {
     }
 }
 
-/// The group that a log holds under the number `stored`, in a directory that has this `placement`.
+/// The group of the `stored` replica, in a directory that has this `placement`.
 ///
-/// The old layout numbered the meta group after the last shard. No shard can be meant, because a node saves a placement
-/// before it stores a shard that the placement adds.
-pub fn stored_group(stored: u32, placement: &Placement) -> u32 {
-    if stored == placement.slots.shard_count() { META_GROUP } else { stored }
+/// The old layout numbered the meta group after the last shard. The child of a split has that number too, until the node
+/// has saved a placement with the child. So only the contents tell them apart.
+pub fn stored_group(stored: &Shard, placement: &Placement) -> u32 {
+    let may_be_old = stored.number() == placement.slots.shard_count();
+    if may_be_old && could_be_meta_group(stored.store()) { META_GROUP } else { stored.number() }
 }
 
 /// Opens a log with `open`, and first converts a log of the old layout. `open` must save the placement, which makes
@@ -38,8 +42,17 @@ pub fn open_migrated(
     mut open: impl FnMut() -> edkv_log::Result<(Log, Recovered)>,
 ) -> edkv_log::Result<(Log, Recovered)> {
     let (log, recovered) = open()?;
-    let old_number = recovered.groups().find(|&stored| stored_group(stored, placement) != stored);
-    let Some(old_number) = old_number else { return Ok((log, recovered)) };
+    let old_number = placement.slots.shard_count();
+    let is_meta_group = || {
+        let (node, boot) = (Default::default(), Boot { disk_incarnation: 0, loss: None, seed: 0 });
+        let start = Start { shard: old_number, node, config: Default::default(), boot, hash_seed: None };
+        // The start of the replica reports any error.
+        let stored = Shard::recover(start, Some(&recovered), || Now { time: Time::ZERO, unix_ms: 0 });
+        stored.is_ok_and(|stored| stored_group(&stored, placement) == META_GROUP)
+    };
+    if recovered.groups().all(|group| group != old_number) || !is_meta_group() {
+        return Ok((log, recovered));
+    }
     log.renumber(recovered, old_number, META_GROUP)?;
     open()
 }

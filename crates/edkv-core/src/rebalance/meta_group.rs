@@ -8,6 +8,7 @@ use edkv_cluster::{
     AdminOp, BadAdminOp, ClusterId, Floor, Health, NodeState, OldPlacement, OrderName, Overtaken, Placement,
     RecoveryStep, ShardPlacement,
 };
+use edkv_store::Store;
 use edkv_wire::resp::{Reply, Writer};
 use edkv_wire::{META_GROUP, Receipt, Version};
 
@@ -79,6 +80,14 @@ pub(crate) fn submit_recovery_step(
     };
     _ = write(host, mark, &next);
     Ok(false)
+}
+
+/// Whether `store` has nothing that only a shard has: a split, a watched slot, or another key.
+pub(crate) fn could_be_meta_group(store: &Store) -> bool {
+    let mut own_keys = 0;
+    store.keys_in_slot(edkv_wire::slot(KEY), 0, 1, |key| own_keys += usize::from(key == KEY));
+    let is_plain = store.splits().done().is_empty() && *store.watched_slots().latest() == Default::default();
+    (is_plain && store.len() == own_keys) || mutant::on("take-a-child-for-the-old-meta-group")
 }
 
 /// Fails if the meta group could not go on storing `placement`.

@@ -35,8 +35,8 @@ pub use self::availability::Availability;
 pub use self::detector::Detector;
 pub use self::gossip::{GossipCursor, GossipUpdate};
 pub use self::leaders::{LeaderInfo, Leaders};
-pub(crate) use self::meta_group::submit_recovery_step;
 pub use self::meta_group::{Outcome, Planning, check_size, submit_admin_op, unconfirmed_version};
+pub(crate) use self::meta_group::{could_be_meta_group, submit_recovery_step};
 pub use self::repair_status::repair_status;
 pub(crate) use self::replicas::{AMPLE_LEASE, feed_keys, feed_setting, restart_replica};
 pub use self::replicas::{

@@ -63,7 +63,7 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
             Err(error) if error.is_from_newer_build() => return Err(Error::of_shard(group, error)),
             Err(error) => unreadable.push(format!("shard {group}: {error}")),
             Ok(mut shard) => {
-                let group = cluster_meta.as_ref().map_or(group, |placement| stored_group(group, placement));
+                let group = cluster_meta.as_ref().map_or(group, |placement| stored_group(&shard, placement));
                 replicas.push(ReplicaStatus { shard: group, problem: None, ..shard.status(clock::now(), name_of) });
                 if let Some((directory, cluster)) = export_to.filter(|_| group != META_GROUP) {
                     exported.extend(shard.salvage().map(|it| backup::save(it, cluster, directory)).transpose()?);

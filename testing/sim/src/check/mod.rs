@@ -104,6 +104,8 @@ pub enum Rule {
     Caches,
     /// A user is held to its rules, and a confirmed revocation is never undone.
     Users,
+    /// A split leaves each half with just its own keys, on every disk that has not failed.
+    Split,
     /// The code under test never panics.
     NoPanic,
 }

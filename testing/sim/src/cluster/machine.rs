@@ -140,7 +140,7 @@ impl Cluster {
         let entropy = machine.disks.entropy.get();
         let preloader =
             Preloader { placement: &placement, entropy, threads: 1, has_room: &|| !entropy.is_multiple_of(4) };
-        let opened = machine.disks.open_log_with(&owner, Some(&preloader));
+        let opened = bootstrap::open_migrated(&placement, || machine.disks.open_log_with(&owner, Some(&preloader)));
         let opened = opened.expect("a data directory can always be opened");
         let (cluster, version, is_loss) = (placement.cluster_id, placement.version, opened.1.loss.is_some());
         let process =

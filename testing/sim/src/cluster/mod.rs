@@ -31,6 +31,7 @@ mod replica_reads;
 mod rewind;
 mod rivals;
 mod sessions;
+mod split_trials;
 mod splits;
 mod users;
 mod witnessing;
@@ -158,6 +159,10 @@ pub(crate) fn run_splits(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) 
     let mut cluster = Cluster::new(Rng::with_seed(seed), is_traced);
     let play = cluster.add_splits(seed);
     judge(cluster, play)
+}
+
+pub(crate) fn run_split_trials(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_a_split_trial)
 }
 
 fn judge(mut cluster: Cluster, play: fn(&mut Cluster)) -> (Vec<Violation>, Stats) {

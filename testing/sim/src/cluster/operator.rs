@@ -174,7 +174,7 @@ impl Cluster {
         QuorumStatus::of(&self.statuses(group).iter().map(|(name, status)| (*name, status)).collect::<Vec<_>>())
     }
 
-    fn take_a_backup(&mut self, placement: &Placement) {
+    pub(super) fn take_a_backup(&mut self, placement: &Placement) {
         let copy = |shard| {
             let (id, node) = self.serving(shard).next()?;
             let last = *placement.slots.slots_of(shard).end();

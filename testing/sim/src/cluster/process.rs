@@ -326,7 +326,8 @@ impl Host for Node {
 
     fn add_replica(&self, mut shard: Shard) {
         shard.share_hub(self.hub.clone());
-        self.shards.borrow_mut().insert(shard.number(), self.control.adopt(shard));
+        let replaced = self.shards.borrow_mut().insert(shard.number(), self.control.adopt(shard));
+        assert!(replaced.is_none(), "a replica takes the place of one that runs");
     }
 
     fn remove_replica(&self, group: u32) {

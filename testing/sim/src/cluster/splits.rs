@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use ed_raft::Ending;
-use edkv_cluster::{AdminOp, Placement};
+use ed_raft::{Ending, Time};
+use edkv_cluster::{AdminOp, ClusterId, Placement};
 use edkv_core::backup::Trail;
 use edkv_core::rebalance::{Host, adopt_newborns, submit_admin_op};
 use edkv_core::replica::{Budget, Shard};
@@ -31,7 +31,13 @@ pub(super) struct Splitter {
     checkpoints: u32,
     /// The chance, in a thousand ticks, of a fault on a machine that is in the middle of a split.
     aimed_faults: u32,
+    /// The chance, in a hundred ticks, that a node forgets the entries that it keeps for followers.
+    forgetting: u32,
     copy: Option<ShardCopy>,
+    /// When each machine last had a disk that had lost data.
+    last_losses: BTreeMap<MachineId, Time>,
+    /// When each order was first seen.
+    ordered_at: BTreeMap<(ClusterId, u64), Time>,
 }
 
 /// A backup of one shard, as far as its trail has been read.
@@ -40,6 +46,14 @@ struct ShardCopy {
     slots: RangeInclusive<u16>,
     keys: BTreeSet<Vec<u8>>,
     trail: Trail,
+}
+
+impl Splitter {
+    /// One that orders no split, and injects no fault.
+    pub(super) fn idle(rng: Rng, checkpoints: u32, forgetting: u32) -> Self {
+        let (orders, aimed_faults, copy, last_losses, ordered_at) = Default::default();
+        Self { rng, orders, checkpoints, aimed_faults, forgetting, copy, last_losses, ordered_at }
+    }
 }
 
 fn is_amid_a_split(shard: &Shard) -> bool {
@@ -52,7 +66,7 @@ impl Cluster {
         let mut rng = Rng::with_seed(!seed);
         let (orders, checkpoints) = (rng.pick(&[3, 10]), rng.pick(&[20, 100, 500]));
         let aimed_faults = if seed % 8 < 4 { rng.pick(&[3, 20]) } else { 0 };
-        self.splitter = Some(Splitter { rng, orders, checkpoints, aimed_faults, copy: None });
+        self.splitter = Some(Splitter { orders, aimed_faults, ..Splitter::idle(rng, checkpoints, 5) });
         match seed % 8 {
             0..3 => Self::play_splits,
             3 | 4 => Self::play,
@@ -107,6 +121,7 @@ impl Cluster {
             if !self.is_healed && splitter.rng.u32(..1_000) < splitter.orders {
                 self.order_split(&placement, splitter.rng.u16(1..SLOTS), MOST_SHARDS);
             }
+            self.check_children(&placement, &mut splitter);
             if splitter.rng.percent(10) {
                 self.follow_a_shard(&placement, &mut splitter);
                 self.check_slots();
@@ -115,7 +130,7 @@ impl Cluster {
         self.splitter = Some(splitter);
     }
 
-    fn order_split(&mut self, placement: &Placement, at: u16, most_shards: u32) {
+    pub(super) fn order_split(&mut self, placement: &Placement, at: u16, most_shards: u32) {
         if placement.splitting.is_none() && placement.slots.shard_count() < most_shards {
             self.trace(format_args!("ADMIN split at {at}"));
             self.awake().for_each(|(_, node)| drop(submit_admin_op(node, &AdminOp::Split(at), None)));
@@ -123,7 +138,8 @@ impl Cluster {
         }
     }
 
-    fn do_work_for_splits(&mut self, id: MachineId, Splitter { rng, checkpoints, aimed_faults, .. }: &mut Splitter) {
+    fn do_work_for_splits(&mut self, id: MachineId, splitter: &mut Splitter) {
+        let Splitter { rng, checkpoints, aimed_faults, forgetting, .. } = splitter;
         let machine = &mut self.machines[id];
         let (State::Running(process), true) = (&mut machine.state, machine.idle_until <= self.now) else { return };
         if rng.percent(70) {
@@ -135,7 +151,7 @@ impl Cluster {
         if self.is_healed {
             return;
         }
-        if rng.percent(5) {
+        if rng.percent(*forgetting) {
             let budgets = [Budget { retained: Some(0), ..Budget::default() }, Budget::default()];
             process.node.shards.borrow_mut().values_mut().for_each(|shard| _ = budgets.map(|it| shard.set_budget(it)));
         }
@@ -180,6 +196,30 @@ impl Cluster {
         }
     }
 
+    /// Checks that a child lacks data only where a disk has failed. Otherwise a split would use up the losses that a shard
+    /// survives, which only a second fault would show. Moves and recoveries start empty replicas, and end the check.
+    fn check_children(&mut self, latest: &Placement, Splitter { last_losses, ordered_at, .. }: &mut Splitter) {
+        let is_lost = |&id: &MachineId| self.machines[id].loss.is_some() || self.machines[id].unmounted.is_some();
+        last_losses.extend((0..self.machines.len()).filter(is_lost).map(|id| (id, self.now)));
+        latest.splitting.inspect(|order| _ = ordered_at.entry((latest.cluster_id, order.revision)).or_insert(self.now));
+        let mut fault = None;
+        for (id, node) in self.members().filter(|_| latest.ids.len() == 1) {
+            let placement = node.placement();
+            for (&child, shard) in node.shards.borrow().range(placement.slots.shards()) {
+                let placed = placement.group(child);
+                let Some(split) = placed.origin.map(|origin| origin.split) else { continue };
+                let has_moved = placed.is_moving() || placed.floor.is_none_or(|floor| floor.index != split.index);
+                let is_excused =
+                    has_moved || last_losses.get(&id) >= ordered_at.get(&(placement.cluster_id, split.order));
+                if shard.replica().disk_state().status.has_lost_data() && !is_excused {
+                    fault =
+                        Some(format!("{} lacks the keys of shard {child}, on a sound disk", self.machines[id].name));
+                }
+            }
+        }
+        fault.into_iter().for_each(|says| self.violations.report(Rule::Split, || says));
+    }
+
     /// Checks that no shard that serves has a key of another.
     fn check_slots(&mut self) {
         let mut fault = None;
@@ -192,7 +232,7 @@ impl Cluster {
                 }
             }
         }
-        fault.into_iter().for_each(|says| self.violations.report(Rule::History, || says));
+        fault.into_iter().for_each(|says| self.violations.report(Rule::Split, || says));
     }
 
     /// Copies a shard and reads its trail. A copy that has reached the leader has every synced key of the copy's slots.
