@@ -17,6 +17,9 @@ use crate::router::{Cluster, MAX_WAITING_LINKS, Map, Router};
 use crate::scope::Ticket;
 use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver, seeds};
 
+/// How long a receipt's shard may take to appear in the map, and how often the client asks meanwhile.
+const NEW_SHARD_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(2));
+
 /// A client of one cluster. Clones share connections, and may be used from any task or thread.
 ///
 /// A call starts when it is made, so calls made before any is awaited are pipelined. Calls on one key take effect in
@@ -179,12 +182,12 @@ impl Client {
         self.start(commands::any(name, key.as_ref(), rest, Shape::Any, Access::Write), None, Response::reply)
     }
 
-    /// How many shards the cluster has.
+    /// How many shards the client knows of. A split adds one.
     pub fn shard_count(&self) -> u32 {
         self.slots().shard_count()
     }
 
-    fn slots(&self) -> SlotMap {
+    pub(crate) fn slots(&self) -> SlotMap {
         self.0.router.lock().map().slots.clone()
     }
 
@@ -237,13 +240,41 @@ impl Client {
     fn ask_about<T>(
         &self,
         receipt: Receipt,
+        name: &'static [u8],
+        shape: Shape,
+        convert: Convert<T>,
+        began: Instant,
+    ) -> Pending<T> {
+        if !(self.shard_count()..edkv_wire::SLOTS.into()).contains(&receipt.shard) {
+            return self.ask_known_shard(receipt, name, shape, convert, began);
+        }
+        // A split may have made the shard.
+        let (client, (caller, outcome)) = (self.clone(), oneshot::channel());
+        self.pools().runtime.spawn(async move {
+            let (soon, deadline) = (Instant::now() + NEW_SHARD_WAIT.0, client.deadline(began));
+            let is_hopeful = |now| now < deadline && (now < soon || client.0.router.lock().has_heard_from(receipt.shard));
+            while client.shard_count() <= receipt.shard && is_hopeful(Instant::now()) {
+                client.0.router.lock().look_for_new_shards(None, Instant::now());
+                tokio::time::sleep(NEW_SHARD_WAIT.1).await;
+            }
+            _ = caller.send(client.ask_known_shard(receipt, name, shape, Some, began).await);
+        });
+        Pending { outcome, convert, shard: receipt.shard, access: Access::Shard, write: None, observer: None }
+    }
+
+    fn ask_known_shard<T>(
+        &self,
+        receipt: Receipt,
         name: &[u8],
         shape: Shape,
         convert: Convert<T>,
         began: Instant,
     ) -> Pending<T> {
         let Some(key) = self.key_for_shard(receipt.shard) else {
-            return Pending::failed(Error::no_such_shard(receipt.shard));
+            return Pending::failed(match self.0.router.lock().has_heard_from(receipt.shard) {
+                true => Error::Unavailable { shard: receipt.shard, cause: crate::Cause::NoLeader },
+                false => Error::no_such_shard(receipt.shard),
+            });
         };
         let text = receipt.text();
         let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.sync_timeout_ms.as_bytes()];

@@ -35,6 +35,7 @@ mod durably;
 mod error;
 mod feed;
 mod options;
+mod owners;
 mod replicas;
 mod router;
 mod scope;

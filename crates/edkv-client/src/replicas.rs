@@ -39,7 +39,7 @@ pub struct Replicas {
 
 /// A client's connections to `replica` addresses.
 pub(crate) struct Pools {
-    runtime: Handle,
+    pub(crate) runtime: Handle,
     by_address: Mutex<HashMap<String, Arc<Pool>>>,
 }
 
@@ -75,6 +75,10 @@ impl Replicas {
 
     /// `None` if the leader must be read instead.
     async fn read_in_zone(&self, shard: u32, request: &Request) -> Option<Outcome> {
+        // The client's map is older than a split, so it cannot tell which receipt is this key's.
+        if self.after.last_key_value().is_some_and(|(&last, _)| last >= self.client.shard_count()) {
+            return None;
+        }
         let node = self.client.holder_in(shard, &self.zone).filter(|_| request.bytes.len() <= MAX_REQUEST_BYTES)?;
         let address = node.replica.as_deref()?;
         let pool = self.client.pools().of(address);
@@ -84,8 +88,8 @@ impl Replicas {
         }
         let exchange = self.exchange(&pool, address, self.after.get(&shard), request);
         match within(self.client.options().suspect_after * PATIENCE, exchange).await {
-            Ok(Ok(value)) => Some(Ok(Response { value, node })),
-            Ok(Err(_)) => None,
+            Ok(Ok(value)) if value.receipt.is_none_or(|it| it.shard == shard) => Some(Ok(Response { value, node })),
+            Ok(_) => None,
             Err(_) => {
                 (*pool.failed_at.lock(), *pool.idle.lock()) = (Some(Instant::now()), Vec::new());
                 None

@@ -65,6 +65,17 @@ impl Covered {
         self.shards.lock().insert(shard);
     }
 
+    /// `shards`, and all that have been split from them. A list of masters may be older than those splits.
+    pub fn with_descendants(mut shards: BTreeSet<u32>, placement: &Placement) -> BTreeSet<u32> {
+        shards.retain(|&shard| shard < placement.slots.shard_count());
+        for (shard, placed) in placement.groups() {
+            if placed.origin.is_some_and(|origin| shards.contains(&origin.parent)) {
+                shards.insert(shard);
+            }
+        }
+        shards
+    }
+
     /// The covered shards.
     pub fn shards(&self) -> BTreeSet<u32> {
         self.shards.lock().clone()

@@ -1,6 +1,6 @@
-//! Errands: the steps of `SCAN` that a node asks of another node's shard.
+//! Errands: the steps of `SCAN`, and of a sync across a split, that a node asks of another node's shard.
 //!
-//! A Redis library sends that command to the masters that it last heard of. So a node goes on covering a shard that it
+//! A Redis library sends `SCAN` to the masters that it last heard of. So a node goes on covering a shard that it
 //! no longer leads, and asks the present leader to do the work. No other command is forwarded.
 
 use std::time::Duration;
@@ -11,14 +11,24 @@ use edkv_wire::Receipt;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::lineage::Tally;
 use crate::replica::{DurabilityQuery, DurabilityResult, Now, Shard, Wait};
 
 /// How long a node waits for an answer.
 pub const TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What a node asks of a shard's leader: one step of a scan. The other fields are those of [`Scan`].
+/// What a node asks of a shard's leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Errand {
+pub enum Errand {
+    /// One step of a scan.
+    Scan(ScanStep),
+    /// The shard's [`Tally`] since this position.
+    Tally(Receipt),
+}
+
+/// One step of a scan. The other fields are those of [`Scan`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanStep {
     cursor: u64,
     pattern: Option<ByteBuf>,
     type_name: Option<ByteBuf>,
@@ -32,6 +42,8 @@ pub struct Errand {
 pub enum Answer {
     /// The result of a step of a scan, and its keys.
     Page(Page, Vec<ByteBuf>),
+    /// The answer to [`Errand::Tally`].
+    Tally(Tally),
     /// The node did not do the errand, or did not answer within [`TIMEOUT`].
     Failed,
 }
@@ -47,6 +59,8 @@ pub struct Page {
     pub has_resumed: bool,
     /// What must be durable before the page is shown, if the user is a durable user.
     pub unsettled: Option<Receipt>,
+    /// The shard's last slot, or any later one if the shard has never been split.
+    pub last_slot: u16,
 }
 
 /// One message about an errand. The number pairs an answer with its errand.
@@ -62,10 +76,12 @@ impl Errand {
     /// A step of `scan` from `cursor`.
     pub fn scan(cursor: u64, &Scan { pattern, type_name, count }: &Scan, user: &str) -> Self {
         let [pattern, type_name] = [pattern, type_name].map(|word| word.map(ByteBuf::from));
-        Self { cursor, pattern, type_name, count, user: user.into() }
+        Self::Scan(ScanStep { cursor, pattern, type_name, count, user: user.into() })
     }
+}
 
-    /// Does the errand. Read `now` after it has arrived.
+impl ScanStep {
+    /// Takes the step. Read `now` after it has arrived.
     pub fn run(&self, shard: &mut Shard, now: Now) -> Answer {
         self.try_run(shard, now).unwrap_or(Answer::Failed)
     }
@@ -113,6 +129,7 @@ impl Page {
     ) -> Result<Self, Refusal> {
         let next: Result<u64, TooMuchWork> = shard.scan(now, cursor, scan, work, found)?.0;
         let unsettled = unsettled_for(user, shard, now);
-        Ok(Self { next: next.ok(), size: shard.count(now)?, has_resumed: shard.store().resumes(cursor), unsettled })
+        let (has_resumed, last_slot) = (shard.store().resumes(cursor), *shard.slots().end());
+        Ok(Self { next: next.ok(), size: shard.count(now)?, has_resumed, unsettled, last_slot })
     }
 }

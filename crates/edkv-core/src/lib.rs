@@ -27,6 +27,7 @@ pub mod frame;
 pub mod framing;
 mod group_table;
 pub mod leases;
+pub mod lineage;
 pub mod node;
 pub mod rebalance;
 pub mod recovery;

@@ -11,7 +11,7 @@ use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
 use edkv_store::Lookups;
-use edkv_wire::ErrorReply;
+use edkv_wire::{ErrorReply, SlotMap};
 
 use crate::{Args, Denial, Flags, Permissions, Table};
 
@@ -46,10 +46,14 @@ pub trait Node: Sized + 'static {
 
     /// The shard that owns `slot`. Takes no lock.
     fn shard_of(&self, slot: u16) -> u32;
-    /// A slot that `shard` owns.
-    fn first_slot(&self, shard: u32) -> u16;
-    /// The name of the feed's stream, for this history of `shard`.
-    fn feed_name(&self, shard: u32, history: u64) -> String;
+    /// Every shard's slots. Takes no shard's lock, but is too slow for the way of a put.
+    fn slots(&self) -> SlotMap;
+    /// A slot that `shard` owns for ever.
+    fn first_slot(&self, shard: u32) -> u16 {
+        *self.slots().slots_of(shard).start()
+    }
+    /// Whether `shard` is `ancestor`, or has come from that by splits. Takes no shard's lock.
+    fn descends_from(&self, shard: u32, ancestor: u32) -> bool;
 
     /// Waits for the lock of this node's replica of `shard`, if the node has one.
     fn lock(&self, shard: u32) -> Option<Self::Locked<'_>>;

@@ -69,7 +69,7 @@ pub use feed::{Feed, FeedChange, FeedChanges, FeedKeys, FeedSetting, Prefixes, S
 pub use garbage::Garbage;
 pub use glob::matches as matches_glob;
 pub use patch::Patch;
-pub use scan::{CURSOR_BITS, POSITION_BITS, Scan};
+pub use scan::{CURSOR_BITS, POSITION_BITS, Scan, is_of_order};
 pub use snapshot::Snapshot;
 pub use store::{CommitError, Store};
 pub use table::Relocation;

@@ -27,7 +27,8 @@ pub(crate) const MAX_STEP_BYTES: usize = 1 << 20;
 const MAX_PATTERN_BYTES: usize = 1024;
 const TYPE_NAMES: [&str; 6] = ["string", "hash", "zset", "list", "set", "stream"];
 
-pub(crate) fn is_of_order(cursor: u64, order_name: u64) -> bool {
+/// Whether `cursor` is of the [order](crate::Store::name_order) with this name.
+pub fn is_of_order(cursor: u64, order_name: u64) -> bool {
     (cursor >> POSITION_BITS) % (1 << NAME_BITS) == order_name % (1 << NAME_BITS)
 }
 

@@ -50,7 +50,8 @@ pub enum ErrorReply {
 /// The first cut that a sync or fate found. A cut is a failover's loss of the last acknowledged writes of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
-    /// The epoch that lost writes. Zero after a restore, or if that epoch has been forgotten.
+    /// The epoch that lost writes. Zero after a restore, if that epoch has been forgotten, or if it came after a split
+    /// that the sync crossed.
     pub epoch: u64,
     /// The last surviving index of that epoch.
     pub last_index: u64,
@@ -65,7 +66,8 @@ impl fmt::Display for Loss {
             let shard = resume.shard;
             return write!(
                 f,
-                "shard {shard} was restored from a backup, or lost writes in an epoch that it no longer remembers"
+                "shard {shard} was restored from a backup, or lost writes in an epoch that it no longer remembers, or was \
+                 split and a part of it may have lost writes since"
             );
         }
         write!(

@@ -19,9 +19,9 @@ mod version;
 
 pub use error::{ErrorReply, Loss, RECEIPT_IN_ERROR};
 pub use events::EventClasses;
-pub use feed::{BadFeedId, FeedId, feed_name, history_of_feed, is_feed_name};
+pub use feed::{BadFeedId, FeedHalf, FeedId, FeedSplit, feed_name, history_of_feed, is_feed_name};
 pub use receipt::{BadReceipt, Receipt, ReceiptText};
-pub use slot_map::{BadSlotMap, META_GROUP, SlotMap, group_label, key_for_shard};
+pub use slot_map::{BadSlotMap, META_GROUP, SlotMap, group_label, key_for_shard, key_in};
 pub use slots::{SLOTS, hash_tag, slot};
 pub use split::Split;
 pub use topology::{NodeInfo, ShardInfo};

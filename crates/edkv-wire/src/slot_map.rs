@@ -143,6 +143,31 @@ pub fn key_for_shard(shard: u32, shards: u32) -> String {
     SlotMap::even(shards).key_for(shard).to_owned()
 }
 
+/// The smallest decimal number that, as a key, hashes to one of `slots`.
+///
+/// # Panics
+///
+/// If there is no such slot.
+pub fn key_in(slots: &RangeInclusive<u16>) -> String {
+    static BY_SLOT: OnceLock<Vec<u32>> = OnceLock::new();
+    let slot_of = |number: u32| slot(itoa::Buffer::new().format(number).as_bytes());
+    let find_all = || {
+        let (mut numbers, mut missing) = (vec![u32::MAX; SLOTS.into()], SLOTS);
+        for number in 0.. {
+            let least = &mut numbers[usize::from(slot_of(number))];
+            missing -= u16::from(*least == u32::MAX);
+            *least = number.min(*least);
+            if missing == 0 {
+                break;
+            }
+        }
+        numbers
+    };
+    // The table takes milliseconds to make, and only a narrow range needs it.
+    let from_table = || slots.clone().map(|slot| BY_SLOT.get_or_init(find_all)[usize::from(slot)]).min();
+    (0..2000).find(|&number| slots.contains(&slot_of(number))).or_else(from_table).expect("there is a slot").to_string()
+}
+
 impl PartialEq for SlotMap {
     fn eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0) || self.0.ranges == other.0.ranges

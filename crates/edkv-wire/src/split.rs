@@ -29,6 +29,16 @@ impl Split {
         [self.parent, self.child].map(|half| (half, self.slots_of(half)))
     }
 
+    /// The [era](crate::feed_name) of the feed of `half` after this split.
+    pub fn era_of(&self, half: u32, history: u64) -> u64 {
+        history.wrapping_add((2 * self.index + u64::from(half == self.child)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+
+    /// The id at which both halves' feeds begin.
+    pub fn feed_id(&self) -> crate::FeedId {
+        crate::FeedId { index: self.index, place: 0 }
+    }
+
     /// The slots that the split left to `half`, which is the parent or the child.
     #[inline]
     pub fn slots_of(&self, half: u32) -> RangeInclusive<u16> {

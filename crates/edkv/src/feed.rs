@@ -73,6 +73,12 @@ async fn print_events(feed: &mut Feed, mut lines_left: usize, as_json: bool) -> 
                 }
                 (shard, lines)
             }
+            Event::Split { shard, child, slots } => {
+                let slots = format!("{}-{}", slots.start(), slots.end());
+                let fields = [("op", "split".into()), ("child", child.to_string()), ("slots", slots)];
+                let fields = fields.map(|(name, value)| (name.to_owned(), value.into_bytes())).into();
+                (shard, vec![(feed.position().id(shard).unwrap_or_default(), fields)])
+            }
         };
         lines_left = lines_left.saturating_sub(lines.len());
         let format = if as_json { json_line } else { text_line };

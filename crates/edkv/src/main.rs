@@ -23,6 +23,7 @@ mod recovery;
 mod remote;
 mod secrets;
 mod serve;
+mod split;
 mod status;
 mod text;
 mod top;
@@ -83,6 +84,8 @@ enum Command {
     Node(node::Command),
     /// Change the zone that shards are led from, while the cluster serves
     Home(node::HomeArgs),
+    /// Add shards by splitting them, or give one key's slot a shard of its own, while the cluster serves
+    Split(split::Args),
     /// Show the cluster's settings, or change one while the cluster serves
     Config(config::Args),
     /// Show each node's version, or finalize an upgrade
@@ -112,8 +115,8 @@ enum Command {
 impl Command {
     /// Whether the command looks after the cluster, and so must reach a node that clients have filled.
     fn is_for_operating(&self) -> bool {
-        use Command::{Backup, Config, Home, Node, Recover, Status, Top, Upgrade};
-        matches!(self, Status(_) | Top(_) | Node(_) | Home(_) | Config(_) | Upgrade(_) | Backup(_) | Recover(_))
+        use Command::{Backup, Config, Home, Node, Recover, Split, Status, Top, Upgrade};
+        matches!(self, Status(_) | Top(_) | Node(_) | Home(_) | Split(_) | Config(_) | Upgrade(_) | Backup(_) | Recover(_))
     }
 }
 
@@ -171,6 +174,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Top(args) => top::run(args),
         Command::Node(command) => node::run(command),
         Command::Home(args) => node::home(args),
+        Command::Split(args) => split::run(args),
         Command::Config(args) => config::run(args),
         Command::Upgrade(args) => upgrade::run(args),
         Command::Backup(args) => backup::run(args),

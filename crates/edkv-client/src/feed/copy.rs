@@ -45,6 +45,13 @@ impl ShardCopy {
         self.edit(change.key, change.edit);
     }
 
+    /// Removes and returns the keys in `slots`, which a [split](super::Event::Split) has given to a new shard.
+    pub fn split_off(&mut self, slots: &std::ops::RangeInclusive<u16>) -> Self {
+        let (leaving, staying) = std::mem::take(&mut self.records).into_iter().partition(|(key, _)| slots.contains(&edkv_wire::slot(key)));
+        self.records = staying;
+        Self { records: leaving }
+    }
+
     /// While a snapshot is being made, a key may be missing or of another type. The change wins, and a later read or
     /// change puts the key right.
     pub(super) fn edit(&mut self, key: Vec<u8>, edit: Edit) {

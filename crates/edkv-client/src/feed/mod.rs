@@ -1,6 +1,6 @@
 //! [`Feed`]: a reader of every shard's durable changes, which keeps its place.
 //!
-//! Each shard has a task. The task puts its shard on the [`line`](mod@line) to the shard's leader. When the line gives the
+//! Each shard has a task in the [`reader`]. The task puts its shard on the [`line`](mod@line) to the shard's leader. When the line gives the
 //! shard back, the task reads once with `XREAD`, and takes a [`snapshot`] if the shard has no cursor or cannot go on from it.
 //!
 //! A cursor moves past an event, and its shard goes on, only when the caller takes the event. So the position never runs
@@ -11,19 +11,19 @@ mod copy;
 mod line;
 mod outlet;
 mod position;
+mod reader;
 mod snapshot;
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use edkv_wire::ErrorReply;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::change::Batch;
 pub use self::change::{Change, Edit, EntryFields, EntryId};
 pub use self::copy::{Record, ShardCopy, Value};
-use self::line::Lines;
 use self::outlet::{Offer, Outlet, Skips};
 use self::position::Cursor;
 pub use self::position::{BadPosition, FeedPosition};
@@ -32,8 +32,6 @@ use crate::{Cause, Client, Error, Pending};
 
 /// The `COUNT` of an `XREAD` and of a scan.
 const COUNT: &[u8] = b"1000";
-/// The most snapshots in memory at once.
-const MAX_SNAPSHOTS: usize = 4;
 
 /// What [`Feed::next`] gives. No failover can erase anything in an event.
 #[derive(Clone, Debug, PartialEq)]
@@ -55,6 +53,16 @@ pub enum Event {
         /// The shard's keys. They replace whatever the reader knew of the shard.
         keys: ShardCopy,
     },
+    /// A shard has given some slots to a new shard, whose changes follow from here on. No key has changed. A reader that
+    /// keeps keys by shard moves them with [`ShardCopy::split_off`].
+    Split {
+        /// The shard that was split.
+        shard: u32,
+        /// The new shard.
+        child: u32,
+        /// The new shard's slots.
+        slots: RangeInclusive<u16>,
+    },
 }
 
 /// A reader of durable changes. A feed waits for them on one connection for each node, and follows leaders as calls do.
@@ -73,7 +81,7 @@ pub struct Feed {
     position: FeedPosition,
     offers: mpsc::UnboundedReceiver<Offer>,
     skips: Arc<Skips>,
-    shards: JoinSet<()>,
+    reader: JoinSet<()>,
 }
 
 /// What a feed follows. The default is every key that the cluster's feed keeps.
@@ -81,7 +89,8 @@ pub struct Feed {
 pub struct FeedFilter {
     /// If there are any, only the keys that begin with one of these.
     pub prefixes: Vec<Vec<u8>>,
-    /// Only these shards, so that several consumers can share the work.
+    /// Only these shards, so that several consumers can share the work. A shard that is split from one of them is not
+    /// followed unless it is named too, and the feed gives an error that says so.
     pub shards: Option<Vec<u32>>,
 }
 
@@ -99,18 +108,10 @@ struct Source {
     prefixes: Vec<Vec<u8>>,
 }
 
-/// What the shards' tasks share.
-struct Reader {
-    source: Arc<Source>,
-    outlet: Outlet,
-    lines: Lines,
-    snapshots: Semaphore,
-}
-
 impl Client {
     /// Follows every shard from `position`. From the default position, each shard begins with a snapshot.
     pub fn feed(&self, position: FeedPosition) -> Feed {
-        self.feed_of(0..self.shard_count(), position)
+        self.feed_with(FeedFilter::default(), position)
     }
 
     /// Follows only `shards`, so that several consumers can share the work.
@@ -123,29 +124,25 @@ impl Client {
     pub fn feed_with(&self, FeedFilter { prefixes, shards }: FeedFilter, position: FeedPosition) -> Feed {
         let prefixes = if prefixes.is_empty() { vec![Vec::new()] } else { prefixes };
         let ((sender, offers), skips) = (mpsc::unbounded_channel(), Arc::<Skips>::default());
-        let reader = Arc::new(Reader {
-            source: Arc::new(Source { client: self.for_feed(), prefixes }),
-            outlet: Outlet { offers: sender, skips: skips.clone() },
-            lines: Lines::default(),
-            snapshots: Semaphore::new(MAX_SNAPSHOTS),
-        });
-        let shards = shards.map_or_else(|| BTreeSet::from_iter(0..self.shard_count()), BTreeSet::from_iter);
-        let follow = |shard| reader.clone().follow(shard, position.cursors.get(&shard).cloned());
-        Feed { shards: shards.into_iter().map(follow).collect(), position, offers, skips }
+        let (source, outlet) = (Source { client: self.for_feed(), prefixes }, Outlet { offers: sender, skips: skips.clone() });
+        let mut reader = JoinSet::new();
+        if shards.as_ref().is_none_or(|shards| !shards.is_empty()) {
+            reader.spawn(reader::run(source, outlet, shards.map(BTreeSet::from_iter), position.clone()));
+        }
+        Feed { reader, position, offers, skips }
     }
 
     /// The position after every change that is durable now. A feed from there begins without snapshots.
     pub async fn feed_end(&self) -> Result<FeedPosition, Error> {
-        let ends: Vec<_> = (0..self.shard_count()).map(|shard| (shard, self.durable_end(shard))).collect();
-        let mut position = FeedPosition::default();
-        for (shard, end) in ends {
-            position.cursors.insert(shard, end.await?);
+        let mut ends = self.on_every_shard(|key| self.durable_end(key)).await?;
+        // A split just after an answer makes it unclear whose stream that was.
+        while ends.iter().any(|(owner, end)| owner.former_streams.contains(&end.stream)) {
+            ends = self.on_every_shard(|key| self.durable_end(key)).await?;
         }
-        Ok(position)
+        Ok(FeedPosition { cursors: ends.into_iter().map(|(owner, end)| (owner.shard, end)).collect() })
     }
 
-    fn durable_end(&self, shard: u32) -> Pending<Cursor> {
-        let Some(key) = self.key_for_shard(shard) else { return Pending::failed(Error::no_such_shard(shard)) };
+    fn durable_end(&self, key: &str) -> Pending<Cursor> {
         let request = Request::new(&[b"ED.FEED", key.as_bytes()], Shape::Any, Access::Shard);
         self.start(request, None, |it| Cursor::from_reply(&it.value.reply))
     }
@@ -184,7 +181,7 @@ impl Feed {
                 biased;
                 Some(offer) = self.offers.recv() => Some(offer),
                 () = self.skips.added.notified() => None,
-                ended = self.shards.join_next() => return Err(match ended {
+                ended = self.reader.join_next() => return Err(match ended {
                     Some(Err(failed)) if failed.is_panic() => std::panic::resume_unwind(failed.into_panic()),
                     Some(_) => Error::Unavailable { shard: 0, cause: Cause::Closed },
                     None => Error::rejected("this feed follows no shard".to_owned()),
@@ -192,9 +189,8 @@ impl Feed {
             };
             self.position.cursors.extend(std::mem::take(&mut *self.skips.cursors.lock()));
             if let Some(offer) = offer {
-                let (event, cursor) = offer.step?;
-                let (Event::Changes { shard, .. } | Event::Snapshot { shard, .. }) = event;
-                self.position.cursors.insert(shard, cursor);
+                let (event, cursors) = offer.step?;
+                self.position.cursors.extend(cursors);
                 return Ok(event);
             }
         }
@@ -204,51 +200,5 @@ impl Feed {
     /// past the changes of other keys. So a reader of quiet keys should give `next` a timeout, and save the position then too.
     pub fn position(&self) -> &FeedPosition {
         &self.position
-    }
-}
-
-impl Reader {
-    /// Ends only if a line has panicked.
-    async fn follow(self: Arc<Self>, shard: u32, cursor: Option<Cursor>) {
-        let client = &self.source.client;
-        // A position from a cluster with another number of shards can have a stream under the wrong shard.
-        let mut cursor = cursor.filter(|cursor| client.shard_of(&cursor.stream) == shard);
-        loop {
-            if let Some((from, address)) = cursor.clone().zip(client.leader_address(shard)) {
-                cursor = self.lines.follow((&self.source, &self.outlet), address, shard, from).await;
-                if cursor.is_none() {
-                    return;
-                }
-            }
-            cursor = loop {
-                match self.step(shard, cursor.clone()).await {
-                    Ok(cursor) => break Some(cursor),
-                    Err(error) => self.outlet.offer(Err(error)).await,
-                }
-            };
-        }
-    }
-
-    /// Reads once without a line, or else takes a snapshot. Returns the new cursor, once the caller has taken any event.
-    async fn step(&self, shard: u32, cursor: Option<Cursor>) -> Result<Cursor, Error> {
-        if let Some(mut cursor) = cursor {
-            match self.source.changes_after(&cursor).await {
-                Ok(None) => return Ok(cursor),
-                Ok(Some(Batch { changes, last, rereads })) if rereads.is_empty() => {
-                    cursor.id = last;
-                    match changes.is_empty() {
-                        true => self.outlet.skip(shard, cursor.clone()),
-                        false => self.outlet.offer(Ok((Event::Changes { shard, changes }, cursor.clone()))).await,
-                    }
-                    return Ok(cursor);
-                }
-                Ok(Some(_)) | Err(Error::Rejected(ErrorReply::Stale(_))) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        let _permit = self.snapshots.acquire().await;
-        let (keys, cursor) = snapshot::take(&self.source, shard).await?;
-        self.outlet.offer(Ok((Event::Snapshot { shard, keys }, cursor.clone()))).await;
-        Ok(cursor)
     }
 }

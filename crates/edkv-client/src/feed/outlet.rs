@@ -9,8 +9,8 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use super::{Cursor, Event};
 use crate::Error;
 
-/// An event, and its shard's cursor after the event.
-pub(super) type Step = Result<(Event, Cursor), Error>;
+/// An event, and the cursors of its shards after the event.
+pub(super) type Step = Result<(Event, Vec<(u32, Cursor)>), Error>;
 
 /// A step whose task waits until the offer has been dropped.
 pub(super) struct Offer {

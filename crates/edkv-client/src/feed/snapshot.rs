@@ -24,16 +24,17 @@ use crate::{Answer, Client, Error, Pending, ReadCommands};
 
 type Key = Vec<u8>;
 
-/// Returns the shard's data, and the place in the feed that the data is of.
-pub(super) async fn take(source: &Source, shard: u32) -> Result<(ShardCopy, Cursor), Error> {
+/// Returns the data of the shard of `key`, and the place in the feed that the data is of.
+pub(super) async fn take(source: &Source, shard: u32, key: &str) -> Result<(ShardCopy, Cursor), Error> {
     let client = &source.client;
     loop {
-        let cursor = client.durable_end(shard).await?;
+        let cursor = client.durable_end(key).await?;
         let (copy, found, copied, half_read) = Default::default();
         let mut attempt = Attempt { client, source, shard, cursor, copy, found, copied, half_read };
         match attempt.run().await {
             Ok(true) => return Ok((attempt.copy, attempt.cursor)),
             Ok(false) | Err(Error::Lost(_)) => {}
+            Err(Error::Rejected(error)) if error.code() == "SPLIT" => {}
             Err(error) => return Err(error),
         }
     }

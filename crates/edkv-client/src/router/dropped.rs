@@ -14,21 +14,22 @@ use crate::call::{Access, Call, CallKind};
 /// Names a write that has been submitted, so that its future can say that it was dropped.
 #[derive(Clone, Copy)]
 pub(crate) struct WriteId {
-    queue: QueueId,
+    kind: CallKind,
     slot: u16,
     number: u64,
 }
 
 impl WriteId {
     pub(super) fn of(call: &Call) -> Option<Self> {
-        call.writes().then(|| Self { queue: QueueId::of(call), slot: call.request.slot, number: call.number })
+        call.writes().then(|| Self { kind: call.request.kind, slot: call.request.slot, number: call.number })
     }
 }
 
 impl Router {
     /// Notes that the future of a write was dropped. The write must not have ended.
     pub(crate) fn note_dropped(&mut self, write: WriteId) {
-        self.queues[write.queue].order.dropped.insert((write.slot, write.number));
+        let queue = QueueId::new(self.map.slots.shard_of(write.slot), write.kind);
+        self.queues[queue].order.dropped.insert((write.slot, write.number));
     }
 
     /// Numbers a new call, and makes it follow the dropped writes to its slot that are in the shard's other queue.
@@ -88,11 +89,11 @@ impl Router {
 /// The calls of one queue that those of the other may have to follow, by slot and number. None of them has ended.
 #[derive(Default)]
 pub(super) struct Order {
-    dropped: BTreeSet<(u16, u64)>,
+    pub(super) dropped: BTreeSet<(u16, u64)>,
     /// The durable reads and writes.
     waiting: BTreeSet<(u16, u64)>,
     /// For each slot, the last call that one of the other queue was held for. No call up to it may move behind that one.
-    pinned: BTreeMap<u16, u64>,
+    pub(super) pinned: BTreeMap<u16, u64>,
 }
 
 impl Order {

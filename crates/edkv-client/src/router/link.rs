@@ -19,7 +19,7 @@ use slab::Slab;
 use tokio::sync::Notify;
 
 use super::Deadline;
-use super::map::NodeId;
+use super::map::{Map, NodeId};
 use super::pace::Pace;
 use super::queue::QueueId;
 use super::revocations::Revocations;
@@ -213,7 +213,7 @@ impl Link {
     pub(super) fn send(
         &mut self,
         call: Call,
-        must_resume: &mut bool,
+        (must_resume, map): (&mut bool, &Map),
         reply_timeout: Duration,
         outbox: &mut Vec<u8>,
         now: Instant,
@@ -228,7 +228,8 @@ impl Link {
         }
         if call.request.needs_resume() && (*must_resume || !self.has_resumed) {
             (*must_resume, self.has_resumed) = (false, true);
-            encode_request(outbox, &["ED.RESUME", &call.shard.to_string()]);
+            let words = ["ED.RESUME", &call.shard.to_string(), &map.slots.slots_of(call.shard).end().to_string()];
+            encode_request(outbox, &words[..2 + usize::from(map.is_split)]);
             self.await_reply(Awaited::Resumption, now);
         }
         outbox.extend_from_slice(&call.request.bytes);

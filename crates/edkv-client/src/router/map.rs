@@ -10,11 +10,13 @@ use crate::Cause;
 
 /// An index into [`Map::nodes`]. Nodes are never removed, so the index stays valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct NodeId(pub(super) usize);
+pub(crate) struct NodeId(pub(super) usize);
 
 #[derive(Clone)]
 pub(crate) struct Map {
     pub(crate) slots: SlotMap,
+    /// Whether `slots` show a split.
+    pub(super) is_split: bool,
     nodes: Vec<Node>,
     by_name: BTreeMap<String, NodeId>,
     shards: Vec<Shard>,
@@ -65,6 +67,7 @@ impl Map {
         }
         let mut map = Self {
             slots: slot_map_of(&shards)?,
+            is_split: false,
             nodes: Vec::new(),
             by_name: BTreeMap::new(),
             shards: Vec::new(),
@@ -84,6 +87,7 @@ impl Map {
         for info in &rows[self.shards.len()..] {
             self.shards.push(Shard { leader: self.named_leader(info), info: info.clone(), is_redirected: false });
         }
+        self.is_split = slots != SlotMap::even(slots.shard_count());
         self.slots = slots;
     }
 

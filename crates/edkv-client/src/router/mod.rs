@@ -10,6 +10,7 @@ mod backoff;
 mod cluster;
 mod deadline;
 mod dropped;
+mod growth;
 mod link;
 mod map;
 mod pace;
@@ -31,10 +32,11 @@ use self::backoff::Backoff;
 pub(crate) use self::cluster::Cluster;
 pub(crate) use self::deadline::Deadline;
 pub(crate) use self::dropped::WriteId;
+use self::growth::Growth;
 use self::link::{Awaited, LinkId, Links};
 pub(crate) use self::link::{Dial, MAX_WAITING_LINKS};
 pub(crate) use self::map::Map;
-use self::map::{NodeId, slot_map_of};
+use self::map::NodeId;
 use self::queue::{QueueId, ShardQueue};
 use self::revocations::Revocations;
 use self::sampling::Sampling;
@@ -49,6 +51,7 @@ pub(crate) const BATCH_BYTES: usize = 256 << 10;
 pub(crate) struct Router {
     options: Options,
     map: Map,
+    growth: Growth,
     queues: Vec<ShardQueue>,
     active: ActiveShards,
     calls_numbered: u64,
@@ -95,6 +98,7 @@ impl Router {
             revocations: Revocations::default(),
             active: ActiveShards::default(),
             calls_numbered: 0,
+            growth: Growth::default(),
             options,
             map,
             wakeup,
@@ -275,7 +279,7 @@ impl Router {
                 && outbox.len() < BATCH_BYTES
                 && let Some(call) = queue.next_to_send()
             {
-                link.send(call, &mut queue.must_resume, self.options.reply_timeout, outbox, now);
+                link.send(call, (&mut queue.must_resume, &self.map), self.options.reply_timeout, outbox, now);
             }
             Self::release(&mut self.queues, due);
             let queue = &mut self.queues[due];
@@ -309,6 +313,7 @@ impl Router {
             link.heard(now);
             self.trust(id.node, now);
         }
+        self.grow_if_drained(now);
         Ok(used)
     }
 
@@ -328,7 +333,11 @@ impl Router {
                 let has_calls = || link.awaited.iter().any(|(awaited, _)| matches!(awaited, Awaited::Call(_)));
                 let must_redial = is_misrouted && !has_calls();
                 let is_redirected = matches!(reply, Err(ErrorReply::Moved { .. }));
+                let answered_by = reply.as_ref().ok().and_then(|it| it.receipt).map(|it| it.shard);
                 self.conclude(call, id.node, reply);
+                if let Some(shard) = answered_by.filter(|&shard| shard as usize >= self.map.shard_count()) {
+                    self.look_for_new_shards(Some((id.node, shard)), now);
+                }
                 // A node that has returned is suspect until it answers a greeting, which need not wait for a tick.
                 if let Some(home) = is_redirected.then(|| self.map.suspect_leader(queue.shard())).flatten() {
                     self.links.choose(home, self.map.address(home), CallKind::Immediate, now);
@@ -370,7 +379,7 @@ impl Router {
         let (queue, shard) = (&mut self.queues[QueueId::of(&call)], call.shard);
         match reply {
             Ok(value) => {
-                value.receipt.inspect(|receipt| self.map.saw_epoch(shard, node, receipt.epoch));
+                value.receipt.filter(|it| it.shard == shard).inspect(|receipt| self.map.saw_epoch(shard, node, receipt.epoch));
                 queue.answered(call, Ok(Response { value, node: self.map.info(node).clone() }));
             }
             Err(refusal) if refusal.is_refusal() => {
@@ -394,7 +403,7 @@ impl Router {
     }
 
     fn learn_shards(&mut self, rows: Vec<ShardInfo>, from: Option<NodeId>, now: Instant) {
-        self.learn_new_shards(&rows);
+        self.learn_new_shards(&rows, from, now);
         let shards = self.map.shard_count() as u32;
         for info in rows.into_iter().filter(|info| info.shard < shards) {
             let shard = info.shard;
@@ -405,18 +414,6 @@ impl Router {
                 self.tick_by(now);
             }
             QueueId::of_shard(shard).for_each(|id| self.dispatch(id, now));
-        }
-    }
-
-    /// Takes on the shards that a full list adds, unless a shard that loses slots has calls, which a later call on the
-    /// same key could then overtake. The next full list is another chance.
-    fn learn_new_shards(&mut self, rows: &[ShardInfo]) {
-        let Some(slots) = (rows.len() > self.map.shard_count()).then(|| slot_map_of(rows)).flatten() else { return };
-        let changed = self.map.slots.shards().filter(|&shard| self.map.slots.slots_of(shard) != slots.slots_of(shard));
-        if changed.flat_map(QueueId::of_shard).all(|id| self.queues[id].is_empty()) {
-            self.map.grow(slots, rows);
-            self.queues.resize_with(QueueId::all(rows.len()).count(), ShardQueue::new);
-            self.refresh_backoffs.resize(rows.len(), Backoff::default());
         }
     }
 

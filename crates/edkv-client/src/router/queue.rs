@@ -8,8 +8,11 @@
 //! [`Cause::Overtaken`], because resending the call would overwrite or read the later write.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::mem::take;
 use std::ops::{Index, IndexMut};
 use std::time::Instant;
+
+use edkv_wire::SlotMap;
 
 use super::backoff::Backoff;
 use super::dropped::Order;
@@ -40,7 +43,11 @@ pub(super) struct QueueId(usize);
 
 impl QueueId {
     pub(super) fn of(call: &Call) -> Self {
-        Self(call.shard as usize * CALL_KINDS.len() + call.request.kind as usize)
+        Self::new(call.shard, call.request.kind)
+    }
+
+    pub(super) fn new(shard: u32, kind: CallKind) -> Self {
+        Self(shard as usize * CALL_KINDS.len() + kind as usize)
     }
 
     pub(super) fn all(shards: usize) -> impl Iterator<Item = Self> {
@@ -114,6 +121,8 @@ pub(super) struct ShardQueue {
     /// The backoff, and the leader whose refusals caused the backoff.
     backoff: (Backoff, Option<NodeId>),
     pub(super) order: Order,
+    /// Whether sending is paused, because the shard [has been split](super::growth).
+    pub(super) is_draining: bool,
 }
 
 impl ShardQueue {
@@ -137,7 +146,36 @@ impl ShardQueue {
             backing_off: false,
             backoff: Default::default(),
             order: Order::default(),
+            is_draining: false,
         }
+    }
+
+    /// A refusal from before the split may still stand for a new shard's slots.
+    pub(super) fn of_new_shard() -> Self {
+        Self { must_resume: true, ..Self::new() }
+    }
+
+    /// Moves the calls of queue `from` whose slots now belong to new shards, and reports each such shard to `gains`. No call
+    /// may be in flight.
+    #[expect(clippy::ptr_arg, reason = "a `QueueId` indexes only a `Vec`")]
+    pub(super) fn share_out(queues: &mut Vec<Self>, from: QueueId, slots: &SlotMap, mut gains: impl FnMut(u32)) {
+        let (old, queue_of) = (&mut queues[from], |slot| QueueId::new(slots.shard_of(slot), from.kind()));
+        let (unsent, given_up, order) = (take(&mut old.unsent), take(&mut old.given_up), take(&mut old.order));
+        (old.memory_bytes, old.early, old.last_deadline) = Default::default();
+        let mut rehome = |call: Call| {
+            let id = queue_of(call.request.slot);
+            gains(id.shard());
+            (id, Call { shard: id.shard(), ..call })
+        };
+        unsent.into_iter().map(&mut rehome).for_each(|(id, call)| queues[id].join(call, usize::MAX));
+        for (until, call, cause) in given_up {
+            let (id, call) = rehome(call);
+            queues[id].memory_bytes += call.memory_bytes();
+            queues[id].order.add(&call);
+            queues[id].given_up.push((until, call, cause));
+        }
+        order.dropped.into_iter().for_each(|place| _ = queues[queue_of(place.0)].order.dropped.insert(place));
+        order.pinned.into_iter().for_each(|(slot, last)| _ = queues[queue_of(slot)].order.pinned.insert(slot, last));
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -192,6 +230,7 @@ impl ShardQueue {
         self.unsent.front().is_some_and(|call| call.held_for.is_none())
             && self.requeued.is_empty()
             && !self.backing_off
+            && !self.is_draining
             && self.in_flight < self.max_in_flight
     }
 

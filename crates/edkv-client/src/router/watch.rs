@@ -36,6 +36,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Router {
     pub(crate) fn tick(&mut self, now: Instant) {
+        self.grow_if_drained(now);
         self.forget_idle_shards();
         let queues: Vec<_> = self.active.queues().filter(|&id| !self.queues[id].is_empty()).collect();
         for &id in &queues {
@@ -213,7 +214,7 @@ impl Router {
         nodes_to_ask
     }
 
-    fn immediate_link(&mut self, node: NodeId, now: Instant) -> &mut Link {
+    pub(super) fn immediate_link(&mut self, node: NodeId, now: Instant) -> &mut Link {
         let link = self.links.choose(node, self.map.address(node), CallKind::Immediate, now);
         self.links.get_mut(link).expect("it was just chosen")
     }

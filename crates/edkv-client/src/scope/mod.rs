@@ -100,25 +100,15 @@ impl Scope {
 
     /// Marks every shard.
     pub fn mark_all(&self) -> impl Future<Output = Result<(), Error>> + use<> {
-        let keys = (0..self.client.shard_count()).filter_map(|shard| self.client.key_for_shard(shard));
-        let marks: Vec<_> = keys.map(|key| self.mark(key)).collect();
-        async move {
-            let mut result = Ok(());
-            for mark in marks {
-                result = result.and(mark.await.map(drop));
-            }
-            result
-        }
+        let scope = self.clone();
+        let marks = self.client.on_every_shard(move |key| scope.mark(key));
+        async move { marks.await.map(drop) }
     }
 
     /// Adds a receipt from elsewhere, such as a queue message, so that the next sync covers the receipt. If the receipt
     /// cannot belong to this cluster, every sync fails.
     pub fn adopt(&self, receipt: Receipt) {
-        let exists = receipt.shard < self.client.shard_count();
-        self.state.send_modify(|state| match exists {
-            true => state.note(None, receipt),
-            false => state.poison(Error::no_such_shard(receipt.shard)),
-        });
+        self.state.send_modify(|state| state.note(None, receipt));
     }
 
     /// Makes durable every operation that the scope began before this call, after waiting for any still in flight. The

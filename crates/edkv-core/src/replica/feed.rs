@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use ed_raft::{Index, Refusal, Time};
 use edkv_store::{FeedChanges, FeedKeys, FeedSetting, Prefixes, Transaction, Unreadable};
-use edkv_wire::FeedId;
+use edkv_wire::{FeedId, Split};
 
 use super::{Now, Shard, Shortage};
+use crate::lineage;
 
 /// A shard counts as followed for this long after a consumer's read.
 const FOLLOWED_FOR: Duration = Duration::from_secs(1);
@@ -31,6 +32,15 @@ pub enum FeedError {
     OtherKeys,
     /// `feed_keys` leaves out some of the keys that the consumer has named.
     NotKept,
+    /// The consumer's stream has ended with a split.
+    Split {
+        /// The split.
+        split: Split,
+        /// The shard's history.
+        history: u64,
+        /// False if some changes before the split can no longer be given.
+        has_every_change: bool,
+    },
 }
 
 /// The part of a replica's feed that is not replicated.
@@ -72,30 +82,37 @@ impl Shard {
         }
     }
 
-    /// The shard's history, and the id of its last durable change.
+    /// The feed's [era](edkv_wire::feed_name), and the id of its last durable change.
     pub fn feed_end(&self, now: Now) -> Result<Result<(u64, FeedId), FeedError>, Refusal> {
         let (history, feed) = (self.serving(now)?.history, self.store.feed());
         Ok(match (feed.is_on(), self.feed.wanted.keep) {
-            (true, _) => Ok((history, feed.end())),
+            (true, _) => Ok(match self.splits().last() {
+                Some(split) => (split.era_of(self.number, history), feed.end().max(split.feed_id())),
+                None => (history, feed.end()),
+            }),
             (false, 0) => Err(FeedError::Off),
             (false, _) => Err(FeedError::Starting),
         })
     }
 
-    /// The durable changes that follow `after` in `history`, for a consumer of the `wanted` keys.
+    /// The durable changes that follow `after` in `era`, for a consumer of the `wanted` keys.
     pub fn read_feed(
         &mut self,
         now: Now,
-        history: u64,
+        era: u64,
         after: FeedId,
         wanted: &Prefixes,
     ) -> Result<Result<FeedChanges, FeedError>, Refusal> {
-        Ok(self.feed_end(now)?.and_then(|(ours, _)| {
+        let history = self.serving(now)?.history;
+        Ok(self.feed_end(now)?.and_then(|_| {
             self.feed.followed_until = now.time + FOLLOWED_FOR;
-            if ours != history {
-                return Err(FeedError::OtherHistory);
+            let era = lineage::eras(self, history).find(|it| it.name == era).ok_or(FeedError::OtherHistory)?;
+            let changes = if after < era.start { Err(Unreadable::Dropped) } else { self.store.feed().read(after, wanted) };
+            if let Some(split) = era.ended_by {
+                let end = FeedError::Split { split, history, has_every_change: changes.is_ok() };
+                return changes.ok().map(|it| it.before(split.index)).filter(|it| !it.is_empty()).ok_or(end);
             }
-            self.store.feed().read(after, wanted).map_err(|why| match why {
+            changes.map_err(|why| match why {
                 Unreadable::Dropped => FeedError::Dropped,
                 Unreadable::OtherKeys => FeedError::OtherKeys,
                 Unreadable::NotKept => FeedError::NotKept,

@@ -270,7 +270,21 @@ impl Shard {
     /// can lack that order, and the name's last bit then sets it apart.
     #[inline(always)]
     fn name_order(&mut self, current: Receipt) {
-        self.store.name_order(current.history.wrapping_add(current.epoch) << 1 | u64::from(self.hash_seed.is_none()));
+        self.store.name_order(self.order_in(current.history, current.epoch));
+    }
+
+    #[inline(always)]
+    fn order_in(&self, history: u64, epoch: u64) -> u64 {
+        history.wrapping_add(epoch) << 1 | u64::from(self.hash_seed.is_none())
+    }
+
+    /// Whether the scan that has come to `cursor` may have begun before the shard's last split.
+    pub fn may_predate_split(&self, cursor: u64) -> bool {
+        let meta = self.replica.committed_meta();
+        self.splits().last().zip(meta.history()).filter(|_| cursor != 0).is_some_and(|(split, history)| {
+            let mut later = meta.epochs().iter().rev().take_while(|epoch| epoch.term.0 > split.epoch);
+            !later.any(|epoch| edkv_store::is_of_order(cursor, self.order_in(history.0, epoch.term.0)))
+        })
     }
 
     /// Any one key.

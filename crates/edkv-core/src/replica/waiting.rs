@@ -59,6 +59,8 @@ pub enum Awaited {
     Feed(Option<FeedId>),
     /// A follower knows that its keys are recent enough to be read.
     Freshness,
+    /// Nothing but the end of the wait.
+    Deadline,
 }
 
 /// A blocked client.
@@ -210,6 +212,7 @@ impl Shard {
                 bottleneck.is_none() || self.writable(now).is_err()
             }
             Awaited::Freshness => self.freshness.time_for_read(now.time, &self.replica).is_some(),
+            Awaited::Deadline => false,
             Awaited::Feed(seen) => self.has_feed_moved(now, seen),
             Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.gate(now.time).has_new_room(),
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),

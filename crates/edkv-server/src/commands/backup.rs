@@ -3,14 +3,16 @@
 //!
 //! | `ED.BACKUP` | Reply |
 //! |---|---|
-//! | `BEGIN shard` | Takes a snapshot of the durable state, and keeps the later writes. The snapshot's receipt |
+//! | `BEGIN shard [shards]` | Takes a snapshot of the durable state, and keeps the later writes. Fails unless the replica has the slots that it had when the cluster had so many `shards`. The snapshot's receipt |
 //! | `NEXT` | One chunk of the snapshot, or nil after the last |
 //! | `CHANGES` | The next of those later writes, in postcard |
 //! | `UNFOLLOW` | Keeps no more writes. `OK` |
 //! | `POINTS plan` | Takes points from the leaders in the plan. Nil until they are taken, and then the points, in postcard |
 
+use edkv_cluster::{Origin, Placement};
 use edkv_core::backup::Trail;
 use edkv_core::framing;
+use edkv_core::replica::Shard;
 use edkv_session::{Args, Flags, Result, bad_input, number, unknown_subcommand};
 use edkv_store::Snapshot;
 use edkv_wire::resp::Writer;
@@ -52,7 +54,7 @@ impl Backup {
     /// Runs one `ED.BACKUP`. Returns what to add to the audit log, if anything.
     fn run(&mut self, host: LocalHost, args: Args, out: &mut Writer) -> Result<Option<String>> {
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..], &self.trail) {
-            (b"begin", [shard], _) => return self.begin(host, shard, out).map(Some),
+            (b"begin", [shard] | [shard, _], _) => return self.begin(host, shard, args.get(3).copied(), out).map(Some),
             (b"points", [plan], _) => return self.points(host, plan, out),
             (b"next", [], _) if self.has_begun => {
                 let mut chunk = Vec::new();
@@ -69,10 +71,15 @@ impl Backup {
         Ok(None)
     }
 
-    fn begin(&mut self, host: LocalHost, shard: &[u8], out: &mut Writer) -> Result<String> {
+    fn begin(&mut self, host: LocalHost, shard: &[u8], shards: Option<&[u8]>, out: &mut Writer) -> Result<String> {
         let shard = number(shard)?.try_into().map_err(|_| bad_input("there is no such shard"))?;
-        let begun = host.replicas.with_shard(shard, |shard| shard.export_with_trail());
+        let (placement, shards) = (host.cluster.placement(), shards.map(number).transpose()?);
+        let is_current = |replica: &Shard| {
+            shards.is_none_or(|it| it == placement.shards.len() as u64) && has_applied_splits(replica, &placement)
+        };
+        let begun = host.replicas.with_shard(shard, |shard| is_current(shard).then(|| shard.export_with_trail()));
         let begun = begun.ok_or_else(|| bad_input(format!("this node has no replica of shard {shard}")))?;
+        let begun = begun.ok_or_else(|| ErrorReply::TryAgain("a shard has just been split".into()))?;
         let (export, trail) = begun.ok_or_else(|| ErrorReply::TryAgain("this replica holds nothing yet".into()))?;
         out.receipt(export.as_of);
         (self.keys, self.trail, self.has_begun) = (Some(export.keys), Some(trail), true);
@@ -100,6 +107,16 @@ impl Backup {
             }
         }
     }
+}
+
+/// Whether `replica` has made exactly the children that `placement` gives it in its present history.
+fn has_applied_splits(replica: &Shard, placement: &Placement) -> bool {
+    let number = replica.number();
+    let Some(placed) = placement.has_group(number).then(|| placement.group(number)) else { return false };
+    let is_own = |origin: Origin| origin.parent == number && origin.revision > placed.history.revision;
+    let listed = placement.groups().filter(|(_, it)| it.origin.is_some_and(is_own)).last().map(|(child, _)| child);
+    let made = replica.splits().last().filter(|split| split.parent == number).map(|split| split.child);
+    made >= listed && made.is_none_or(|child| placement.has_group(child))
 }
 
 fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -4,12 +4,13 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::task::Waker;
 
 use ed_raft::{NodeId, Refusal, Time};
+use edkv_core::covered::Covered;
 use edkv_core::errand::{Answer, Errand};
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
 use edkv_session::{Node, Table};
-use edkv_wire::feed_name;
+use edkv_wire::SlotMap;
 
 use super::{Caller, Surveys, masters};
 use crate::clock;
@@ -77,12 +78,12 @@ impl Node for Context {
         self.host.cluster.shard_of(slot)
     }
 
-    fn first_slot(&self, shard: u32) -> u16 {
-        *self.host.cluster.slots().slots_of(shard).start()
+    fn slots(&self) -> SlotMap {
+        self.host.cluster.slots()
     }
 
-    fn feed_name(&self, shard: u32, history: u64) -> String {
-        feed_name(&self.host.cluster.slots(), shard, history)
+    fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
+        shard == ancestor || self.host.cluster.placement().lineage(shard).any(|it| it == ancestor)
     }
 
     #[inline(always)]
@@ -154,7 +155,7 @@ impl Node for Context {
         }
         let mut covered = self.host.cluster.covered.shards();
         covered.extend(self.shards_mastered(now));
-        covered.into_iter().collect()
+        Covered::with_descendants(covered, &self.host.cluster.placement()).into_iter().collect()
     }
 
     fn other_leader(&self, shard: u32, now: Now) -> Option<NodeId> {

@@ -47,6 +47,7 @@ fn init(call: &mut Call, args: Args) -> Result {
 
 /// `ED.ID`: the cluster's first id, which no recovery changes. It is also the id of each shard's first history.
 fn cluster_id(call: &mut Call, _: Args) -> Result {
+    call.note_old_greeting();
     let id = call.node.host.cluster.placement().first_id().to_string();
     call.out().bulk(id);
     Ok(())

@@ -179,11 +179,12 @@ pub(crate) async fn await_catch_up(host: LocalHost) {
 /// Runs the planner whenever this node leads the meta group.
 pub(crate) async fn plan_for_ever(host: LocalHost) {
     let (mut placements, mut planning) = (host.cluster.placements(), Planning::default());
+    let mut reports = host.cluster.leader_changes.subscribe();
     loop {
         let is_here = |placement: &Arc<Placement>| placement.meta_group.is_held_by(host.cluster.me.number);
         drop(placements.wait_for(is_here).await);
-        pause_planner(&host).await;
-        if !planning.review(&host) {
+        pause_planner(&host, &mut reports).await;
+        if !planning.review(&host) && host.cluster.placement().splitting.is_none() {
             // A committed admin operation changes the placement. The timeout covers other events, such as an election.
             drop(tokio::time::timeout(IDLE_REVIEW_EVERY, placements.changed()).await);
         }
@@ -192,10 +193,15 @@ pub(crate) async fn plan_for_ever(host: LocalHost) {
 
 /// Waits for the next review. A version that the planner has just stored is spread by that review, so the wait ends as
 /// soon as that version is durable. Every move waits for two versions.
-async fn pause_planner(host: &LocalHost) {
+async fn pause_planner(host: &LocalHost, reports: &mut watch::Receiver<()>) {
     let is_storing = || host.replicas.with_shard(META_GROUP, |it| !it.replica().is_all_committed()) == Some(true);
+    // Half of a shard serves nobody until its leader's report of a split has been acted on.
+    if !is_storing() && host.cluster.placement().splitting.is_some() {
+        return drop(tokio::time::timeout(REVIEW_EVERY, reports.changed()).await);
+    }
     if !is_storing() {
-        return tokio::time::sleep(REVIEW_EVERY).await;
+        let mut placements = host.cluster.placements();
+        return drop(tokio::time::timeout(REVIEW_EVERY, placements.wait_for(|it| it.splitting.is_some())).await);
     }
     let stored = async {
         while is_storing() {

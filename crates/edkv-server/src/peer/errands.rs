@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_core::Frame;
-use edkv_core::errand::{Answer, Letter, Page, TIMEOUT};
+use edkv_core::errand::{Answer, Errand, Letter, Page, TIMEOUT};
+use edkv_core::lineage::Tally;
+use edkv_wire::Receipt;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -27,8 +29,12 @@ pub(crate) async fn run_errands(host: LocalHost) {
         for post in errands.take_letters() {
             let (to, letter) = match post {
                 Post::To(to, letter) => (to, letter),
-                Post::From(asker, Letter::Errand(number, shard, errand)) => {
-                    let answer = host.replicas.with_shard(shard, |shard| errand.run(shard, clock::now()));
+                Post::From(asker, Letter::Errand(number, shard, Errand::Tally(since))) => {
+                    tokio::spawn(answer_with_tally(host, (asker, number), shard, since));
+                    continue;
+                }
+                Post::From(asker, Letter::Errand(number, shard, Errand::Scan(step))) => {
+                    let answer = host.replicas.with_shard(shard, |shard| step.run(shard, clock::now()));
                     match answer.unwrap_or(Answer::Failed) {
                         answer @ Answer::Page(Page { unsettled: Some(_), .. }, _) => {
                             tokio::spawn(answer_once_settled(host, (asker, number), shard, answer));
@@ -66,6 +72,22 @@ async fn answer_once_settled(host: LocalHost, (asker, number): (NodeId, u64), sh
         }
     };
     if timeout(TIMEOUT, settling).await.is_ok() {
+        host.cluster.errands.post(Post::To(asker, Letter::Answer(number, answer)));
+    }
+}
+
+async fn answer_with_tally(host: LocalHost, (asker, number): (NodeId, u64), shard: u32, since: Receipt) {
+    let mut wait = Tally::wait();
+    let counting = async {
+        loop {
+            match host.replicas.with_shard(shard, |shard| Tally::take(shard, clock::now(), since, &mut wait)) {
+                Some(Ok(None)) => tokio::time::sleep(POLL_EVERY).await,
+                Some(Ok(Some(tally))) => return Answer::Tally(tally),
+                Some(Err(_)) | None => return Answer::Failed,
+            }
+        }
+    };
+    if let Ok(answer) = timeout(TIMEOUT, counting).await {
         host.cluster.errands.post(Post::To(asker, Letter::Answer(number, answer)));
     }
 }

@@ -17,7 +17,7 @@ use edkv_core::rebalance::{Availability, GossipCursor, neighbours, routes};
 use edkv_core::witnesses::Reporter;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::handshake::{dial, dial_once};
 use super::liveness::{self, Connected, SILENT_AFTER};
@@ -28,6 +28,9 @@ use crate::state::LocalHost;
 /// The pause after each update, so that a failover's many changes go into one. This bounds the traffic when a zone
 /// fails and every node gossips at once.
 const DEBOUNCE: Duration = Duration::from_millis(50);
+/// A split pauses half of a shard until its news has gone round. So for this long after a split has been ordered or has
+/// ended, the pause after an update is the second.
+const HURRY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(1));
 /// How long a former neighbour still gets updates. It may have been removed from the cluster, and should learn that.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a node may take to answer before the next node is tried as a substitute.
@@ -144,8 +147,13 @@ async fn send_updates(
 ) -> io::Result<Infallible> {
     let (mut table, mut placements) = (host.cluster.leader_changes.subscribe(), host.cluster.placements());
     let (mut gossip_cursor, mut reporter) = (GossipCursor::new(their_version), Reporter::default());
-    let mut watchword_cursor = 0;
+    let splits_in = |placement: &Placement| (placement.splitting, placement.slots_revision);
+    let (mut watchword_cursor, mut splits, mut hurry_until) = (0, splits_in(&host.cluster.placement()), Instant::now());
     loop {
+        let latest = splits_in(&host.cluster.placement());
+        if std::mem::replace(&mut splits, latest) != latest {
+            hurry_until = Instant::now() + HURRY.0;
+        }
         table.mark_unchanged();
         placements.mark_unchanged();
         let (mut packet, watchwords) = (Vec::new(), host.cluster.watchwords.since(&mut watchword_cursor));
@@ -161,7 +169,10 @@ async fn send_updates(
             Frame::ClusterVersion(placement.cluster_version).encode(&mut packet);
         }
         send(&mut stream, &packet).await?;
-        sleep(DEBOUNCE).await;
+        let pause = if Instant::now() < hurry_until { HURRY.1 } else { DEBOUNCE };
+        if timeout(pause, host.cluster.placements().wait_for(|it| splits_in(it) != splits)).await.is_ok() {
+            continue;
+        }
         tokio::select! {
             changed = table.changed() => changed.map_err(io::Error::other)?,
             changed = placements.changed() => changed.map_err(io::Error::other)?,

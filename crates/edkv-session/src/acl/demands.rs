@@ -38,7 +38,7 @@ const ADMIN: &str = "config latency slowlog commandlog monitor lastsave role cli
 const ONLY_DANGEROUS: &str = "flushall flushdb info keys restore sort sort_ro";
 /// What edkv's own clients send in order to route, order and confirm the user's commands. These show no key or value.
 const IMPLIED: &str = "ed.after ed.deadline ed.fate ed.hold ed.id ed.ids ed.mark ed.nodes ed.resume ed.revoke ed.shards \
-                       ed.sync ed.ticket";
+                       ed.slots ed.sync ed.ticket";
 /// The subcommands of the commands that have no rows for them.
 const SUBCOMMANDS: [(&str, &str); 5] = [
     ("command", "count docs getkeys getkeysandflags help info list"),
@@ -145,7 +145,7 @@ fn uses<N: Node>(command: &Command<N>, name: &str) -> Uses {
         ("ed.recover", _) => Uses::AllKeys(ReadWrite),
         ("publish" | "spublish", _) => Uses::Channel,
         ("subscribe" | "ssubscribe" | "psubscribe", _) => Uses::Channels { are_patterns: name == "psubscribe" },
-        ("ed.fate" | "ed.feed" | "ed.mark" | "ed.sync" | "scan" | "sunsubscribe", _) => Uses::Nothing,
+        ("ed.fate" | "ed.feed" | "ed.mark" | "ed.slots" | "ed.sync" | "scan" | "sunsubscribe", _) => Uses::Nothing,
         _ if matches!(command.keys, Keys::None) => Uses::Nothing,
         (_, Handler::Script(form)) if !form.read_only => Uses::Keys(ReadWrite, ReadWrite),
         _ => match KEY_USES.iter().find(|(list, ..)| is_among(list, name)) {

@@ -28,13 +28,20 @@ fn hold<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     call.ok()
 }
 
-/// `ED.RESUME [shard]`: the client has seen the refusals so far, so its next commands are in order.
+/// `ED.RESUME [shard [last-slot]]`: the client has seen the refusals so far, so its next commands are in order. The client
+/// may not know of a split, so the shard's descendants are resumed too, up to the slot that the client takes for its last.
 fn resume<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    call.routing.batch.resume(match args {
-        [_] => None,
-        [_, shard] => Some(number(shard)?),
-        _ => return Err(bad_input("syntax error: use ED.RESUME [shard]")),
-    });
+    match args {
+        [_] => call.routing.batch.resume_all(),
+        [_, shard] | [_, shard, _] => {
+            let (node, shard) = (call.node, u32::try_from(number(shard)?).unwrap_or(u32::MAX));
+            let last = args.get(2).map_or(Ok(u64::MAX), |last| number(last))?;
+            let is_meant = |first: u16| u64::from(first) <= last && node.descends_from(node.shard_of(first), shard);
+            let first = || node.slots().shards().contains(&shard).then(|| node.first_slot(shard));
+            call.routing.batch.resume(|slots| is_meant(*slots.start()) || first().is_some_and(|it| slots.contains(&it)));
+        }
+        _ => return Err(bad_input("syntax error: use ED.RESUME [shard [last-slot]]")),
+    }
     call.expect_refusals();
     call.ok()
 }

@@ -15,7 +15,7 @@ use edkv_wire::ErrorReply;
 
 use super::keyspace::{Found, cursor_and_options};
 use super::withheld::{conclude_on_shards, note_unsettled};
-use super::{Progress, replica};
+use super::{Progress, replica, splits};
 use crate::dispatch::route;
 use crate::{Args, Audited, Call, Caller, Command, Flags, Node, Result, Stop, Suspended, bad_input};
 
@@ -47,6 +47,7 @@ pub(crate) struct SentErrand {
 /// order. It gets no bits of its own, because some libraries keep a cursor in a double.
 fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let ((cursor, scan), mut answer) = (cursor_and_options(&args[1..])?, take_answer(call)?);
+    let map = call.routing.listed_by.insert(call.node.slots()).clone();
     let shards = if call.is_on_replica() { replica::shards_to_scan(call)? } else { call.node.shards_covered(call.now) };
     let bytes: Vec<u8> = shards.iter().flat_map(|shard| shard.to_le_bytes()).collect();
     let digest = (u64::from(crc32fast::hash(&bytes)) << POSITION_BITS) % (1 << CURSOR_BITS);
@@ -83,7 +84,8 @@ fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
                 return Err(send(call, leader, shard, Errand::scan(within, &scan, call.user.grant.name())));
             }
         };
-        if within != 0 && !page.has_resumed {
+        let is_split = !map.shards().contains(&shard) || page.last_slot < *map.slots_of(shard).end();
+        if (within != 0 && !page.has_resumed) || is_split {
             return Err(changed());
         }
         within = page.next.ok_or_else(|| call.out_of_work())?;
@@ -136,13 +138,13 @@ fn flush_all<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     if call.is_on_replica() {
         return Err(ErrorReply::Other("READONLY You can't write against a read only replica.".into()).into());
     }
-    let led = call.node.shards_mastered(call.now);
+    let led = splits::list_mastered(call);
     if !args.get(1).is_some_and(|word| word.eq_ignore_ascii_case(b"local")) {
         check_that_no_more_is_meant(call, &led)?;
     }
     led.iter().try_for_each(|&number| check_writable(call, number))?;
     for number in led {
-        let mut shard = call.node.lock(number).ok_or_else(|| partly_emptied(number))?;
+        let mut shard = call.node.lock(number).filter(|it| !splits::has_unlisted_child(call, it)).ok_or_else(|| partly_emptied(number))?;
         shard.clear(call.now).map_err(|_| partly_emptied(number))?;
         note_unsettled(call, unsettled_for(call.user.grant.name(), &shard, call.now));
     }
@@ -180,7 +182,7 @@ fn check_that_no_more_is_meant<N: Node>(call: &mut Call<N>, led: &[u32]) -> Resu
 
 fn check_writable<N: Node>(call: &mut Call<N>, number: u32) -> Result {
     let (slot, refusals) = (call.node.first_slot(number), call.routing.batch.refusals());
-    let checked = route::enter(call, slot, true).and_then(|shard| {
+    let checked = splits::enter_listed(call, slot, true).and_then(|shard| {
         let writable = shard.writable(call.now);
         route::leave(call, shard, slot, writable)
     });

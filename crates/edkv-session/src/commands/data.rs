@@ -79,7 +79,10 @@ pub(crate) fn run_with_receipt<N: Node>(
 
 /// `ED.MARK key`
 pub(crate) fn mark<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    let mark = route::read(call, slot(args[1]), |shard, now| shard.mark(now))?;
+    let slot = slot(args[1]);
+    let shard = route::enter(call, slot, false)?;
+    super::splits::check_client(call, &shard)?;
+    let mark = route::read_on(call, shard, slot, |shard, now| shard.mark(now))?;
     call.out().receipt(mark);
     Ok(())
 }

@@ -12,7 +12,7 @@ use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, slot};
 
 use super::withheld::{conclude_on_shards, note_unsettled};
-use super::{Progress, feed, replica};
+use super::{Progress, feed, replica, splits};
 use crate::acl::KeyFilter;
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, Suspended, bad_input, number};
@@ -103,6 +103,7 @@ impl Found {
 fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     if call.is_on_replica() {
         let (cursor, scan) = cursor_and_options(&args[2..])?;
+        call.routing.listed_by = None;
         return replica::scan_shard(call, args, slot(args[1]), cursor, &scan, |next| next);
     }
     let (mut prefixes, mut others) = (Vec::new(), vec![args[2]]);
@@ -124,7 +125,12 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         };
         shard.scan(now, cursor, &scan, &mut work, add)
     };
-    let (next, _) = read_whole(call, slot(args[1]), step)?;
+    let slot = slot(args[1]);
+    let shard = route::enter(call, slot, false)?;
+    if shard.is_serving(call.now) {
+        splits::check_scan(call, &shard, cursor)?;
+    }
+    let (next, _) = read_whole_on(call, shard, slot, step)?;
     let next = next.map_err(|_| call.out_of_work())?;
     found.reply(call, Some(next))
 }
@@ -135,13 +141,16 @@ fn keys<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let mut keys_progress = match call.progress.take() {
         Some(Progress::Keys(keys_progress)) => keys_progress,
         _ => {
-            let (shards, found) = (call.node.shards_mastered(call.now), Found::for_reply_to(call, args));
+            let (shards, found) = (splits::list_mastered(call), Found::for_reply_to(call, args));
             Box::new(KeysProgress { shards, cursor: 0, epoch: None, found })
         }
     };
     let Some(&shard) = keys_progress.shards.last().filter(|_| !keys_progress.found.has_overflowed()) else {
         return keys_progress.found.reply(call, None);
     };
+    if splits::is_list_outdated(call) {
+        return Err(moved_away(call, shard));
+    }
     let suspended = match list_more(call, shard, args[1], &mut keys_progress) {
         Ok(()) => Suspended::Yielding,
         Err(Stop::Suspend(suspended)) => suspended,
@@ -177,7 +186,7 @@ fn list_more<N: Node>(call: &mut Call<N>, shard: u32, pattern: &[u8], keys_progr
 /// `DBSIZE`
 fn count_keys<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     replica::refuse_whole_node(call)?;
-    let shards = call.node.shards_mastered(call.now);
+    let shards = splits::list_mastered(call);
     let count = |shard| read_mastered(call, shard, |shard, now| shard.count(now));
     let total: usize = shards.into_iter().map(count).sum::<Result<_>>()?;
     conclude_on_shards(call, |call| call.write_long_reply(|out| out.int(total as i64)))
@@ -189,9 +198,19 @@ pub(super) fn read_whole<N: Node, T>(
     slot: u16,
     read: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
 ) -> Result<T> {
+    let shard = route::enter(call, slot, false)?;
+    read_whole_on(call, shard, slot, read)
+}
+
+fn read_whole_on<N: Node, T>(
+    call: &mut Call<N>,
+    shard: N::Locked<'_>,
+    slot: u16,
+    read: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
+) -> Result<T> {
     let grant = call.user.grant.clone();
     let read = |shard: &mut Shard, now| Ok((read(shard, now)?, unsettled_for(grant.name(), shard, now)));
-    let (answer, unsettled) = route::read(call, slot, read)?;
+    let (answer, unsettled) = route::read_on(call, shard, slot, read)?;
     note_unsettled(call, unsettled);
     Ok(answer)
 }
@@ -200,7 +219,7 @@ pub(super) fn read_whole<N: Node, T>(
 fn random_key<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     replica::refuse_whole_node(call)?;
     let mut random = fastrand::Rng::with_seed(call.node.scripts().next_seed());
-    let (mut shards, mut key) = (call.node.shards_mastered(call.now), None);
+    let (mut shards, mut key) = (splits::list_mastered(call), None);
     while key.is_none() && !shards.is_empty() {
         key = read_mastered(call, shards.swap_remove(random.usize(..shards.len())), Shard::random_key)?;
     }
@@ -214,7 +233,8 @@ pub(super) fn read_mastered<N: Node, T>(
     read: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
 ) -> Result<T> {
     // `MOVED` would send the whole command to another node.
-    read_whole(call, call.node.first_slot(shard), read).map_err(|stop| match stop {
+    let slot = call.node.first_slot(shard);
+    splits::enter_listed(call, slot, false).and_then(|locked| read_whole_on(call, locked, slot, read)).map_err(|stop| match stop {
         Stop::Error(error) if matches!(*error, ErrorReply::Moved { .. }) => moved_away(call, shard),
         stop => stop,
     })

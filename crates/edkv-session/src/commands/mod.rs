@@ -13,6 +13,7 @@ mod keyspace;
 pub(crate) mod replica;
 pub(crate) mod scripts;
 pub(crate) mod slots;
+pub(crate) mod splits;
 pub(crate) mod transaction;
 pub(crate) mod withheld;
 
@@ -38,6 +39,7 @@ pub(crate) fn rows<N: Node>() -> impl Iterator<Item = Command<N>> {
         keyspace::rows(),
         covering::rows(),
         replica::rows(),
+        splits::rows(),
         connection::rows(),
         describe::rows(),
     ]

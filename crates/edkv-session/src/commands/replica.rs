@@ -7,6 +7,7 @@ use edkv_store::Scan;
 use edkv_wire::{ErrorReply, Receipt};
 
 use super::keyspace::Found;
+use super::splits;
 use super::withheld::{Answer, conclude};
 use crate::dispatch::{Handler, route};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, bad_input};
@@ -37,8 +38,17 @@ fn set_after<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     call.ok()
 }
 
-fn after<N: Node>(call: &Call<N>, shard: &Shard) -> Option<Receipt> {
-    call.routing.reader.as_ref()?.after.filter(|receipt| receipt.shard == shard.number())
+/// The receipt that a read of `shard` must show. A child is born with all that its parent's receipts stand for. But a
+/// parent that has yet to apply a split lacks what its child's receipts stand for.
+fn after<N: Node>(call: &Call<N>, shard: &Shard) -> Result<Option<Receipt>, Unserved> {
+    let Some(receipt) = call.routing.reader.as_ref().and_then(|reader| reader.after) else { return Ok(None) };
+    if receipt.shard == shard.number() {
+        return Ok(Some(receipt));
+    }
+    let map = call.node.slots();
+    let may_be_child = !map.shards().contains(&receipt.shard)
+        || (call.node.descends_from(receipt.shard, shard.number()) && shard.owns(*map.slots_of(receipt.shard).start()));
+    if may_be_child { Err(Unserved::ForLeader) } else { Ok(None) }
 }
 
 /// Takes the place of [`route::run_on`].
@@ -53,7 +63,7 @@ pub(crate) fn run_on<N: Node>(
     if (may_write && !program.only_reads()) || call.is_tracking() {
         return Err(Unserved::ForLeader);
     }
-    let (after, work) = (after(call, shard), call.work());
+    let (after, work) = (after(call, shard)?, call.work());
     let request = Request { program, work, writer: None, user: call.user.grant.name(), ran: &mut call.ran };
     match shard.serve_durable(call.now, request, after, call.replies.tail())? {
         // Only a leader wakes the clients that wait for a key.
@@ -87,9 +97,11 @@ pub(super) fn scan_shard<N: Node>(
     for_client: impl FnOnce(u64) -> u64,
 ) -> Result {
     let (mut found, mut work, start) = (Found::for_reply_to(call, args), call.work(), call.out().len());
-    let mut shard = route::enter(call, slot, false)?;
-    let after = after(call, &shard);
-    let opened = shard.open_durable(call.now, after);
+    let mut shard = splits::enter_listed(call, slot, false)?;
+    let opened = after(call, &shard).and_then(|after| shard.open_durable(call.now, after));
+    if opened.is_ok() {
+        splits::check_scan(call, &shard, cursor)?;
+    }
     let step = opened.map(|ran| (ran, shard.store().scan(cursor, scan, &mut work, |key| found.add(key))));
     let (ran, next) = route::leave(call, shard, slot, step)?;
     found.reply(call, Some(for_client(next.map_err(|_| call.out_of_work())?)))?;

@@ -39,6 +39,9 @@ impl Counted {
     /// Counts the next few slots of one shard. Returns whether that was the end.
     fn step<N: Node>(&mut self, call: &mut Call<N>) -> Result<bool> {
         let (node, last) = (call.node, *self.slots_left.end());
+        if super::splits::is_list_outdated(call) {
+            return Err(call.routing.dialect.not_now("a shard was split during this command").into());
+        }
         let is_mastered = |slot: &u16| self.shards.binary_search(&node.shard_of(*slot)).is_ok();
         let Some(first) = self.slots_left.clone().find(is_mastered) else { return Ok(true) };
         let number = node.shard_of(first);
@@ -85,7 +88,7 @@ pub fn count_keys_by_slot<N: Node>(call: &mut Call<N>, slots: RangeInclusive<u16
     let mut counted = match call.progress.take() {
         Some(Progress::Counted(counted)) => counted,
         _ => {
-            let mut shards = call.node.shards_mastered(call.now);
+            let mut shards = super::splits::list_mastered(call);
             shards.sort_unstable();
             Box::new(Counted { shards, slots_left: slots, counts: Vec::new() })
         }

@@ -56,6 +56,8 @@ pub(crate) struct Transaction {
     /// A command was queued for another slot. As in Valkey, `EXEC` reports that, and not the command.
     crosses_slots: bool,
     watches: Vec<Watch>,
+    /// The shard that has the watches. A split may give their slot to another.
+    watched_on: Option<u32>,
     /// The work budget left for watches. `EXEC` checks every watch under the shard lock.
     watch_work: Work,
     /// The slot of every key that is queued or watched.
@@ -128,13 +130,13 @@ impl Transaction {
 
     /// Drops the queued commands, and ends the watches.
     pub(crate) fn end(&mut self, node: &impl Node) {
-        let Self { watches, slot, mut queued, .. } =
+        let Self { watches, watched_on, mut queued, .. } =
             std::mem::replace(self, Self { heir: self.heir, ..Self::default() });
         if queued.memory() <= KEPT_BYTES {
             queued.clear();
             self.queued = queued;
         }
-        if let Some(mut shard) = slot.filter(|_| !watches.is_empty()).and_then(|slot| node.lock(node.shard_of(slot))) {
+        if let Some(mut shard) = watched_on.and_then(|number| node.lock(number)) {
             watches.into_iter().for_each(|watch| shard.unwatch_key(watch));
         }
     }
@@ -199,9 +201,15 @@ fn watch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let mut work = call.transaction.watch_work;
     keys.iter().try_for_each(|key| work.pay_for_watch(key))?;
     call.transaction.admit(Some(slot), keys)?;
+    // The transaction will abort anyway.
+    if call.transaction.watched_on.is_some_and(|number| number != shard.number()) {
+        return call.ok();
+    }
+    let number = shard.number();
     let watches: Result<Vec<Watch>, _> = keys.iter().map(|key| shard.watch_key(call.now, key)).collect();
     let watches = route::leave(call, shard, slot, watches)?;
     call.transaction.watches.extend(watches);
+    call.transaction.watched_on = Some(number);
     call.transaction.slot_watch = slot_watch.or(call.transaction.slot_watch.take());
     call.transaction.watch_work = work;
     call.ok()
@@ -381,6 +389,9 @@ fn serve<N: Node>(
     blanks: &mut Vec<Blank>,
 ) -> Result<Outcome> {
     let mut shard = route::enter(call, slot, true)?;
+    if call.transaction.watched_on.is_some_and(|number| number != shard.number()) {
+        return Err(bad_input("a split has broken the watches"));
+    }
     if call.routing.dialect.may_orphan_watches()
         && let Ok(Some(orphaned_at)) = shard.orphaned_at(call.now, slot)
         && call.transaction.heir.may_own(orphaned_at)

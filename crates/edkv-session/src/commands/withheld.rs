@@ -135,7 +135,7 @@ fn poll<N: Node>(call: &mut Call<N>, mut read: Box<WithheldRead>) -> Result {
 /// Succeeds if the first receipt of `read` is durable.
 fn ask<N: Node>(call: &mut Call<N>, read: &WithheldRead) -> Result {
     let run_again = Err(Stop::Suspend(Suspended::Yielding));
-    let Some(mut shard) = call.node.lock(call.node.shard_of(read.slot)) else { return run_again };
+    let Some(mut shard) = call.node.lock(read.receipt.shard) else { return run_again };
     let (mut wait, now) = (Wait::new(DurabilityQuery::Durable(read.receipt)), call.now);
     match shard.ask(now, &mut wait) {
         Ok(Some(DurabilityResult::Durable(_))) => Ok(()),

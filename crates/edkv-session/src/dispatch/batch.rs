@@ -1,6 +1,8 @@
 //! The refusals that still stand. A client sends a refused command again, so the commands that followed it on the same
-//! shard must be refused too, or they would overtake it.
+//! shard must be refused too, or they would overtake it. A refusal stands for the slots that its shard had, so it
+//! outlasts a split.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ed_raft::{Refusal, Time};
@@ -10,13 +12,15 @@ use super::Dialect;
 /// A batch ends this long after its first refusal at the latest, even if every read ends in the middle of a request.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
 
+type Slots = RangeInclusive<u16>;
+
 /// The requests that arrived together, such as one pipeline.
 #[derive(Default)]
 pub(crate) struct Batch {
     /// The time from which the batch's commands count as held.
     began: Option<Time>,
     /// The shards that have refused a request of this batch.
-    refused: Vec<(u32, Refusal)>,
+    refused: Vec<(Slots, Refusal)>,
     /// When the first of those did.
     refused_at: Time,
     // Off until the connection sends `ED.RESUME`. Keeps a pipelined write from overtaking a refused one: of eight runs
@@ -26,7 +30,7 @@ pub(crate) struct Batch {
     // journal/bugs/119-a-write-overtook-a-refused-one.md.
     /// `Some` once the client has sent `ED.RESUME`. Refusals then outlast their batch, until the next `ED.RESUME` for
     /// the shard.
-    unresumed: Option<Vec<(u32, Refusal)>>,
+    unresumed: Option<Vec<(Slots, Refusal)>>,
     /// The client has sent `ED.RESUME` without a shard, so `unresumed` stands for reads and syncs too.
     // Off by default. Keeps a pipelined read or sync from overtaking a refused write. Off because the refusal then
     // stands until the client resumes, so the client must take part. Turn it on in a client that sends refused commands
@@ -69,11 +73,16 @@ impl Batch {
         self.began
     }
 
-    /// The client has seen the refusals so far, of one shard or of all, so its next commands are in order.
-    pub(crate) fn resume(&mut self, resumed: Option<u64>) {
-        self.is_strict |= resumed.is_none();
+    /// The client has seen the refusals so far, so its next commands are in order.
+    pub(crate) fn resume_all(&mut self) {
+        self.is_strict = true;
+        self.resume(|_| true);
+    }
+
+    /// Like [`Self::resume_all`], for the refusals whose slots the client `has_seen`.
+    pub(crate) fn resume(&mut self, has_seen: impl Fn(&Slots) -> bool) {
         for refusals in [&mut self.refused, self.unresumed.get_or_insert_default()] {
-            refusals.retain(|&(shard, _)| resumed.is_some_and(|resumed| resumed != u64::from(shard)));
+            refusals.retain(|(slots, _)| !has_seen(slots));
         }
     }
 
@@ -83,10 +92,10 @@ impl Batch {
         !self.refused.is_empty() || self.unresumed.as_ref().is_some_and(|it| !it.is_empty())
     }
 
-    /// The refusal that a command on `shard` would overtake, if any.
+    /// The refusal that a command on `slot` would overtake, if any.
     #[inline]
-    pub(super) fn standing(&self, shard: u32, writes: bool, dialect: Dialect) -> Option<Standing> {
-        let among = |refusals: &[(u32, Refusal)]| refusals.iter().find(|it| it.0 == shard).map(|it| it.1);
+    pub(super) fn standing(&self, slot: u16, writes: bool, dialect: Dialect) -> Option<Standing> {
+        let among = |refusals: &[(Slots, Refusal)]| refusals.iter().find(|it| it.0.contains(&slot)).map(|it| it.1);
         let stands = writes || self.is_strict;
         match among(&self.refused).filter(|_| !mutant::on("overtake-a-refusal")) {
             Some(refusal) => (stands || !dialect.orders_its_reads()).then_some(Standing::OfThisBatch(refusal)),
@@ -94,12 +103,12 @@ impl Batch {
         }
     }
 
-    pub(super) fn note_refusal(&mut self, shard: u32, refusal: Refusal, now: Time) {
+    pub(super) fn note_refusal(&mut self, slots: Slots, refusal: Refusal, now: Time) {
         if self.refused.is_empty() {
             self.refused_at = now;
         }
-        if !self.refused.iter().chain(self.unresumed.iter().flatten()).any(|it| it.0 == shard) {
-            self.refused.push((shard, refusal));
+        if !self.refused.iter().chain(self.unresumed.iter().flatten()).any(|it| it.0.contains(slots.start())) {
+            self.refused.push((slots, refusal));
         }
     }
 

@@ -8,13 +8,16 @@ use ed_raft::{Refusal, Time};
 use edkv_core::flow::WriteRate;
 use edkv_core::flow::tuning::LONGEST_THROTTLE;
 use edkv_core::replica::{Awaited, Now, Outcome, Program, Request, Shard, Unserved};
-use edkv_wire::{ErrorReply, Receipt};
+use edkv_wire::{ErrorReply, Receipt, SlotMap};
 
 use super::batch::{Batch, Standing};
 use super::{BRIEF_HOLD, Dialect};
 use crate::commands::feed::Following;
 use crate::commands::replica::{self, Reader};
 use crate::{Call, Caller, Node, Result, Stop, Suspended};
+
+/// How soon a command first looks again whether the node has heard of a split. No placement wakes it.
+const SPLIT_POLL: Duration = Duration::from_millis(1);
 
 /// What a session remembers of its commands' ways to their shards.
 #[derive(Default)]
@@ -36,6 +39,10 @@ pub(crate) struct Routing {
     pub(crate) following: Option<Box<Following>>,
     /// What a durable user's running command has seen of whole shards, and must [wait for](crate::commands::withheld).
     pub(crate) unsettled: Vec<Receipt>,
+    /// The map by which the running command has listed the node's shards.
+    pub(crate) listed_by: Option<SlotMap>,
+    /// The client is one of ours that computes each shard's slots from the number of shards.
+    pub(crate) ignores_splits: bool,
 }
 
 impl Routing {
@@ -56,6 +63,9 @@ pub(crate) fn serve<N: Node>(call: &mut Call<N>, slot: u16, writes: bool, progra
     } else {
         return Err(refuse(call, slot, Refusal::NotLeader(None)));
     };
+    if !shard.owns(slot) {
+        return Err(await_new_map(call, shard, slot));
+    }
     if writes && let Some(why) = too_late(call.caller, &shard) {
         return Err(refuse_late(call, shard, slot, why));
     }
@@ -91,7 +101,17 @@ pub(crate) fn read<N: Node, T>(
     slot: u16,
     read: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
 ) -> Result<T> {
-    let mut shard = enter(call, slot, false)?;
+    let shard = enter(call, slot, false)?;
+    read_on(call, shard, slot, read)
+}
+
+/// Like [`read`], on a shard that the command has [entered](enter).
+pub(crate) fn read_on<N: Node, T>(
+    call: &mut Call<N>,
+    mut shard: N::Locked<'_>,
+    slot: u16,
+    read: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
+) -> Result<T> {
     // `read` may see speculation.
     let answer =
         if call.is_on_replica() { Err(Unserved::ForLeader) } else { read(&mut shard, call.now).map_err(Into::into) };
@@ -104,6 +124,9 @@ pub(crate) fn enter<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, writes: bool
     let number = approach(call, slot, writes)?;
     let shard = if writes { call.node.lock_to_serve(number, call.now, true) } else { call.node.lock(number) };
     let Some(shard) = shard else { return Err(refuse(call, slot, Refusal::NotLeader(None))) };
+    if !shard.owns(slot) {
+        return Err(await_new_map(call, shard, slot));
+    }
     if writes && let Some(why) = too_late(call.caller, &shard) {
         return Err(refuse_late(call, shard, slot, why));
     }
@@ -120,6 +143,22 @@ fn approach<N: Node>(call: &mut Call<N>, slot: u16, writes: bool) -> Result<u32>
         check_order(call, slot, writes)?;
     }
     Ok(number)
+}
+
+/// Holds a command whose shard has been split, until the node's map has the new shard.
+#[cold]
+pub(crate) fn await_new_map<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u16) -> Stop {
+    shard.end_key_wait(call.caller.id());
+    if call.now.time < held_until(call) {
+        return suspend(call, &mut shard, Awaited::Deadline, next_look(began(call), call.now.time).min(held_until(call)));
+    }
+    drop(shard);
+    refuse(call, slot, Refusal::Settling)
+}
+
+/// When to look again for something that has been awaited `since` then, and wakes nobody.
+pub(crate) fn next_look(since: Time, now: Time) -> Time {
+    now + ((now - since) / 8).clamp(SPLIT_POLL, BRIEF_HOLD)
 }
 
 /// Why a write must not land any more.
@@ -188,7 +227,7 @@ fn hold_or_refuse<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u
     match hold(call, shard, slot, refusal, began(call), Time::NEVER, || call.wakeups.for_suspended()) {
         Ok(()) => Stop::Suspend(Suspended::OnShard { shard: number }),
         Err(error) => {
-            call.routing.batch.note_refusal(number, refusal, call.now.time);
+            note_refusal(call, slot, refusal);
             error.into()
         }
     }
@@ -242,7 +281,7 @@ fn began<N: Node>(call: &Call<N>) -> Time {
 
 /// Refuses a command that would overtake a refused one.
 pub(crate) fn check_order<N: Node>(call: &Call<N>, slot: u16, writes: bool) -> Result<(), ErrorReply> {
-    match call.routing.batch.standing(call.node.shard_of(slot), writes, call.routing.dialect) {
+    match call.routing.batch.standing(slot, writes, call.routing.dialect) {
         None => Ok(()),
         Some(Standing::Unresumed(Refusal::NotLeader(_))) => Err(reply_until_resumed(call, slot)),
         Some(Standing::OfThisBatch(refusal) | Standing::Unresumed(refusal)) => Err(reply(call, slot, refusal)),
@@ -252,8 +291,13 @@ pub(crate) fn check_order<N: Node>(call: &Call<N>, slot: u16, writes: bool) -> R
 /// Refuses a command, and with it the connection's later writes to the same shard.
 #[cold]
 pub(crate) fn refuse<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) -> Stop {
-    call.routing.batch.note_refusal(call.node.shard_of(slot), refusal, call.now.time);
+    note_refusal(call, slot, refusal);
     reply(call, slot, refusal).into()
+}
+
+fn note_refusal<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) {
+    let map = call.node.slots();
+    call.routing.batch.note_refusal(map.slots_of(map.shard_of(slot)), refusal, call.now.time);
 }
 
 /// The reply to a command that follows a redirection of an earlier batch. That redirection may have gone stale.

@@ -5,6 +5,7 @@
 //! - A sync, a fate or a `DURABLE` command *waits*. It leaves a gap in [`Replies`], and later commands keep running.
 //! - A command that cannot run yet is [`Suspended`]. It stays in the input, and no later command runs before it.
 
+mod family;
 mod input;
 mod replies;
 pub(crate) mod waits;

@@ -5,9 +5,12 @@
 use std::time::Duration;
 
 use ed_raft::{Refusal, Time};
-use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Wait};
+use edkv_core::lineage;
+use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Shard, Wait};
 use edkv_wire::{ErrorReply, Receipt};
 
+use super::family::Family;
+use crate::commands::splits;
 use crate::dispatch::{Dialect, route};
 use crate::{Call, Caller, Node};
 
@@ -20,10 +23,14 @@ pub(crate) struct Waiter {
     pub(super) slot: u16,
     kind: Kind,
     wait: Wait,
+    /// The shard that was last asked.
+    asked: Option<u32>,
     began: Time,
     deadline: Time,
     /// When the shard first refused the query. The query is held like a command, but suspends no later command.
     held_since: Option<Time>,
+    /// `Some` once the receipt has turned out to be older than a split.
+    family: Option<Box<Family>>,
 }
 
 /// What a wait is for.
@@ -109,10 +116,28 @@ fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
     reply.error(error);
 }
 
+/// The error for a receipt that came with a key of another `shard`.
+pub(crate) fn other_shard(receipt: Receipt, shard: u32) -> ErrorReply {
+    ErrorReply::Err(format!("the receipt is of shard {}, but the key is in shard {shard}", receipt.shard).into())
+}
+
+/// How a wait ends that has got its `result` from `shard` alone.
+fn conclude<N: Node>(call: &Call<N>, shard: &Shard, query: DurabilityQuery, result: DurabilityResult) -> End {
+    match (query, result) {
+        (DurabilityQuery::Sync(None), _) => splits::check_client(call, shard).map_or_else(End::Refused, |()| End::Resolved(result)),
+        (DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt), DurabilityResult::NeverIssued)
+            if receipt.shard != shard.number() =>
+        {
+            End::Refused(other_shard(receipt, shard.number()))
+        }
+        _ => End::Resolved(result),
+    }
+}
+
 impl Waiter {
     fn new<N: Node>(call: &Call<N>, slot: u16, kind: Kind, query: DurabilityQuery, timeout: Duration) -> Self {
         let (command, began) = (call.command_name(), call.now.time);
-        Self { command, slot, kind, wait: Wait::new(query), began, deadline: began + timeout, held_since: None }
+        Self { command, slot, kind, wait: Wait::new(query), asked: None, began, deadline: began + timeout, held_since: None, family: None }
     }
 
     /// Whether this is a write that can succeed only if `receipt` is durable.
@@ -122,12 +147,34 @@ impl Waiter {
 
     /// Returns how the wait ends, or else leaves the shard a waker for gap `number`.
     fn ask<N: Node>(&mut self, call: &Call<N>, number: u64) -> Option<End> {
-        let Some(mut shard) = call.node.lock(call.node.shard_of(self.slot)) else {
+        let (is_late, waker) = (call.now.time >= self.deadline, || call.wakeups.for_wait(number));
+        if let Some(family) = &mut self.family {
+            let result = family.poll(call, self.began..self.deadline, waker);
+            return result.map(End::Resolved).or(is_late.then_some(End::TimedOut));
+        }
+        let query = self.wait.query();
+        let issuer = if let DurabilityQuery::Durable(own) = query { Some(own.shard) } else { None };
+        let Some(mut shard) = call.node.lock(issuer.unwrap_or_else(|| call.node.shard_of(self.slot))) else {
             return Some(End::Refused(route::reply(call, self.slot, Refusal::NotLeader(None))));
         };
-        let (is_late, waker) = (call.now.time >= self.deadline, || call.wakeups.for_wait(number));
+        // A barrier is of one shard only.
+        if self.asked.replace(shard.number()) != Some(shard.number()) {
+            self.wait = Wait::new(query);
+        }
+        if issuer.is_none() && !shard.owns(self.slot) {
+            let until = route::next_look(self.began, call.now.time).min(self.deadline);
+            shard.wake_for(call.caller.id(), Awaited::Deadline, until, waker());
+            return is_late.then_some(End::TimedOut);
+        }
         let refusal = match shard.ask(call.now, &mut self.wait) {
-            Ok(Some(result)) => return Some(End::Resolved(result)),
+            Ok(Some(result)) => {
+                match lineage::revise(&shard, query, result) {
+                    Ok(result) => return Some(conclude(call, &shard, query, result)),
+                    Err(census) => self.family = Some(Box::new(Family::new(census, shard.number()))),
+                }
+                drop(shard);
+                return self.ask(call, number);
+            }
             Ok(None) if is_late => return Some(End::TimedOut),
             Ok(None) => {
                 shard.wake_for(call.caller.id(), Awaited::Durability(self.wait), self.deadline, waker());

@@ -137,6 +137,8 @@ impl FeedChange<'_> {
 /// Consecutive changes from a feed. They can be read without the shard's lock.
 pub struct FeedChanges {
     after: FeedId,
+    /// The first log entry that is left out.
+    end: u64,
     /// The keys that the consumer follows.
     shown: Prefixes,
     blocks: Vec<Arc<Block>>,
@@ -163,7 +165,16 @@ impl FeedChanges {
             bytes += block.entries.len();
             bytes <= READ_BYTES
         });
-        Self { after, shown, blocks: first.into_iter().chain(rest).collect() }
+        Self { after, end: u64::MAX, shown, blocks: first.into_iter().chain(rest).collect() }
+    }
+
+    /// Only the changes before the log entry `end`.
+    pub fn before(mut self, end: u64) -> Self {
+        self.end = end;
+        if self.iter().next().is_none() {
+            self.blocks.clear();
+        }
+        self
     }
 
     /// Whether the consumer already has every committed change.
@@ -174,6 +185,7 @@ impl FeedChanges {
     /// The changes, oldest first, with those that the consumer does not follow.
     pub fn iter(&self) -> impl Iterator<Item = (FeedId, FeedChange<'_>)> {
         let entries = self.blocks.iter().flat_map(|block| decode::<Entry>(&block.entries));
+        let entries = entries.take_while(|(entry, _)| entry.index < self.end);
         let changes = entries.skip_while(|(entry, _)| entry.index < self.after.index).flat_map(|(entry, _)| {
             (0..).map(move |place| FeedId { index: entry.index, place }).zip(changes_in(entry.effect))
         });

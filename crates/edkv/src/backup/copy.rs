@@ -78,11 +78,11 @@ impl ShardCopy {
     /// Has the replica take its snapshot, and starts to read the trail. `label` makes the file's label from a receipt.
     pub(super) async fn begin(
         (source, mut connection): (String, NodeConnection),
-        (directory, shard): (PathBuf, u32),
+        (directory, shard, shards): (PathBuf, u32, u32),
         label: impl FnOnce(Receipt) -> Label,
         following: Following,
     ) -> Result<Self> {
-        let reply = connection.call(&[b"BEGIN", shard.to_string().as_bytes()]).await?;
+        let reply = connection.call(&[b"BEGIN", shard.to_string().as_bytes(), shards.to_string().as_bytes()]).await?;
         let label = label(Receipt::parse(&reply.unwrap_or_default())?);
         let trail = watch::Sender::new(Followed { through: label.as_of.index, ..Followed::default() });
         let shared = Arc::new(Shared { connection: connection.into(), trail, hurry: Notify::new() });

@@ -65,6 +65,7 @@ impl Directory {
         for Verified { path, label, checksum: of_file, .. } in &found {
             let shard = label.as_of.shard;
             ensure!(label.cluster_id == oldest.cluster_id, "{name} has backups of several clusters");
+            ensure!(label.shards == oldest.shards, "{name} has files from before and after a split");
             ensure!(shard < oldest.shards, "{name} holds a backup of the meta group, which has no keys of yours");
             ensure!(files.insert(shard, path.clone()).is_none(), "{name} has two backups of shard {shard}");
             of_other_moments.extend((!listed.contains(&label.as_of)).then_some(shard));

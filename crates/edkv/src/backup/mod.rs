@@ -103,11 +103,12 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
         copy_all(&client, &temp_dir, args.rate.as_u64(), args.remote.timeout).await;
     let missing: Vec<u32> = failures.keys().copied().collect();
     let why = gather(failures.into_iter()).map(|why| format!("cannot back up {why}")).collect::<Vec<_>>().join("\n");
-    if copies.is_empty() {
-        fs::remove_dir_all(&temp_dir)?;
-        bail!(why);
-    }
     let after = placement::latest(&client, &args.remote.addr, args.remote.timeout).await;
+    let is_split = !missing.is_empty() && after.as_ref().is_some_and(|it| it.slots.shard_count() != client.shard_count());
+    if copies.is_empty() || is_split {
+        fs::remove_dir_all(&temp_dir)?;
+        bail!(if is_split { "a shard was split during the backup; run it again".to_owned() } else { why });
+    }
     let users = after.or(before).context("no node has given the cluster's users")?.users;
     // A shard that lacks a point may have left a file of an earlier moment.
     let mut strays = missing.iter().map(|&shard| temp_dir.join(file_name(shard))).filter(|file| file.exists());

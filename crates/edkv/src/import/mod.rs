@@ -159,7 +159,8 @@ async fn clock_offset_ms(client: &Client, time_limit: Duration) -> Result<i64> {
 async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Summary> {
     let mut summary = Summary::default();
     // How many uninterrupted passes each unfinished shard has had.
-    let mut unfinished: BTreeMap<u32, u32> = (0..target.client.shard_count()).map(|shard| (shard, 0)).collect();
+    let count = target.client.shard_count();
+    let mut unfinished: BTreeMap<u32, u32> = (0..count).map(|shard| (shard, 0)).collect();
     while !unfinished.is_empty() {
         let shards: Vec<_> = unfinished.keys().copied().collect();
         ensure!(summary.passes < MAX_PASSES, "{MAX_PASSES} passes were not enough for {}", list(&shards));
@@ -169,7 +170,9 @@ async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Sum
         let progress = progress_bar(summary.passes, source.key_count());
         let findings = Pass { source, target, policy, shards }.run(&progress).await;
         progress.finish_and_clear();
-        let findings = findings?;
+        // A pass sorts the keys by the client's map, and each mark must have covered a whole shard of that map.
+        let (findings, is_split) = (findings?, target.client.count_shards().await? != count);
+        ensure!(!is_split, "a shard was split during the import; run it again");
         eprintln!("Pass {}: {}", summary.passes, describe(&findings));
         for (shard, findings) in findings {
             summary.written += findings.written;

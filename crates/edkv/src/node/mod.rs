@@ -7,9 +7,11 @@ pub(crate) mod placement;
 mod progress;
 mod room;
 
+use std::ffi::OsString;
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use edkv_client::Client;
 use edkv_cluster::{AdminOp, NodeEntry};
 
@@ -99,8 +101,11 @@ pub(crate) struct HomeArgs {
     /// The zone to lead the shards from
     zone: String,
     /// The shards, such as 0-7,12
-    #[arg(long, required = true, value_delimiter = ',', value_parser = shard_range)]
+    #[arg(long, required_unless_present = "key", value_delimiter = ',', value_parser = shard_range)]
     shards: Vec<RangeInclusive<u32>>,
+    /// The shard that holds this key, such as '{nyc}', with all of its other keys
+    #[arg(long)]
+    key: Option<OsString>,
     #[command(flatten)]
     watch: Watch,
 }
@@ -111,7 +116,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drain(Named { id, watch }) => watch.submit(AdminOp::Drain(id)),
         Command::Undrain(Named { id, watch }) => watch.submit(AdminOp::Undrain(id)),
         Command::Remove(Named { id, watch }) => watch.submit(AdminOp::Remove(id)),
-        Command::Replace { old, new, addresses, watch } => watch.carry_out(|client| {
+        Command::Replace { old, new, addresses, watch } => watch.carry_out(async |client| {
             // If this operation was submitted before, the old node may already be removed.
             let Some(known) = client.nodes().into_iter().find(|node| node.id == old || node.id == new) else {
                 return Err(Failure::bad_input(&format!("there is no node {old:?}")));
@@ -119,23 +124,31 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
             Ok(Some(AdminOp::Replace { old, new: addresses.of(new, known.zone) }))
         }),
         Command::Pace { moves, remote } => Watch { no_wait: true, remote }.submit(AdminOp::Pace(moves)),
-        Command::Progress(watch) => watch.carry_out(|_| Ok(None)),
+        Command::Progress(watch) => watch.carry_out(async |_| Ok(None)),
     }
 }
 
-pub(crate) fn home(HomeArgs { zone, shards, watch }: HomeArgs) -> anyhow::Result<ExitCode> {
-    watch.submit(AdminOp::Home { shards: shards.into_iter().flatten().collect(), zone })
+pub(crate) fn home(HomeArgs { zone, shards, key, watch }: HomeArgs) -> anyhow::Result<ExitCode> {
+    let mut shards: Vec<u32> = shards.into_iter().flatten().collect();
+    watch.carry_out(async |client| {
+        if let Some(key) = key {
+            // The client's own map may be from before a split that has just ended.
+            let placement = placement::latest(client, &watch.remote.addr, watch.remote.timeout).await;
+            shards.push(placement.context("no node answers")?.slots.shard_of_key(key.as_encoded_bytes()));
+        }
+        Ok(Some(AdminOp::Home { shards, zone }))
+    })
 }
 
 impl Watch {
     fn submit(&self, op: AdminOp) -> anyhow::Result<ExitCode> {
-        self.carry_out(|_| Ok(Some(op)))
+        self.carry_out(async |_| Ok(Some(op)))
     }
 
     /// Submits the operation that `op` returns, if any, and reports on the moves.
-    fn carry_out(&self, op: impl FnOnce(&Client) -> Result<Option<AdminOp>, Failure>) -> anyhow::Result<ExitCode> {
+    fn carry_out(&self, op: impl AsyncFnOnce(&Client) -> Result<Option<AdminOp>, Failure>) -> anyhow::Result<ExitCode> {
         self.remote.operate(async |client| {
-            let op = op(&client)?;
+            let op = op(&client).await?;
             let mut cluster = PlacementClient::new(client, self.remote.timeout);
             if let Some(AdminOp::Add(new) | AdminOp::Replace { new, .. }) = &op {
                 cluster.check_addresses(new).await?;

@@ -58,6 +58,7 @@ impl PlacementClient {
     pub(crate) async fn submit(&mut self, op: &AdminOp) -> Result<(), Failure> {
         let next = match op {
             AdminOp::Finalize { .. } => "Give it again to finish it. Until then, roll no node back.",
+            AdminOp::Split(_) => "Give the command again to finish it.",
             _ => "Give it again to finish it, or the opposite operation to cancel it.",
         };
         let (op, deadline) = (serde_json::to_string(op).expect("it is plain data"), self.deadline());

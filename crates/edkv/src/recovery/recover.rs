@@ -72,6 +72,9 @@ pub(crate) struct Args {
 /// The backup's files, keyed by shard.
 pub(super) type Files = BTreeMap<u32, (PathBuf, Label)>;
 
+/// Shards, each with a slot in which it has a key.
+type Spans = Vec<(u32, u16)>;
+
 /// The real [`Environment`]: nodes, clock, operator and backup.
 struct Shell<'a> {
     args: &'a Args,
@@ -88,7 +91,7 @@ struct Shell<'a> {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let (files, needed) = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
+    let (files, needed, spans) = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
     args.remote.operate(async |client| {
         let placement =
             placement::latest(&client, &args.remote.addr, args.remote.timeout).await.context("no node answers")?;
@@ -96,6 +99,11 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         if let Some((_, label)) = files.values().find(|(_, label)| label.shards != count) {
             let why = format!("the backup is of {} shards, and this cluster has {count}", label.shards);
             return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv init --from` can change the number."));
+        }
+        let is_foreign = |&&(shard, slot): &&(u32, u16)| placement.slots.shard_of(slot) != shard;
+        if let Some((shard, _)) = spans.iter().filter(|(shard, _)| *shard < count).find(is_foreign) {
+            let why = format!("shard {shard} has other slots in the backup than in this cluster");
+            return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv init --from` takes any backup."));
         }
         if needed > placement.cluster_version {
             let why = format!(
@@ -215,26 +223,31 @@ async fn identify(client: &Client, addresses: &[String], placement: &Placement) 
 }
 
 /// Reads and verifies the whole backup, so that damage is found before any shard is changed. Also returns the
-/// oldest cluster version that can hold the keys.
-fn check_backup(backup: &Path) -> Result<(Files, Version)> {
+/// oldest cluster version that can hold the keys, and the lowest and the highest slot of each shard's keys.
+fn check_backup(backup: &Path) -> Result<(Files, Version, Spans)> {
     let (mut files, paths) = (Files::new(), if backup.is_dir() { backup::list(backup)? } else { vec![backup.into()] });
     ensure!(!paths.is_empty(), "there is no backup in {}", backup.display());
     if backup.is_dir() {
         crate::backup::check_finished(backup)?;
     }
-    let mut version = Version::FIRST;
+    let (mut version, mut spans) = (Version::FIRST, Spans::new());
     for path in paths {
+        let mut slots = BTreeSet::new();
         let mut check = || {
             let mut file = Reader::open(&path)?;
             version = version.max(file.version());
-            while file.next_chunk()?.is_some() {}
+            while let Some(chunk) = file.next_chunk()? {
+                let keys = edkv_store::split_chunk(&chunk).map_err(io::Error::other)?;
+                slots.extend(keys.into_iter().map(|(key, _)| edkv_wire::slot(key)));
+            }
             io::Result::Ok(file.label().clone())
         };
         let label = check().with_context(|| format!("cannot use {}", path.display()))?;
         let shard = label.as_of.shard;
+        spans.extend([slots.first(), slots.last()].into_iter().flatten().map(|&slot| (shard, slot)));
         ensure!(files.insert(shard, (path, label)).is_none(), "there are two backups of shard {shard}: name one file");
     }
-    Ok((files, version))
+    Ok((files, version, spans))
 }
 
 impl Shell<'_> {

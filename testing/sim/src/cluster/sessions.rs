@@ -125,12 +125,12 @@ impl edkv_session::Node for Node {
         self.placement().slots.shard_of(slot)
     }
 
-    fn first_slot(&self, _: u32) -> u16 {
-        unreachable!("no simulated client sends a command without a key")
+    fn slots(&self) -> edkv_wire::SlotMap {
+        self.placement().slots.clone()
     }
 
-    fn feed_name(&self, _: u32, _: u64) -> String {
-        unreachable!("no simulated client asks a session for the feed")
+    fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
+        self.placement().lineage(shard).any(|it| it == ancestor)
     }
 
     /// A session that takes a second lock panics here, where a real one might deadlock.

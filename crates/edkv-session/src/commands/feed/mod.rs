@@ -9,7 +9,7 @@ mod request;
 use ed_raft::{Refusal, Time};
 use edkv_core::replica::{Awaited, FeedError, Now, Shard};
 use edkv_store::{FeedChanges, Prefixes, Spec, Work};
-use edkv_wire::{ErrorReply, FeedId, history_of_feed, is_feed_name, slot};
+use edkv_wire::{ErrorReply, FeedId, feed_name, history_of_feed, is_feed_name, slot};
 
 pub(crate) use self::follow::{Following, stop_following};
 use self::reply::{News, SKIPS_WAIT};
@@ -68,9 +68,10 @@ impl BlockedRead {
 fn locate<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let slot = slot(args[1]);
     let shard = route::enter(call, slot, false)?;
-    let answer = shard.feed_end(call.now);
-    let (history, end) = leave_feed(call, shard, slot, answer)?;
-    let (name, out) = (call.node.feed_name(call.node.shard_of(slot), history), call.out());
+    super::splits::check_client(call, &shard)?;
+    let (answer, slots) = (shard.feed_end(call.now), super::splits::slots_of(call.node, &shard));
+    let (era, end) = leave_feed(call, shard, slot, answer)?;
+    let (name, out) = (feed_name(&slots, era), call.out());
     out.array(2);
     out.bulk(name);
     out.feed_id(end);
@@ -138,7 +139,11 @@ fn try_read<N: Node>(call: &mut Call<N>, request: &Request, read: &mut BlockedRe
 /// The changes that follow `after` in the stream `name`.
 fn changes_after(shard: &mut Shard, now: Now, name: &[u8], after: FeedId, wanted: &Prefixes) -> Answer<FeedChanges> {
     match history_of_feed(name) {
-        Some(history) => shard.read_feed(now, history, after, wanted),
+        Some(era) => match shard.read_feed(now, era, after, wanted) {
+            // The stream may be of a child that the node has yet to hear of.
+            Ok(Err(FeedError::OtherHistory)) if !shard.owns(slot(name)) => Err(Refusal::Settling),
+            answer => answer,
+        },
         None => Ok(shard.feed_end(now)?.and(Err(FeedError::OtherHistory))),
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use edkv_core::replica::FeedError;
 use edkv_store::{FeedChanges, Selection, Work};
 use edkv_wire::resp::{Protocol, Writer};
-use edkv_wire::{ErrorReply, FeedId};
+use edkv_wire::{ErrorReply, FeedId, FeedSplit};
 
 use crate::acl::KeyFilter;
 use crate::{Call, Node, Result};
@@ -61,6 +61,9 @@ pub(super) fn error_for<N: Node>(call: &Call<N>, error: FeedError) -> ErrorReply
         FeedError::OtherHistory => stale("that is not the stream name of this shard's history"),
         FeedError::Dropped => stale("a change after that id is no longer kept"),
         FeedError::OtherKeys => stale("feed_keys has changed since that id"),
+        FeedError::Split { split, history, has_every_change } => {
+            ErrorReply::Other(FeedSplit::new(&split, history, has_every_change).to_string().into())
+        }
         FeedError::NotKept => ErrorReply::Err(
             "the feed does not keep every key with those prefixes; see feed_keys in `edkv config`".into(),
         ),
