@@ -173,6 +173,7 @@ impl City<'_> {
                 Edit::Set { value, .. } => Some((fare(it.key)?, value)),
                 _ => None,
             })),
+            Event::Split { .. } => Vec::new(),
             // A snapshot stands for changes that billing has not seen.
             Event::Snapshot { keys, .. } => {
                 Vec::from_iter(keys.records.into_iter().filter_map(|(key, it)| match it.value {

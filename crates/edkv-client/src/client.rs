@@ -252,7 +252,8 @@ impl Client {
         let (client, (caller, outcome)) = (self.clone(), oneshot::channel());
         self.pools().runtime.spawn(async move {
             let (soon, deadline) = (Instant::now() + NEW_SHARD_WAIT.0, client.deadline(began));
-            let is_hopeful = |now| now < deadline && (now < soon || client.0.router.lock().has_heard_from(receipt.shard));
+            let is_hopeful =
+                |now| now < deadline && (now < soon || client.0.router.lock().has_heard_from(receipt.shard));
             while client.shard_count() <= receipt.shard && is_hopeful(Instant::now()) {
                 client.0.router.lock().look_for_new_shards(None, Instant::now());
                 tokio::time::sleep(NEW_SHARD_WAIT.1).await;

@@ -24,7 +24,8 @@ pub(crate) struct Owner {
 impl Owner {
     fn parse(reply: &Reply) -> Option<Self> {
         let [shard, first, last, former, ..] = reply.as_array()? else { return None };
-        let former_streams = former.as_array()?.iter().map(|it| Some(it.as_str()?.to_owned())).collect::<Option<_>>()?;
+        let former_streams =
+            former.as_array()?.iter().map(|it| Some(it.as_str()?.to_owned())).collect::<Option<_>>()?;
         let slots = first.as_int()?..=last.as_int()?;
         (*slots.end() < SLOTS).then_some(Self { shard: shard.as_int()?, slots, former_streams })
     }
@@ -39,7 +40,8 @@ impl Owner {
 impl Client {
     /// How many shards the cluster has, as their leaders say. [`shard_count`](Self::shard_count) may lag behind a split.
     pub async fn count_shards(&self) -> Result<u32, Error> {
-        let mut shards = Vec::from_iter(self.on_every_shard(|key| self.mark(key)).await?.into_iter().map(|it| it.0.shard));
+        let mut shards =
+            Vec::from_iter(self.on_every_shard(|key| self.mark(key)).await?.into_iter().map(|it| it.0.shard));
         shards.sort_unstable();
         shards.dedup();
         Ok(shards.len() as u32)
@@ -59,7 +61,8 @@ impl Client {
                 let (mut asked, mut failure) = (Vec::new(), Ok(()));
                 // Every call is awaited, since a scope does not forgive a failure that nobody has seen.
                 for (slots, pending) in calls.drain(..) {
-                    failure = failure.and(pending.await.map(|result| asked.push((client.owner_in(&slots), slots, result))));
+                    failure =
+                        failure.and(pending.await.map(|result| asked.push((client.owner_in(&slots), slots, result))));
                 }
                 failure?;
                 let mut rest = Vec::new();

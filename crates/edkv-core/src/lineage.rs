@@ -39,7 +39,8 @@ pub fn eras(shard: &Shard, history: u64) -> impl Iterator<Item = Era> {
     let splits = || shard.splits().iter().copied().map(Some);
     [None].into_iter().chain(splits()).zip(splits().chain([None])).map(move |(begun_by, ended_by)| {
         let owner = ended_by.map_or(shard.number(), |split| split.parent);
-        let (name, start) = begun_by.map_or((history, FeedId::default()), |it| (it.era_of(owner, history), it.feed_id()));
+        let (name, start) =
+            begun_by.map_or((history, FeedId::default()), |it| (it.era_of(owner, history), it.feed_id()));
         Era { name, start, ended_by }
     })
 }
@@ -116,7 +117,8 @@ impl Census {
 /// Takes the splits into account in `result`, which [`Shard::ask`] has given under this hold of the lock.
 pub fn revise(shard: &Shard, query: DurabilityQuery, result: DurabilityResult) -> Result<DurabilityResult, Census> {
     let (DurabilityQuery::Sync(Some(from)) | DurabilityQuery::Fate(from)) = query else { return Ok(result) };
-    let Some(split) = shard.splits().iter().find(|split| split.parent == from.shard && split.epoch >= from.epoch) else {
+    let Some(split) = shard.splits().iter().find(|split| split.parent == from.shard && split.epoch >= from.epoch)
+    else {
         return Ok(if from.shard == shard.number() { result } else { DurabilityResult::NeverIssued });
     };
     let (is_sync, known_cuts) = (
@@ -124,7 +126,8 @@ pub fn revise(shard: &Shard, query: DurabilityQuery, result: DurabilityResult) -
         if from.epoch == split.epoch { from.index.saturating_sub(split.index) } else { 0 },
     );
     // A receipt to resume from is older than the split, and must stand for both halves.
-    let lost = |loss: Loss| DurabilityResult::Lost(Loss { resume: Receipt { shard: from.shard, ..loss.resume }, ..loss });
+    let lost =
+        |loss: Loss| DurabilityResult::Lost(Loss { resume: Receipt { shard: from.shard, ..loss.resume }, ..loss });
     if !is_sync && known_cuts == 0 {
         return Ok(if let DurabilityResult::Lost(loss) = result { lost(loss) } else { result });
     }

@@ -72,7 +72,10 @@ impl FeedSplit {
     /// What a reader is told of `split` in `history`, if it `has_every_change` before the split, or not.
     pub fn new(split: &Split, history: u64, has_every_change: bool) -> Self {
         let half = |(shard, slots)| FeedHalf { stream: feed_name(&slots, split.era_of(shard, history)), shard, slots };
-        Self { id: if has_every_change { split.feed_id() } else { FeedId::default() }, halves: split.halves().map(half) }
+        Self {
+            id: if has_every_change { split.feed_id() } else { FeedId::default() },
+            halves: split.halves().map(half),
+        }
     }
 
     /// Parses the error's text.

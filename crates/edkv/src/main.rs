@@ -116,7 +116,10 @@ impl Command {
     /// Whether the command looks after the cluster, and so must reach a node that clients have filled.
     fn is_for_operating(&self) -> bool {
         use Command::{Backup, Config, Home, Node, Recover, Split, Status, Top, Upgrade};
-        matches!(self, Status(_) | Top(_) | Node(_) | Home(_) | Split(_) | Config(_) | Upgrade(_) | Backup(_) | Recover(_))
+        matches!(
+            self,
+            Status(_) | Top(_) | Node(_) | Home(_) | Split(_) | Config(_) | Upgrade(_) | Backup(_) | Recover(_)
+        )
     }
 }
 

@@ -56,7 +56,9 @@ impl Goal {
                 let at = pending.or_else(|| middle(slots, shard));
                 at.map(Self::Boundary).ok_or_else(|| format!("shard {shard} has only one slot"))
             }
-            (_, Some(to), _) if to < count => Err(format!("the cluster has {count} shards, and shards cannot be merged")),
+            (_, Some(to), _) if to < count => {
+                Err(format!("the cluster has {count} shards, and shards cannot be merged"))
+            }
             (_, Some(to), _) => Ok(Self::Count(to)),
             (.., key) => Ok(Self::Alone(slot(key.as_deref().unwrap_or_default().as_encoded_bytes()))),
         }
@@ -99,7 +101,12 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// Orders the split until it is done, since a shard declines while one of its replicas is down or behind.
-async fn split_at(cluster: &mut PlacementClient, mut placement: Placement, at: u16, wait: Duration) -> Result<Placement, Failure> {
+async fn split_at(
+    cluster: &mut PlacementClient,
+    mut placement: Placement,
+    at: u16,
+    wait: Duration,
+) -> Result<Placement, Failure> {
     let began = Instant::now();
     while Goal::Boundary(at).next(&placement.slots).is_some() {
         let parent = placement.slots.shard_of(at);
@@ -111,7 +118,8 @@ async fn split_at(cluster: &mut PlacementClient, mut placement: Placement, at: u
                 None => (Exit::Failed, "No split is pending."),
             };
             let count = placement.slots.shard_count();
-            let next = format!("{next} The cluster has {count} shards. See `edkv status`, and run this again to go on.");
+            let next =
+                format!("{next} The cluster has {count} shards. See `edkv status`, and run this again to go on.");
             return Err(Failure::new(exit, &format!("gave up waiting: {why}"), &next));
         }
         let ordered = if hindrance.is_none() { cluster.submit(&AdminOp::Split(at)).await } else { Ok(()) };
@@ -138,7 +146,12 @@ fn report(goal: Goal, before: u32, slots: &SlotMap) -> Report {
         text = format!("Slot {slot} is alone in shard {}. {text}", slots.shard_of(slot));
     }
     let advice = "Take a new backup: `edkv recover --from` cannot use one from before a split.";
-    Report { exit: Exit::Done, text: line(text), advice: if count > before { advice.into() } else { String::new() }, json }
+    Report {
+        exit: Exit::Done,
+        text: line(text),
+        advice: if count > before { advice.into() } else { String::new() },
+        json,
+    }
 }
 
 #[cfg(test)]

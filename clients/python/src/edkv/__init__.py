@@ -8,7 +8,7 @@ charge(trip.value)  # no failover can erase the trip now
 """
 
 from ._blocking import Client, Feed, Reads, Replicas, Scope
-from ._changes import Change, Changes, FeedId, FeedPosition, Record, ShardCopy, Snapshot
+from ._changes import Change, Changes, FeedId, FeedPosition, Record, ShardCopy, Snapshot, Split
 from ._client import AsyncClient
 from ._errors import Error, Incomplete, Lost, Rejected, Unavailable, Unknown, Unreachable
 from ._feed import AsyncFeed
@@ -49,6 +49,7 @@ __all__ = [
     "Scope",
     "ShardCopy",
     "Snapshot",
+    "Split",
     "Unavailable",
     "Unknown",
     "Unreachable",

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
-from ._changes import Changes, FeedPosition, Snapshot
+from ._changes import Changes, FeedPosition, Snapshot, Split
 from ._client import AsyncClient
 from ._commands import ReadCommands, WriteCommands
 from ._feed import AsyncFeed, Prefixes
@@ -122,7 +122,7 @@ class Scope(BlockingWrites):
 
 
 class Feed:
-    """A reader of durable changes: an iterator of `Changes` and `Snapshot`, for one thread at a time.
+    """A reader of durable changes: an iterator of `Changes`, `Snapshot` and `Split`, for one thread at a time.
 
     To handle each change exactly once, save `position` together with the effects of each event. A feed has a thread
     and a connection for each node until it is closed.
@@ -140,7 +140,7 @@ class Feed:
     def __iter__(self) -> Self:
         return self
 
-    def __next__(self) -> Changes | Snapshot:
+    def __next__(self) -> Changes | Snapshot | Split:
         if event := self.next():
             return event
         raise StopIteration

@@ -7,6 +7,8 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, get_args
 
+from redis.crc import key_slot
+
 from ._types import Data, encode
 
 Op = Literal[
@@ -149,6 +151,10 @@ class Record:
 class ShardCopy(dict[bytes, Record]):
     """The keys of one shard. Applying the shard's changes to a snapshot keeps it equal to the shard."""
 
+    def split_off(self, slots: range) -> "ShardCopy":
+        """Removes and returns the keys in `slots`, which a `Split` has given to a new shard."""
+        return ShardCopy({key: self.pop(key) for key in list(self) if key_slot(key) in slots})
+
     def apply(self, change: Change) -> None:
         """Applies the shard's next change."""
         # While a snapshot is being made, a key may be missing or of another type. The change wins, and a later read or
@@ -273,3 +279,15 @@ def parse_cursor(reply: Any) -> Cursor:
     """Parses the reply to `ED.FEED`."""
     stream, id_ = reply
     return Cursor(encode(stream).decode(), FeedId.parse(id_))
+
+
+@dataclass(frozen=True)
+class Split:
+    """`shard` has given `slots` to the new shard `child`, whose changes follow from here on. No key has changed.
+
+    A reader that keeps keys by shard moves them with `ShardCopy.split_off`.
+    """
+
+    shard: int
+    child: int
+    slots: range

@@ -14,6 +14,7 @@ from ._election import Election
 from ._errors import Lost, Rejected, Unavailable, Unknown
 from ._feed import AsyncFeed, Prefixes
 from ._map import Map
+from ._owners import on_every_shard
 from ._pipeline import Pipelines
 from ._pool import Pool
 from ._reads import AsyncReads
@@ -165,10 +166,12 @@ class AsyncClient(WriteCommands, Pipelines):
         Returns the receipt to start the next sync from. Raises `Lost` if the epoch of `start`, or a later one, ended
         cut (lost acknowledged writes).
         """
+        await self._find_shards([start])
         return await self._run(self._sync_call(start))
 
     async def survived(self, receipt: Receipt) -> bool:
         """Returns whether a receipt is durable (True) or lost (False). Waits while the receipt is still speculative."""
+        await self._find_shards([receipt])
         try:
             return await self._run(self._fate_call(receipt))
         except Lost:
@@ -189,15 +192,24 @@ class AsyncClient(WriteCommands, Pipelines):
 
         If there are `prefixes`, follows only the keys that begin with one of them. A position holds no prefixes: to
         follow more keys than before, and keep a copy of them, begin again without a position.
+
+        A shard that is split from one of `shards` is not followed unless it is named too, and the feed says so by an
+        error.
         """
-        shards = range(self.shard_count) if shards is None else shards
         return AsyncFeed(self, position or FeedPosition(), shards, prefixes)
 
     async def feed_end(self) -> FeedPosition:
         """Returns the position after every change that is durable now. A feed from there begins without snapshots."""
-        ends = [self._feed_end_call(shard) for shard in range(self.shard_count)]
-        await self._router.run(ends)
-        return FeedPosition({shard: end.result() for shard, end in enumerate(ends)})
+
+        async def ask(keys: list[bytes]) -> list[Cursor]:
+            await self._router.run(calls := [self._feed_end_call(key) for key in keys])
+            return [call.result() for call in calls]
+
+        while True:
+            ends = await on_every_shard(self, ask)
+            # A split just after an answer makes it unclear whose stream that was.
+            if not any(end.stream in owner.former_streams for owner, end in ends):
+                return FeedPosition({owner.shard: end for owner, end in ends})
 
     @property
     def cluster_id(self) -> str | None:
@@ -217,6 +229,11 @@ class AsyncClient(WriteCommands, Pipelines):
             raise Rejected(f"this cluster has no shard {shard}")
         return self._map.slots().keys[shard]
 
+    async def _find_shards(self, receipts: Iterable[Receipt]) -> None:
+        """Looks for any of the receipts' shards that the map lacks, since a split may have made them."""
+        if (last := max((it.shard for it in receipts), default=0)) >= self.shard_count:
+            await self._map.find(last, time.monotonic() + self._timeout)
+
     def _mark_call(self, key: Data) -> Call[Receipt]:
         return Call(["ED.MARK", key], Receipt.parse)
 
@@ -229,8 +246,8 @@ class AsyncClient(WriteCommands, Pipelines):
     def _call_about(self, name: str, receipt: Receipt, decode: Callable[[Any], T]) -> Call[T]:
         return Call([name, self.key_for_shard(receipt.shard), str(receipt), *self._sync_timeout], decode, waits=True)
 
-    def _feed_end_call(self, shard: int) -> Call[Cursor]:
-        return Call(["ED.FEED", self.key_for_shard(shard)], parse_cursor)
+    def _feed_end_call(self, key: bytes) -> Call[Cursor]:
+        return Call(["ED.FEED", key], parse_cursor)
 
     async def _changes_after(self, cursor: Cursor, prefixes: Sequence[bytes]) -> Batch | None:
         """Returns the next changes after `cursor`, or None if the cursor is at the durable end."""

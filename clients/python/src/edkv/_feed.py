@@ -1,7 +1,12 @@
 """A reader of every shard's durable changes, which keeps its place.
 
-Each shard is on the line to its leader. When a line gives a shard back, a task reads once with `XREAD`, and takes a
-snapshot if the shard has no cursor or cannot go on from it. The shard then joins a line again.
+Each shard is on the line to its leader. When a line gives a shard back, a task reads once with `XREAD`. The shard then
+joins a line again.
+
+Splits must leave each slot followed exactly once. A shard that is followed has a claim. A cursor does not say which
+slots it covers, so each range of slots is looked after: its leader names the streams that the range has been in. If
+one of those is claimed, the range is left with that claim. Otherwise its shard begins with a snapshot. A claim that
+cannot go on has its ranges looked after again.
 
 A cursor moves past an event, and its shard goes on, only when the caller takes the event. So the position never runs
 ahead of the caller, and a slow caller costs one event of memory for each shard.
@@ -9,13 +14,15 @@ ahead of the caller, and a slow caller costs one event of memory for each shard.
 
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING, Self
 
-from ._changes import Batch, Changes, Cursor, FeedPosition, Snapshot
+from ._changes import Batch, Changes, Cursor, FeedId, FeedPosition, Snapshot, Split
 from ._errors import Rejected
 from ._line import Line
+from ._owners import Owner, owners_in
 from ._runtime import Semaphore, Work
 from ._snapshot import take_snapshot
 from ._types import Data, encode
@@ -29,8 +36,15 @@ REDIAL_AFTER = 0.05
 """The pause after a line has failed. If only lines fail, the feed polls this often."""
 
 Prefixes = Data | Iterable[Data]
-Step = tuple[Changes | Snapshot, Cursor]
-"""An event, and the shard's cursor after the event."""
+Step = tuple[Changes | Snapshot | Split, dict[int, Cursor]]
+"""An event, and the cursors of its shards after the event."""
+
+
+@dataclass
+class Claim:
+    stream: str = ""
+    """Empty until the shard's snapshot has been made."""
+    ranges: list[range] = field(default_factory=list)
 
 
 class AsyncFeed:
@@ -41,10 +55,11 @@ class AsyncFeed:
     """
 
     def __init__(
-        self, client: "AsyncClient", position: FeedPosition, shards: Iterable[int], prefixes: Prefixes
+        self, client: "AsyncClient", position: FeedPosition, shards: Iterable[int] | None, prefixes: Prefixes
     ) -> None:
         self._client, self._cursors, runtime = client, dict(position.cursors), client._runtime
-        if not (shards := sorted(set(shards))):
+        self._wanted = None if shards is None else set(shards)
+        if self._wanted == set():
             raise Rejected("this feed follows no shard")
         self._prefixes = [encode(it) for it in ([prefixes] if isinstance(prefixes, Data) else prefixes)] or [b""]
         self._ready: deque[tuple[Step | Exception, Semaphore | None]] = deque()
@@ -55,11 +70,15 @@ class AsyncFeed:
         self._interrupts: dict[object, Callable[[], object]] = {}
         self._joining: dict[str, list[int]] = {}
         """For each leader that has a line, the shards that are about to join it."""
+        self._claims = {shard: Claim(it.stream) for shard, it in sorted(self._cursors.items()) if self._wants(shard)}
+        ranges = dict(enumerate(client._map.slots().ranges))
         # No line begins before it has all of its shards.
         with self._lock:
-            for shard in shards:
-                if not self._join_line(shard):
-                    self._spawn(partial(self._recover, shard))
+            for shard in self._claims:
+                self._follow(shard)
+            self._look_after(slots for shard, slots in ranges.items() if self._wants(shard))
+            for shard in (self._wanted or set()) - ranges.keys() - self._claims.keys():
+                self._insist(partial(self._miss, shard))
 
     async def __aenter__(self) -> Self:
         return self
@@ -70,7 +89,7 @@ class AsyncFeed:
     def __aiter__(self) -> Self:
         return self
 
-    async def __anext__(self) -> Changes | Snapshot:
+    async def __anext__(self) -> Changes | Snapshot | Split:
         if event := await self.next():
             return event
         raise StopAsyncIteration
@@ -84,7 +103,7 @@ class AsyncFeed:
         """
         return FeedPosition(dict(self._cursors))
 
-    async def next(self, timeout: float | None = None) -> Changes | Snapshot | None:
+    async def next(self, timeout: float | None = None) -> Changes | Snapshot | Split | None:
         """Waits for the next event of any shard. Returns None after `timeout` seconds, or once the feed is closed.
 
         An error is of one shard, and leaves the feed usable: call again to go on. `Unavailable` means that the shard
@@ -99,8 +118,8 @@ class AsyncFeed:
         try:
             if isinstance(step, Exception):
                 raise step
-            event, cursor = step
-            self._cursors[event.shard] = cursor
+            event, cursors = step
+            self._cursors.update(cursors)
             return event
         finally:
             if taken:
@@ -127,14 +146,53 @@ class AsyncFeed:
             if not self._is_closed:
                 self._interrupts[work] = self._client._runtime.spawn(run())
 
-    def _cursor_of(self, shard: int) -> Cursor | None:
-        """A position from a cluster with another number of shards can have a stream under the wrong shard."""
-        cursor = self._cursors.get(shard)
-        return cursor if cursor and self._client.shard_of(cursor.stream) == shard else None
+    def _insist(self, attempt: Callable[[], Awaitable[None]]) -> None:
+        """Repeats `attempt` in a task, until it succeeds. The caller is given each error."""
+
+        async def repeat() -> None:
+            while not self._is_closed:
+                try:
+                    return await attempt()
+                except Exception as error:  # noqa: BLE001 (`next` raises it)
+                    await self._offer([error])
+
+        self._spawn(repeat)
+
+    def _wants(self, shard: int) -> bool:
+        return self._wanted is None or shard in self._wanted
+
+    async def _miss(self, shard: int) -> None:
+        raise Rejected(f"this cluster has no shard {shard}")
+
+    def _look_after(self, ranges: Iterable[range]) -> None:
+        for slots in ranges:
+            self._insist(partial(self._claim, slots))
+
+    async def _claim(self, slots: range) -> None:
+        """Leaves `slots` with the claims that cover them, or else makes those claims."""
+        [owner] = await owners_in(self._client, [slots])
+        self._look_after(owner.rest_of(slots))
+        if not self._wants(owner.shard):
+            return await self._report_unfollowed(owner.shard)
+        with self._lock:
+            former = (it for it in self._claims.values() if it.stream in owner.former_streams)
+            if claim := self._claims.get(owner.shard) or next(former, None):
+                claim.ranges.append(owner.slots)
+            else:
+                self._claims[owner.shard] = Claim(ranges=[owner.slots])
+                self._insist(partial(self._offer_snapshot, owner))
+
+    def _release(self, shard: int) -> None:
+        with self._lock:
+            self._look_after(self._claims.pop(shard).ranges)
+
+    def _follow(self, shard: int) -> None:
+        if not self._is_closed and not self._join_line(shard):
+            self._insist(partial(self._recover, shard))
 
     def _join_line(self, shard: int) -> bool:
-        """Returns False if the shard has no cursor, or no known leader."""
-        if not self._cursor_of(shard) or not (leader := self._client._map.shards[shard].leader):
+        """Returns False if the shard has no known leader."""
+        if not (leader := self._client._map.shards[self._client.shard_of(self._cursors[shard].stream)].leader):
             return False
         with self._lock:
             if leader not in self._joining:
@@ -163,50 +221,69 @@ class AsyncFeed:
             await self._client._runtime.sleep(REDIAL_AFTER)
         for shard, batch in batches.items():
             if not batch:
-                self._spawn(partial(self._recover, shard))
+                self._insist(partial(self._recover, shard))
         await self._offer_batches({shard: batch for shard, batch in batches.items() if batch})
 
     async def _recover(self, shard: int) -> None:
-        """Goes on without a line, until the shard can join one."""
-        while not self._is_closed:
-            try:
-                if not await self._offer_changes(shard):
-                    await self._offer_snapshot(shard)
-                if self._join_line(shard):
-                    return
-            except Exception as error:  # noqa: BLE001 (`next` raises it)
-                await self._offer([error])
-
-    async def _offer_changes(self, shard: int) -> bool:
-        """Returns False if the shard needs a snapshot."""
-        if not (cursor := self._cursor_of(shard)):
-            return False
+        """Reads once without a line, and goes on as the answer says."""
         try:
-            batch = await self._client._changes_after(cursor, self._prefixes)
+            batch = await self._client._changes_after(self._cursors[shard], self._prefixes)
         except Rejected as error:
+            if str(error).startswith("SPLIT"):
+                return await self._cross(shard, str(error).split())
             if str(error).startswith("STALE"):
-                return False
+                return self._release(shard)
             raise
         if batch and batch.rereads:
-            return False
+            return self._release(shard)
         await self._offer_batches({shard: batch} if batch else {})
-        return True
+        self._follow(shard)
 
-    async def _offer_snapshot(self, shard: int) -> None:
+    async def _cross(self, shard: int, words: Sequence[str]) -> None:
+        """Goes on with both halves of `shard`, after the error `SPLIT`: from the split, or else with snapshots."""
+        start, halves = FeedId.parse(words[1]), {}
+        for stream, number, slots in (words[2:5], words[5:8]):
+            first, last = map(int, slots.split("-"))
+            halves[int(number)] = Claim(stream, [range(first, last + 1)])
+        parent, child = halves
+        event = Split(shard, child, halves[child].ranges[0])
+        with self._lock:
+            if start == (0, 0) or parent != shard or child in self._claims:
+                return self._release(shard)
+            self._claims.update({half: claim for half, claim in halves.items() if self._wants(half)})
+        await self._offer([(event, {half: Cursor(claim.stream, start) for half, claim in halves.items()})])
+        self._follow(shard)
+        if self._wants(child):
+            self._follow(child)
+        else:
+            await self._report_unfollowed(child)
+
+    async def _report_unfollowed(self, child: int) -> None:
+        words = f"a split has given some of this feed's keys to shard {child}; name that shard in a feed"
+        await self._offer([Rejected(words)])
+
+    async def _offer_snapshot(self, owner: Owner) -> None:
+        client, shard = self._client, owner.shard
         await self._snapshots.acquire()
         try:
-            if not self._is_closed:
-                keys, cursor = await take_snapshot(self._client, shard, self._prefixes)
-                await self._offer([(Snapshot(shard, keys), cursor)])
+            if self._is_closed:
+                return
+            keys, cursor = await take_snapshot(client, client._map.slots().key_in(owner.slots), self._prefixes)
+            # Before the check, so that a child that is born after the check finds this claim.
+            self._claims[shard].stream = cursor.stream
+            if (await owners_in(client, [owner.slots]))[0].slots != owner.slots:
+                return self._release(shard)
+            await self._offer([(Snapshot(shard, keys), {shard: cursor})])
         finally:
             self._snapshots.release()
+        self._follow(shard)
 
     async def _offer_batches(self, batches: dict[int, Batch]) -> None:
         steps: list[Step] = []
         for shard, batch in batches.items():
             cursor = self._cursors[shard]._replace(id=batch.last)
             if batch.changes:
-                steps.append((Changes(shard, batch.changes), cursor))
+                steps.append((Changes(shard, batch.changes), {shard: cursor}))
             elif not self._is_closed:
                 self._cursors[shard] = cursor
         await self._offer(steps)

@@ -50,7 +50,7 @@ class Line:
 
     async def _ask(self, cursors: Mapping[int, Cursor]) -> object:
         """If the pool has to dial again, the new connection follows nothing, and the reply is an error."""
-        client, leader, shard = self._client, self._leader, next(iter(self.shards.values()))
+        client, leader, shard = self._client, self._leader, self._client.shard_of(next(iter(self.shards)))
         args: list[bytes | str | int] = [
             "ED.FOLLOW",
             "COUNT",

@@ -76,6 +76,7 @@ class AsyncReads(ReadCommands, Pipelines):
         The loss of an adopted write is raised instead, since reading again cannot undo that loss.
         """
         client = self._client
+        await client._find_shards([*self._adopted, *self._reads, *self._marks])
         adopted = [client._fate_call(receipt) for receipt in _highest(self._adopted)]
         fates = [client._fate_call(receipt) for receipt in _highest(self._reads)]
         syncs = [client._sync_call(receipt) for receipt in _highest(self._marks)]

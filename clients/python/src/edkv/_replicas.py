@@ -33,7 +33,8 @@ class ReplicaRouter:
         """Returns whether the call has its outcome. If not, the leader must be read."""
         call.shard = self._map.shard_of(call.key)
         address = self._map.replica_address(call.shard, zone)
-        if address is None:
+        # With a map that is older than a split, the client cannot tell which receipt is this key's.
+        if address is None or max(after, default=0) >= self._map.shard_count():
             return False
         first: list[Args] = [("ED.AFTER", str(after[call.shard]))] if call.shard in after else []
         requests: list[Args] = [*first, *call.requests, *[("ED.AFTER",)] * len(first)]
@@ -46,7 +47,7 @@ class ReplicaRouter:
         if first and replies[0] != b"OK":
             return False
         call.conclude(call.deciding_reply(replies[len(first) :][: len(call.requests)]))
-        return call.receipt is not None
+        return call.receipt is not None and call.receipt.shard == call.shard
 
     async def _is_too_long(self, silence: float) -> bool:
         return silence > self._map.time_limit

@@ -130,6 +130,8 @@ class Router:
             if time.monotonic() >= deadline:
                 return self._mark_unreachable(calls)
             is_first_round = False
+            for call in calls:
+                call.shard = self._map.shard_of(call.key)
 
     async def _pause_and_refresh(self, doubted: dict[int, str | None], began: float, until: float) -> None:
         now = time.monotonic()
@@ -230,6 +232,8 @@ class Router:
                 self._map.note_served(call.shard)
             if receipt and self._cluster.is_news(receipt):
                 await self._map.ask_ids(leader, attempt.until)
+            if receipt and receipt.shard >= len(self._map.shards):
+                await self._map.hear_from_new_shard(receipt.shard, leader, attempt.until)
         if attempt.in_order and any(call.is_pending() for call in calls):
             _fail_overtaken(calls)
         if not isinstance(replies[-1], Exception):

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from ._call import Argument, Call
 from ._commands import WriteCommands, unchanged, write
 from ._errors import Error, Lost, Rejected, Unavailable
+from ._owners import on_every_shard
 from ._pipeline import Pipelines
 from ._scope_state import InFlight, ScopeState, ShardPlan
 from ._types import Answer, Data, Receipt
@@ -43,19 +44,16 @@ class AsyncScope(WriteCommands, Pipelines):
 
     async def mark(self, key: Data) -> None:
         """Marks `key`'s shard. Every later sync of this scope covers all clients' work on that shard."""
-        await self._mark([key])
+        await self._operate(InFlight(marks=True), lambda: self._mark([key]))
 
     async def mark_all(self) -> None:
         """Marks every shard."""
-        await self._mark([self._client.key_for_shard(shard) for shard in range(self._client.shard_count)])
+        await self._operate(InFlight(marks=True), lambda: on_every_shard(self._client, self._mark))
 
     def adopt(self, receipt: Receipt) -> None:
         """Adds a receipt from elsewhere to the scope, so that the next sync covers the receipt."""
         with self._lock:
-            if 0 <= receipt.shard < self._client.shard_count:
-                self._state.note(None, receipt)
-            else:
-                self._state.poison(Rejected(f"this cluster has no shard {receipt.shard}"))
+            self._state.note(None, receipt)
 
     async def sync(self) -> None:
         """Makes durable every operation that the scope began before this call, in any thread or task.
@@ -74,6 +72,7 @@ class AsyncScope(WriteCommands, Pipelines):
             plan, planned_at = self._state.plan(), self._state.now
         if plan and time.monotonic() >= began + self._client._timeout:
             raise Unavailable("an earlier call of this scope took all the time, and nothing was synced")
+        await self._client._find_shards(part.origin for part in plan)
         syncs = {part: self._client._sync_call(part.origin) for part in plan}
         await self._client._router.run(list(syncs.values()), began)
         with self._lock:
@@ -145,18 +144,14 @@ class AsyncScope(WriteCommands, Pipelines):
                 if fate.outcome is True or isinstance(fate.outcome, Lost):
                     self._state.judged(receipt, fate.outcome is True)
 
-    async def _mark(self, keys: Sequence[Data]) -> None:
-        async def mark_each() -> None:
-            marks = [self._client._mark_call(key) for key in keys]
-            await self._client._router.run(marks)
-            with self._lock:
-                for mark in marks:
-                    if isinstance(mark.outcome, Receipt):
-                        self._state.note_mark(mark.outcome)
+    async def _mark(self, keys: Sequence[Data]) -> list[Receipt]:
+        marks = [self._client._mark_call(key) for key in keys]
+        await self._client._router.run(marks)
+        with self._lock:
             for mark in marks:
-                mark.result()
-
-        await self._operate(InFlight(marks=True), mark_each)
+                if isinstance(mark.outcome, Receipt):
+                    self._state.note_mark(mark.outcome)
+        return [mark.result() for mark in marks]
 
     async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
         async def make_call() -> Answer[T]:

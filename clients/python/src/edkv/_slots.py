@@ -33,3 +33,10 @@ class SlotMap:
             key = next(numbers)
             keys.setdefault(self.shard_of(key), key)
         return keys
+
+    def key_in(self, slots: range) -> bytes:
+        """The smallest decimal number that hashes to one of `slots`."""
+        if self.ranges[shard := self._owners[slots.start]] == slots:
+            return self.keys[shard]
+        keys = (b"%d" % number for number in itertools.count())
+        return next(key for key in keys if key_slot(key) in slots)

@@ -14,7 +14,6 @@ Removing the last element of a half-read key ends the key's expiry, so the expir
 
 import math
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._call import Call
@@ -45,13 +44,18 @@ AFTER_WRONG_TYPE: dict[str, Read] = dict(zip(["ED.GET", *SCANS], [*((scan, b"0")
 """A key's type is found by trying each in turn. If none fits, the key has been replaced, and the feed has its value."""
 
 
-async def take_snapshot(client: "AsyncClient", shard: int, prefixes: Sequence[bytes]) -> tuple[ShardCopy, Cursor]:
-    """Returns the shard's data, and the place in the feed that the data is of."""
+async def take_snapshot(client: "AsyncClient", key: bytes, prefixes: Sequence[bytes]) -> tuple[ShardCopy, Cursor]:
+    """Returns the data of the shard of `key`, and the place in the feed that the data is of."""
     while True:
-        attempt = Attempt(client, await client._run(client._feed_end_call(shard)), prefixes)
-        with suppress(Lost):
+        attempt = Attempt(client, await client._run(client._feed_end_call(key)), prefixes)
+        try:
             if await attempt.run():
                 return attempt.copy, attempt.cursor
+        except Lost:
+            pass
+        except Rejected as error:
+            if not str(error).startswith("SPLIT"):
+                raise
 
 
 class Found(NamedTuple):

@@ -47,7 +47,8 @@ impl ShardCopy {
 
     /// Removes and returns the keys in `slots`, which a [split](super::Event::Split) has given to a new shard.
     pub fn split_off(&mut self, slots: &std::ops::RangeInclusive<u16>) -> Self {
-        let (leaving, staying) = std::mem::take(&mut self.records).into_iter().partition(|(key, _)| slots.contains(&edkv_wire::slot(key)));
+        let (leaving, staying) =
+            std::mem::take(&mut self.records).into_iter().partition(|(key, _)| slots.contains(&edkv_wire::slot(key)));
         self.records = staying;
         Self { records: leaving }
     }

@@ -149,7 +149,9 @@ impl Line {
             let (shard, cursor) = (member.shard, member.cursor.clone());
             match changes.is_empty() {
                 true => self.outlet.skip(shard, cursor),
-                false => last_offer = Some(self.outlet.offer(Ok((Event::Changes { shard, changes }, vec![(shard, cursor)])))),
+                false => {
+                    last_offer = Some(self.outlet.offer(Ok((Event::Changes { shard, changes }, vec![(shard, cursor)]))))
+                }
             }
         }
         if let Some(taken) = last_offer {

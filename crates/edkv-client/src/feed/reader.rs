@@ -58,10 +58,12 @@ pub(super) async fn run(source: Source, outlet: Outlet, wanted: Option<BTreeSet<
         reader.claims.lock().entry(shard).or_default().stream = cursor.stream.clone();
         reader.start(Job::Follow(shard, cursor));
     }
-    map.shards().filter(|&shard| reader.wants(shard)).for_each(|shard| reader.start(Job::LookAfter(map.slots_of(shard))));
+    map.shards()
+        .filter(|&shard| reader.wants(shard))
+        .for_each(|shard| reader.start(Job::LookAfter(map.slots_of(shard))));
     loop {
         tokio::select! {
-            Some(job) = due.recv() => _ = tasks.spawn(reader.clone().carry_out(job)),
+            Some(job) = due.recv() => drop(tasks.spawn(reader.clone().carry_out(job))),
             Some(ended) = tasks.join_next() => match ended {
                 Ok(Some(())) => {}
                 Err(failed) if failed.is_panic() => std::panic::resume_unwind(failed.into_panic()),
@@ -169,7 +171,9 @@ impl Reader {
                 cursor.id = last;
                 match changes.is_empty() {
                     true => self.outlet.skip(shard, cursor.clone()),
-                    false => self.outlet.offer(Ok((Event::Changes { shard, changes }, vec![(shard, cursor.clone())]))).await,
+                    false => {
+                        self.outlet.offer(Ok((Event::Changes { shard, changes }, vec![(shard, cursor.clone())]))).await
+                    }
                 }
                 return Ok(Some(cursor));
             }
@@ -189,7 +193,8 @@ impl Reader {
             return self.release(shard);
         }
         let followed = || halves.iter().filter(|half| self.wants(half.shard));
-        let claims = followed().map(|it| (it.shard, Claim { stream: it.stream.clone(), ranges: vec![it.slots.clone()] }));
+        let claims =
+            followed().map(|it| (it.shard, Claim { stream: it.stream.clone(), ranges: vec![it.slots.clone()] }));
         self.claims.lock().extend(claims);
         let cursors = Vec::from_iter(halves.map(|half| (half.shard, Cursor { stream: half.stream, id })));
         self.outlet.offer(Ok((Event::Split { shard, child, slots }, cursors.clone()))).await;

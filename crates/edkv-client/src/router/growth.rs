@@ -53,7 +53,8 @@ impl Router {
     pub(super) fn learn_new_shards(&mut self, rows: &[ShardInfo], from: Option<NodeId>, now: Instant) {
         let known = self.map.slots.clone();
         let Some(slots) = (rows.len() > self.map.shard_count()).then(|| slot_map_of(rows)).flatten() else {
-            let has_shrunk = |it: &ShardInfo| known.shards().contains(&it.shard) && it.slots.len() < known.slots_of(it.shard).len();
+            let has_shrunk =
+                |it: &ShardInfo| known.shards().contains(&it.shard) && it.slots.len() < known.slots_of(it.shard).len();
             if rows.iter().any(has_shrunk) {
                 self.look_for_new_shards(from.map(|node| (node, 0)), now);
             }
@@ -72,7 +73,8 @@ impl Router {
     pub(super) fn grow_if_drained(&mut self, now: Instant) {
         let Some(draining) = &self.growth.draining else { return };
         let is_drained = draining.queues.iter().all(|&id| self.queues[id].in_flight() == 0);
-        let Some(Draining { slots, rows, queues, .. }) = self.growth.draining.take_if(|it| is_drained || now >= it.until)
+        let Some(Draining { slots, rows, queues, .. }) =
+            self.growth.draining.take_if(|it| is_drained || now >= it.until)
         else {
             return;
         };

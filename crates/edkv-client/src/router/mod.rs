@@ -379,7 +379,10 @@ impl Router {
         let (queue, shard) = (&mut self.queues[QueueId::of(&call)], call.shard);
         match reply {
             Ok(value) => {
-                value.receipt.filter(|it| it.shard == shard).inspect(|receipt| self.map.saw_epoch(shard, node, receipt.epoch));
+                value
+                    .receipt
+                    .filter(|it| it.shard == shard)
+                    .inspect(|receipt| self.map.saw_epoch(shard, node, receipt.epoch));
                 queue.answered(call, Ok(Response { value, node: self.map.info(node).clone() }));
             }
             Err(refusal) if refusal.is_refusal() => {

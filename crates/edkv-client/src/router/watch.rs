@@ -241,11 +241,17 @@ mod tests {
         let mut rows = router.map.shards();
         rows.push(ShardInfo { shard: 2, slots: 0..=99, ..rows[1].clone() });
         rows[0].slots = 100..=*rows[0].slots.end();
+        let [old, new] = [0, 2].map(|shard| QueueId::new(shard, CallKind::Immediate));
+        let in_flight = router.queues[old].next_to_send().unwrap();
+        let request = Request::new(&[b"GET", edkv_wire::key_in(&(0..=99)).as_bytes()], Shape::Any, Access::Read);
+        router.submit(Call::new(request, 0, now + TICK, oneshot::channel().0, None), now);
         router.learn_shards(rows.clone(), None, now);
         assert_eq!((router.map.shard_count(), router.map.slots.shard_of(0)), (2, 0));
+        assert!(!router.queues[old].can_send());
 
-        QueueId::of_shard(0).for_each(|id| router.queues[id] = crate::router::ShardQueue::new());
-        router.learn_shards(rows.clone(), None, now);
+        router.queues[old].answered(in_flight, Err(crate::Error::rejected("any answer will do".to_owned())));
+        router.grow_if_drained(now);
+        assert!(router.queues[old].is_empty() && router.queues[new].can_send());
         assert_eq!([0, 100, 16_383].map(|slot| router.map.slots.shard_of(slot)), [2, 0, 1]);
         assert!(router.map.shards().iter().map(|row| &row.slots).eq(rows.iter().map(|row| &row.slots)));
         assert!(!router.is_in_doubt(2, now));

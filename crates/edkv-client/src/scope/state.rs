@@ -67,7 +67,10 @@ impl ShardPlan {
         };
         let has_lower = move |it| others(it).any(|other| other <= it);
         let has_higher = move |it: Receipt| it.epoch == next.epoch || others(it).any(|other| other >= it);
-        self.adopted.iter().copied().filter(move |&it| it.epoch > next.epoch || (it <= next && !(has_lower(it) && has_higher(it))))
+        self.adopted
+            .iter()
+            .copied()
+            .filter(move |&it| it.epoch > next.epoch || (it <= next && !(has_lower(it) && has_higher(it))))
     }
 }
 

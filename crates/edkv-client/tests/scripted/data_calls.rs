@@ -64,6 +64,7 @@ pub(crate) async fn follow(client: &Client, feed: &SharedFeed, call: &[&str]) ->
         (["feed.next"], Some(feed)) => {
             let event = match feed.next().await? {
                 Event::Changes { shard, changes } => format!("changes {shard} {}", join(changes.iter().map(change))),
+                Event::Split { shard, child, .. } => format!("split {shard} {child}"),
                 Event::Snapshot { shard, keys } => {
                     format!("snapshot {shard} {}", join(keys.records.iter().map(record)))
                 }

@@ -276,7 +276,7 @@ impl World {
         match asked.args[0].as_str() {
             "AUTH" | "ED.HOLD" => out.ok(),
             // Answer as a node too old to know the command would.
-            "ED.ID" | "ED.IDS" | "ED.TICKET" | "ED.DEADLINE" => out.error("ERR unknown command"),
+            "ED.ID" | "ED.IDS" | "ED.TICKET" | "ED.DEADLINE" | "ED.SLOTS" => out.error("ERR unknown command"),
             "ED.RESUME" => {
                 self.resumptions += 1;
                 out.error("ERR unknown command");

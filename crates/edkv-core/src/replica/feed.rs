@@ -107,7 +107,8 @@ impl Shard {
         Ok(self.feed_end(now)?.and_then(|_| {
             self.feed.followed_until = now.time + FOLLOWED_FOR;
             let era = lineage::eras(self, history).find(|it| it.name == era).ok_or(FeedError::OtherHistory)?;
-            let changes = if after < era.start { Err(Unreadable::Dropped) } else { self.store.feed().read(after, wanted) };
+            let changes =
+                if after < era.start { Err(Unreadable::Dropped) } else { self.store.feed().read(after, wanted) };
             if let Some(split) = era.ended_by {
                 let end = FeedError::Split { split, history, has_every_change: changes.is_ok() };
                 return changes.ok().map(|it| it.before(split.index)).filter(|it| !it.is_empty()).ok_or(end);

@@ -38,7 +38,9 @@ fn resume<N: Node>(call: &mut Call<N>, args: Args) -> Result {
             let last = args.get(2).map_or(Ok(u64::MAX), |last| number(last))?;
             let is_meant = |first: u16| u64::from(first) <= last && node.descends_from(node.shard_of(first), shard);
             let first = || node.slots().shards().contains(&shard).then(|| node.first_slot(shard));
-            call.routing.batch.resume(|slots| is_meant(*slots.start()) || first().is_some_and(|it| slots.contains(&it)));
+            call.routing
+                .batch
+                .resume(|slots| is_meant(*slots.start()) || first().is_some_and(|it| slots.contains(&it)));
         }
         _ => return Err(bad_input("syntax error: use ED.RESUME [shard [last-slot]]")),
     }

@@ -144,7 +144,11 @@ fn flush_all<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     }
     led.iter().try_for_each(|&number| check_writable(call, number))?;
     for number in led {
-        let mut shard = call.node.lock(number).filter(|it| !splits::has_unlisted_child(call, it)).ok_or_else(|| partly_emptied(number))?;
+        let mut shard = call
+            .node
+            .lock(number)
+            .filter(|it| !splits::has_unlisted_child(call, it))
+            .ok_or_else(|| partly_emptied(number))?;
         shard.clear(call.now).map_err(|_| partly_emptied(number))?;
         note_unsettled(call, unsettled_for(call.user.grant.name(), &shard, call.now));
     }

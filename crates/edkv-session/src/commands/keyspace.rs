@@ -234,9 +234,11 @@ pub(super) fn read_mastered<N: Node, T>(
 ) -> Result<T> {
     // `MOVED` would send the whole command to another node.
     let slot = call.node.first_slot(shard);
-    splits::enter_listed(call, slot, false).and_then(|locked| read_whole_on(call, locked, slot, read)).map_err(|stop| match stop {
-        Stop::Error(error) if matches!(*error, ErrorReply::Moved { .. }) => moved_away(call, shard),
-        stop => stop,
+    splits::enter_listed(call, slot, false).and_then(|locked| read_whole_on(call, locked, slot, read)).map_err(|stop| {
+        match stop {
+            Stop::Error(error) if matches!(*error, ErrorReply::Moved { .. }) => moved_away(call, shard),
+            stop => stop,
+        }
     })
 }
 

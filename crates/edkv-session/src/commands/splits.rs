@@ -19,7 +19,11 @@ fn tell_slots<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let node = call.node;
     let (number, slots, former) = route::read(call, slot(args[1]), |shard, now| {
         let eras = lineage::eras(shard, shard.serving(now)?.history);
-        Ok((shard.number(), slots_of(node, shard), Vec::from_iter(eras.filter_map(|it| Some((it.former_slots()?, it.name))))))
+        Ok((
+            shard.number(),
+            slots_of(node, shard),
+            Vec::from_iter(eras.filter_map(|it| Some((it.former_slots()?, it.name)))),
+        ))
     })?;
     let out = call.out();
     out.array(4);
@@ -47,7 +51,11 @@ pub(super) fn is_list_outdated<N: Node>(call: &Call<N>) -> bool {
 
 /// Whether `shard` has lost slots to a shard that [`list_mastered`] may have missed.
 pub(super) fn has_unlisted_child<N: Node>(call: &Call<N>, shard: &Shard) -> bool {
-    shard.splits().last().zip(call.routing.listed_by.as_ref()).is_some_and(|(split, map)| split.child >= map.shard_count())
+    shard
+        .splits()
+        .last()
+        .zip(call.routing.listed_by.as_ref())
+        .is_some_and(|(split, map)| split.child >= map.shard_count())
 }
 
 /// Like [`route::enter`], for one of the shards of [`list_mastered`].

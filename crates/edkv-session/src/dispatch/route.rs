@@ -150,7 +150,12 @@ fn approach<N: Node>(call: &mut Call<N>, slot: u16, writes: bool) -> Result<u32>
 pub(crate) fn await_new_map<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u16) -> Stop {
     shard.end_key_wait(call.caller.id());
     if call.now.time < held_until(call) {
-        return suspend(call, &mut shard, Awaited::Deadline, next_look(began(call), call.now.time).min(held_until(call)));
+        return suspend(
+            call,
+            &mut shard,
+            Awaited::Deadline,
+            next_look(began(call), call.now.time).min(held_until(call)),
+        );
     }
     drop(shard);
     refuse(call, slot, Refusal::Settling)

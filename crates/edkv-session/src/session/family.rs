@@ -75,7 +75,8 @@ impl Family {
             return Some(self.census.result());
         }
         let (now, is_idle) = (call.now.time, |member: &Member| member.bell.strong_count() == 0);
-        let at = if self.members.iter().any(is_idle) { route::next_look(span.start, now) } else { now + BRIEF_HOLD / 4 };
+        let at =
+            if self.members.iter().any(is_idle) { route::next_look(span.start, now) } else { now + BRIEF_HOLD / 4 };
         if now < span.end && (self.alarm.1.strong_count() == 0 || at < self.alarm.0) {
             self.alarm.0 = at.min(span.end);
             let alarm = ring_through(&mut self.alarm.1, waker());

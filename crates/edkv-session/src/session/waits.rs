@@ -124,7 +124,9 @@ pub(crate) fn other_shard(receipt: Receipt, shard: u32) -> ErrorReply {
 /// How a wait ends that has got its `result` from `shard` alone.
 fn conclude<N: Node>(call: &Call<N>, shard: &Shard, query: DurabilityQuery, result: DurabilityResult) -> End {
     match (query, result) {
-        (DurabilityQuery::Sync(None), _) => splits::check_client(call, shard).map_or_else(End::Refused, |()| End::Resolved(result)),
+        (DurabilityQuery::Sync(None), _) => {
+            splits::check_client(call, shard).map_or_else(End::Refused, |()| End::Resolved(result))
+        }
         (DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt), DurabilityResult::NeverIssued)
             if receipt.shard != shard.number() =>
         {
@@ -137,7 +139,17 @@ fn conclude<N: Node>(call: &Call<N>, shard: &Shard, query: DurabilityQuery, resu
 impl Waiter {
     fn new<N: Node>(call: &Call<N>, slot: u16, kind: Kind, query: DurabilityQuery, timeout: Duration) -> Self {
         let (command, began) = (call.command_name(), call.now.time);
-        Self { command, slot, kind, wait: Wait::new(query), asked: None, began, deadline: began + timeout, held_since: None, family: None }
+        Self {
+            command,
+            slot,
+            kind,
+            wait: Wait::new(query),
+            asked: None,
+            began,
+            deadline: began + timeout,
+            held_since: None,
+            family: None,
+        }
     }
 
     /// Whether this is a write that can succeed only if `receipt` is durable.

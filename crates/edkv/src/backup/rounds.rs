@@ -274,7 +274,8 @@ impl Copier<'_> {
             max_bytes: if timing == Timing::Regardless { u64::MAX } else { outgrown },
         };
         let connection = (source.node.id.clone(), NodeConnection::open(self.client, source.node, self.timeout).await?);
-        let copy = ShardCopy::begin(connection, (self.directory.into(), source.state.shard, shards), label, following).await?;
+        let copy =
+            ShardCopy::begin(connection, (self.directory.into(), source.state.shard, shards), label, following).await?;
         // A source that is far behind would be slow to reach the point, or need a snapshot itself.
         ensure!(copy.as_of().index >= leader.state.commit_index, "{} is behind its leader", source.node.id);
         Ok(copy)

@@ -43,7 +43,8 @@ async fn events_while(feed: &mut Feed, goes_on: impl Fn(&Feed) -> bool) -> Resul
     let mut events = Vec::new();
     while goes_on(feed) {
         let Ok(event) = tokio::time::timeout(Duration::from_millis(20), feed.next()).await else { continue };
-        let event @ (Event::Changes { shard, .. } | Event::Snapshot { shard, .. }) = event?;
+        let event @ (Event::Changes { shard, .. } | Event::Snapshot { shard, .. } | Event::Split { shard, .. }) =
+            event?;
         events.push((event, feed.position().id(shard).context("a place")?));
     }
     Ok(events)
@@ -85,11 +86,12 @@ async fn a_copy_of_a_few_keys_is_exact_after_every_event_through_renames_a_crash
     let with_copies = |(shard, changes): (u32, Vec<_>)| (shard, (changes.into_iter().peekable(), Default::default()));
     let mut shards: BTreeMap<_, (_, [ShardCopy; 2])> = whole_feed.map(with_copies).collect();
     for (event, id) in events {
-        let (Event::Changes { shard, .. } | Event::Snapshot { shard, .. }) = event;
+        let (Event::Changes { shard, .. } | Event::Snapshot { shard, .. } | Event::Split { shard, .. }) = event;
         let (all_changes, [whole, copy]) = shards.get_mut(&shard).context("a shard")?;
         std::iter::from_fn(|| all_changes.next_if(|change| change.id <= id)).for_each(|change| whole.apply(change));
         match event {
             Event::Snapshot { keys, .. } => *copy = keys,
+            Event::Split { .. } => unreachable!("no shard was split"),
             Event::Changes { changes, .. } => changes.into_iter().for_each(|change| copy.apply(change)),
         }
         let followed = whole.records.iter().filter(|(key, _)| PREFIXES.iter().any(|it| key.starts_with(it.as_bytes())));

@@ -71,6 +71,7 @@ mod secret_files;
 mod settings;
 mod sick_leaders;
 mod sleep;
+mod splits;
 mod stalls;
 mod statistics;
 mod storms;

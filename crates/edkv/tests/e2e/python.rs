@@ -43,6 +43,12 @@ fn its_feed_and_its_claims_come_through_a_crash_under_load() -> Result<()> {
         .try_for_each(|client| run_with_faults(&start(with_feed(losing()))?, &["tests/feed_under_load.py", client]))
 }
 
+#[test]
+#[ignore = "cargo xtask compat"]
+fn its_scopes_and_feeds_follow_splits() -> Result<()> {
+    run_with_faults(&start(with_feed(losing()))?, &["tests/through_splits.py"])
+}
+
 /// Runs a script with a seed as its last argument, and does to `a0` whatever the script prints.
 fn run_with_faults(cluster: &Cluster, args: &[&str]) -> Result<()> {
     let leader = cluster.node("a0");
@@ -59,6 +65,10 @@ fn run_with_faults(cluster: &Cluster, args: &[&str]) -> Result<()> {
             }
             "cut off" => cluster.change_network(|network| network.isolate(&["a0"])),
             "crash" => leader.kill(),
+            command if command.starts_with("edkv ") => {
+                crate::backups::edkv(cluster, &Vec::from_iter(command.split(' ').skip(1)), "", 0)?;
+                cluster.wait_ready()?;
+            }
             other => bail!("the script asked for {other:?}"),
         }
         writeln!(answers)?;

@@ -120,6 +120,7 @@ pub(super) async fn run(load: &Load, shards: &[u32], position: FeedPosition, mea
                     }
                 }
             }
+            Ok(Ok(Event::Split { shard, .. })) => anyhow::bail!("shard {shard} was split during the run"),
             Ok(Ok(Event::Snapshot { shard, .. })) => anyhow::bail!("the consumer of shard {shard} became stale"),
             Ok(Err(error @ edkv_client::Error::Rejected(_))) => return Err(error.into()),
             Ok(Err(_)) | Err(_) => {}

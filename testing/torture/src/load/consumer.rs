@@ -53,7 +53,7 @@ async fn follow(shared: &Shared, begin: mpsc::Sender<()>, finished: oneshot::Rec
     loop {
         // If the cluster is down, the record is still worth checking, and the check will report the missing changes.
         if let Some(end) = &end
-            && ((0..shared.file.shards).all(|shard| feed.position().id(shard) >= end.id(shard))
+            && ((0..).take_while(|&it| end.id(it).is_some()).all(|shard| feed.position().id(shard) >= end.id(shard))
                 || progressed_at.elapsed() > shared.workload.patience)
         {
             return Ok(shards);
@@ -98,10 +98,14 @@ fn record(shared: &Shared, event: Event, shards: &mut [Vec<Op>]) {
             _ => Found::Garbage,
         };
         let position = LogPosition { epoch: 0, index: id.index };
-        Some(op(Call::Change(shared.keys.parse(&key)?), Outcome::Done(found, Some(position))))
+        let (shard, key) = shared.keys.parse(&key)?;
+        Some((shard, op(Call::Change(key), Outcome::Done(found, Some(position)))))
     };
     match event {
-        Event::Changes { shard, changes } => shards[shard as usize].extend(changes.into_iter().filter_map(change)),
-        Event::Snapshot { shard, .. } => shards[shard as usize].push(op(Call::Stale, Outcome::Rejected)),
+        Event::Changes { changes, .. } => {
+            changes.into_iter().filter_map(change).for_each(|(shard, op)| shards[shard].push(op))
+        }
+        Event::Snapshot { shard, .. } => shards[shard as usize % shards.len()].push(op(Call::Stale, Outcome::Rejected)),
+        Event::Split { .. } => {}
     }
 }

@@ -18,7 +18,8 @@ const VALUE_BYTES: std::ops::RangeInclusive<usize> = 64..=256;
 pub(super) struct Keys {
     /// A random id that makes this run's keys and values differ from those of any other run.
     run: u32,
-    /// For each shard, a hash tag that maps to the shard.
+    /// For each shard, a hash tag that maps to the shard. After a split, a record still goes by these numbers: each then
+    /// stands for whichever shard has its tag.
     tags: Vec<String>,
     /// The busy shards, which come first among the shards in use. The rest are quiet.
     busy: Range<u32>,
@@ -77,16 +78,17 @@ impl Keys {
     }
 
     /// The inverse of [`Self::name`]. `None` for a key that is not of this run.
-    pub(super) fn parse(&self, name: &[u8]) -> Option<Key> {
+    pub(super) fn parse(&self, name: &[u8]) -> Option<(usize, Key)> {
         let (run, rest) = str::from_utf8(name).ok()?.strip_prefix("torture-")?.split_once('{')?;
-        let (kind, number) = rest.split_once('}')?.1.split_once(':')?;
+        let (tag, rest) = rest.split_once('}')?;
+        let (shard, (kind, number)) = (self.tags.iter().position(|it| it == tag)?, rest.split_once(':')?);
         let kind = match kind {
             "trip" => Key::Trip,
             "driver" => Key::Driver,
             "hot" => Key::Hot,
             _ => return None,
         };
-        (u32::from_str_radix(run, 16) == Ok(self.run)).then_some(kind(number.parse().ok()?))
+        (u32::from_str_radix(run, 16) == Ok(self.run)).then_some((shard, kind(number.parse().ok()?)))
     }
 
     /// The value of a put: the put's id, followed by pseudo-random bytes that the id determines.

@@ -95,6 +95,8 @@ struct Shared {
     began: Instant,
     next_id: AtomicU32,
     stopped: AtomicBool,
+    /// Whether shards may have been split. A sync's receipt then need not be of the epoch that answered.
+    has_splits: AtomicBool,
     /// How many connections were neither answered nor closed, within the workload's patience after the load had stopped.
     hung: AtomicU32,
 }
@@ -131,6 +133,7 @@ impl Load {
             began: Instant::now(),
             next_id: AtomicU32::new(0),
             stopped: AtomicBool::new(false),
+            has_splits: AtomicBool::new(false),
             hung: AtomicU32::new(0),
         });
         let consumer = (!file.feed.is_off()).then(|| Consumer::start(shared.clone()));
@@ -149,6 +152,11 @@ impl Load {
     /// Every operation with this id or a higher one is sent after this moment.
     pub(crate) fn next_id(&self) -> OpId {
         self.shared.next_id.load(Ordering::Relaxed)
+    }
+
+    /// Call before the first split.
+    pub(crate) fn expect_splits(&self) {
+        self.shared.has_splits.store(true, Ordering::Relaxed);
     }
 
     /// Whether `shard` gets a full share of the load.

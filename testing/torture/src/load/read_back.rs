@@ -87,7 +87,7 @@ impl UnreadKeys {
                 (key, log_position, answer)
             {
                 let receipt = Receipt { epoch, index, ..ours };
-                ask_fate(recorder, client, Caller::ReadBack, Answered { id, receipt }).await;
+                ask_fate(recorder, client, Caller::ReadBack, *shard, Answered { id, receipt }).await;
             }
         }
     }

@@ -142,15 +142,16 @@ async fn audit(recorder: Rc<Recorder>, client: Client, shard: u32) {
 
 /// Asks for the fate of a recent put, and later asks again.
 async fn follow_up(recorder: Rc<Recorder>, client: Client) {
-    let Some(put) = recorder.shared.recent_writes.pick_recent(recorder.pick_shard()) else { return };
+    let shard = recorder.pick_shard();
+    let Some(put) = recorder.shared.recent_writes.pick_recent(shard) else { return };
     let caller = Caller::Auditor(recorder.thread_share.zone as u16);
-    ask_fate(&recorder, &client, caller, put).await;
+    ask_fate(&recorder, &client, caller, shard, put).await;
     pause_up_to(FATE_PAUSE).await;
-    ask_fate(&recorder, &client, caller, put).await;
+    ask_fate(&recorder, &client, caller, shard, put).await;
 }
 
-pub(super) async fn ask_fate(recorder: &Recorder, client: &Client, caller: Caller, put: Answered) {
-    let open = recorder.open(caller, put.receipt.shard, Call::Fate(put.id));
+pub(super) async fn ask_fate(recorder: &Recorder, client: &Client, caller: Caller, shard: u32, put: Answered) {
+    let open = recorder.open(caller, shard, Call::Fate(put.id));
     let answer = client.fate(put.receipt).await.map_err(failure).and_then(|fate| match fate.value {
         Fate::Durable => Ok((Found::NotRead, None)),
         Fate::Lost(cut) => Err(loss(cut)),

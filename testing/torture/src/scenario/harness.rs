@@ -21,6 +21,8 @@ pub(super) struct Harness<'a> {
     pub(super) period: Duration,
     pub(super) lease: Duration,
     pub(super) busy_machine: bool,
+    /// How many shards the cluster has.
+    pub(super) shards: u32,
     workload: Workload,
     pub(super) load: Load,
     faults: Vec<Fault>,
@@ -34,6 +36,7 @@ impl<'a> Harness<'a> {
             period: setup.period,
             lease: setup.cluster.timing.lease,
             busy_machine: setup.busy_machine,
+            shards: cluster.file().shards,
             workload: setup.workload,
             load: start_load(cluster, setup.workload)?,
             faults: Vec::new(),
@@ -126,7 +129,7 @@ impl<'a> Harness<'a> {
         away: &[&Node],
     ) -> Result<()> {
         let others = self.all_but(away);
-        let (shards, period) = (self.cluster.file().shards as usize, self.period);
+        let (shards, period) = (self.shards as usize, self.period);
         let serving = |node: &&Node| Ok(node.serving()?.len());
         let hold = || {
             wait_for("the other nodes to serve every shard", || {

@@ -17,6 +17,7 @@ mod leaders;
 mod network;
 mod processes;
 mod recovery;
+mod splits;
 mod upgrade;
 
 use std::path::PathBuf;
@@ -43,7 +44,7 @@ pub struct Scenario {
 }
 
 /// Every scenario.
-pub static ALL: [Scenario; 32] = [
+pub static ALL: [Scenario; 33] = [
     Scenario::new("sigterm", "Rolling restarts by SIGTERM", processes::sigterm).arranged(processes::for_sigterm),
     Scenario::new("kill", "Rolling restarts by kill -9", processes::kill),
     Scenario::new("death-notice", "Nodes are killed, and their watchdogs tell the others", processes::death_notice),
@@ -80,6 +81,8 @@ pub static ALL: [Scenario; 32] = [
     Scenario::new("repair", "A node dies, and then another freezes, with no operator", changes::repair)
         .arranged(changes::for_repair),
     Scenario::new("home", "Leaders die as their shards change home", changes::home),
+    Scenario::new("split", "The shards are quadrupled and a city is isolated, while nodes crash", splits::split)
+        .arranged(splits::for_split),
     Scenario::new(
         "upgrade",
         "Nodes are upgraded, rolled back and upgraded again, and the upgrade is finalized",

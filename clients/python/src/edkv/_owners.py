@@ -1,0 +1,67 @@
+"""Doing something on every shard, although the client's map may be older than a split.
+
+Only a shard's leader is sure of the shard's slots, and a shard never gains one. So a call has covered at least the
+slots that its key's leader names afterwards.
+"""
+
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+
+from redis.crc import key_slot
+
+from ._call import Call
+from ._errors import Rejected
+
+if TYPE_CHECKING:
+    from ._client import AsyncClient
+
+T = TypeVar("T")
+
+
+class Owner(NamedTuple):
+    """What a leader says of its shard."""
+
+    shard: int
+    slots: range
+    former_streams: list[str]
+    """The names that the feed of these slots had before each split."""
+
+    def rest_of(self, slots: range) -> list[range]:
+        """The parts of `slots` that other shards own."""
+        return [it for it in (range(slots.start, self.slots.start), range(self.slots.stop, slots.stop)) if it]
+
+
+async def owners_in(client: "AsyncClient", ranges: Sequence[range]) -> list[Owner]:
+    """Asks who owns the key of each range."""
+    known = client._map.slots()
+
+    def owner(call: Call[Owner]) -> Owner:
+        # Such a node cannot split a shard.
+        if isinstance(call.outcome, Rejected) and "unknown command" in str(call.outcome):
+            return Owner(shard := known.shard_of(call.key), known.ranges[shard], [])
+        if key_slot(call.key) not in (named := call.result()).slots:
+            raise Rejected("the reply to ED.SLOTS is malformed")
+        return named
+
+    calls = [Call(["ED.SLOTS", known.key_in(slots)], _parse) for slots in ranges]
+    await client._router.run(calls)
+    return [owner(call) for call in calls]
+
+
+async def on_every_shard(
+    client: "AsyncClient", run: Callable[[list[bytes]], Awaitable[list[T]]]
+) -> list[tuple[Owner, T]]:
+    """Gives `run` a key of each shard, and returns each result with the key's owner afterwards."""
+    known, done = client._map.slots(), list[tuple[Owner, T]]()
+    ranges = list(known.ranges)
+    while ranges:
+        results = await run([known.key_in(slots) for slots in ranges])
+        owners = await owners_in(client, ranges)
+        done += zip(owners, results)
+        ranges = [rest for owner, slots in zip(owners, ranges) for rest in owner.rest_of(slots)]
+    return done
+
+
+def _parse(reply: Any) -> Owner:
+    shard, first, last, former, *_ = reply
+    return Owner(int(shard), range(first, last + 1), [name.decode() for name in former])
