@@ -18,8 +18,8 @@ use crate::{
 /// If the replica finds a contradiction in its own state. No message can cause that.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica {
-    core: RaftCore,
-    role: Role,
+    pub(crate) core: RaftCore,
+    pub(crate) role: Role,
 }
 
 /// A replica's role.
@@ -193,6 +193,12 @@ impl Replica {
     /// them.
     pub fn unapplied(&self) -> impl Iterator<Item = (Index, &[u8])> + Clone {
         self.core.log.unapplied()
+    }
+
+    /// Those of them up to `last`.
+    #[inline]
+    pub fn unapplied_through(&self, last: Index) -> impl Iterator<Item = (Index, &[u8])> + Clone {
+        self.core.log.unapplied_through(last)
     }
 
     /// Reports that every committed write is applied, and frees the entries that no member needs.

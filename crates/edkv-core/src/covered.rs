@@ -69,7 +69,7 @@ impl Covered {
     pub fn with_descendants(mut shards: BTreeSet<u32>, placement: &Placement) -> BTreeSet<u32> {
         shards.retain(|&shard| shard < placement.slots.shard_count());
         for (shard, placed) in placement.groups() {
-            if placed.origin.is_some_and(|origin| shards.contains(&origin.parent)) {
+            if placed.origin.is_some_and(|origin| shards.contains(&origin.split.parent)) {
                 shards.insert(shard);
             }
         }

@@ -77,6 +77,7 @@ impl Cluster {
         if let Some((group, placed)) = placement.groups().find(|(_, placed)| placed.is_moving()) {
             bail!("shard {group} is moving: {placed:?}");
         }
+        ensure!(placement.splitting.is_none(), "a shard is being split");
         ensure!(placement.advance(|_, _| false).is_none(), "the planner has more to do");
         Ok(placement)
     }

@@ -221,8 +221,15 @@ impl Cluster {
     /// A node that currently reports serving `shard`.
     pub fn leader(&self, shard: u32) -> Option<&Node> {
         let serves = |node: &&Node| node.serving().is_ok_and(|shards| shards.contains(&shard));
-        let moved = || self.current_placement().ok()?.holders(shard).map(|node| self.node(&node.id)).find(serves);
-        self.replicas(shard).find(serves).or_else(moved)
+        let moved = || {
+            self.current_placement()
+                .ok()
+                .filter(|it| it.has_group(shard))?
+                .holders(shard)
+                .map(|node| self.node(&node.id))
+                .find(serves)
+        };
+        self.placement().has_group(shard).then(|| self.replicas(shard).find(serves)).flatten().or_else(moved)
     }
 
     /// Waits until some node serves `shard`.

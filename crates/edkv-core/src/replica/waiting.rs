@@ -1,4 +1,4 @@
-//! Durability queries (sync and fate), and blocked clients.
+//! Durability queries (sync and fate), consumers of the feed, and other blocked clients.
 //!
 //! The client keeps its own [`Wait`], and calls [`Shard::ask`] again when woken. The shard keeps only a waker, so a
 //! closed connection or an ended term leaves no state that could get a wrong answer.
@@ -7,10 +7,12 @@ use std::task::Waker;
 use std::time::Duration;
 
 use ed_raft::{Barrier, BarrierState, Cut, Fate, Refusal, SyncError, Time};
+use edkv_store::{FeedChanges, Prefixes, Unreadable};
 use edkv_wire::{FeedId, Loss, Receipt};
 
 use super::serving::for_protocol;
-use super::{Now, Shard, Urgency};
+use super::{FeedError, Now, Shard, Urgency};
+use crate::lineage;
 use crate::waiters::KeyWait;
 
 /// The capacity that the list of waiters keeps after a crowd has gone. No connection is charged for it by then.
@@ -71,6 +73,13 @@ pub(super) struct Waiter {
     waker: Waker,
 }
 
+impl Waiter {
+    /// Whether the client waits for the feed.
+    pub(super) fn is_consumer(&self) -> bool {
+        matches!(self.awaited, Awaited::Feed(_))
+    }
+}
+
 impl Wait {
     /// Starts a query.
     pub fn new(query: DurabilityQuery) -> Self {
@@ -87,7 +96,8 @@ impl Shard {
     /// Returns the result, or `None` if the client should wait and ask again. After a refusal, the client may retry on
     /// any node.
     pub fn ask(&mut self, now: Now, wait: &mut Wait) -> Result<Option<DurabilityResult>, Refusal> {
-        if self.is_halted() {
+        let is_sync = matches!(wait.query, DurabilityQuery::Sync(_));
+        if self.is_halted() || (is_sync && self.splitting.may_hide_a_child(&self.replica)) {
             return self.serving(now).and(Err(Refusal::NotLeader(None)));
         }
         let barrier_state = wait.barrier.map_or(BarrierState::Void, |barrier| self.replica.barrier_state(barrier));
@@ -150,11 +160,6 @@ impl Shard {
         if self.key_queues.has_news() {
             self.schedule(Urgency::Awaited);
         }
-    }
-
-    /// Whether a consumer of the feed is blocked.
-    pub(super) fn has_feed_waiter(&self) -> bool {
-        self.waiters.iter().any(|waiter| matches!(waiter.awaited, Awaited::Feed(_)))
     }
 
     /// Whether a client waits for anything but another client's write.
@@ -250,5 +255,51 @@ impl Shard {
 
     fn lost(&self, cut: Cut) -> DurabilityResult {
         DurabilityResult::Lost(Loss { epoch: cut.epoch.0, last_index: cut.last.0, resume: self.for_client(cut.resume) })
+    }
+}
+
+/// Reading the feed.
+impl Shard {
+    /// The feed's [era](edkv_wire::feed_name), and the id of its last durable change.
+    pub fn feed_end(&self, now: Now) -> Result<Result<(u64, FeedId), FeedError>, Refusal> {
+        let history = self.serving(now)?.history;
+        Ok(self.feed.end_of(self.store.feed()).map(|end| match self.splits().last() {
+            Some(split) => (split.era_of(self.number, history), end.max(split.feed_id())),
+            None => (history, end),
+        }))
+    }
+
+    /// The durable changes that follow `after` in `era`, for a consumer of the `wanted` keys.
+    pub fn read_feed(
+        &mut self,
+        now: Now,
+        era: u64,
+        after: FeedId,
+        wanted: &Prefixes,
+    ) -> Result<Result<FeedChanges, FeedError>, Refusal> {
+        let history = self.serving(now)?.history;
+        Ok(self.feed_end(now)?.and_then(|_| {
+            self.feed.note_read(now.time);
+            let era = lineage::eras(self, history).find(|it| it.name == era).ok_or(FeedError::OtherHistory)?;
+            let changes =
+                if after < era.start { Err(Unreadable::Dropped) } else { self.store.feed().read(after, wanted) };
+            let Some(split) = era.ended_by else { return Ok(changes?) };
+            let end = FeedError::Split { split, history, has_every_change: changes.is_ok() };
+            changes.ok().map(|it| it.before(split.index)).filter(|it| !it.is_empty()).ok_or(end)
+        }))
+    }
+
+    /// Whether a consumer is waiting for the shard's writes to commit, or soon will be.
+    pub(super) fn is_followed(&self, now: Now) -> bool {
+        self.store.feed().is_on() && (self.feed.was_just_read(now.time) || self.waiters.iter().any(Waiter::is_consumer))
+    }
+
+    /// Whether a consumer that was told `seen` by [`Self::feed_end`] would now be told something else.
+    fn has_feed_moved(&self, now: Now, seen: Option<FeedId>) -> bool {
+        match self.feed_end(now) {
+            Ok(Ok((_, end))) => Some(end) > seen,
+            Ok(Err(FeedError::Starting)) => seen.is_some(),
+            Ok(Err(_)) | Err(_) => true,
+        }
     }
 }

@@ -9,7 +9,7 @@
 //! | `UNFOLLOW` | Keeps no more writes. `OK` |
 //! | `POINTS plan` | Takes points from the leaders in the plan. Nil until they are taken, and then the points, in postcard |
 
-use edkv_cluster::{Origin, Placement};
+use edkv_cluster::Placement;
 use edkv_core::backup::Trail;
 use edkv_core::framing;
 use edkv_core::replica::Shard;
@@ -113,10 +113,9 @@ impl Backup {
 fn has_applied_splits(replica: &Shard, placement: &Placement) -> bool {
     let number = replica.number();
     let Some(placed) = placement.has_group(number).then(|| placement.group(number)) else { return false };
-    let is_own = |origin: Origin| origin.parent == number && origin.revision > placed.history.revision;
-    let listed = placement.groups().filter(|(_, it)| it.origin.is_some_and(is_own)).last().map(|(child, _)| child);
+    let listed = placement.children_of(number).next().filter(|origin| Some(origin.history) == placed.history.id);
     let made = replica.splits().last().filter(|split| split.parent == number).map(|split| split.child);
-    made >= listed && made.is_none_or(|child| placement.has_group(child))
+    made >= listed.map(|origin| origin.split.child) && made.is_none_or(|child| placement.has_group(child))
 }
 
 fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -176,6 +176,14 @@ pub(crate) async fn await_catch_up(host: LocalHost) {
     host.replicas.is_catching_up.store(false, Ordering::Relaxed);
 }
 
+/// Puts the child of each split to work.
+pub(crate) async fn adopt_for_ever(host: LocalHost) {
+    loop {
+        std::future::poll_fn(|context| host.cluster.nursery.poll_newborn(context)).await;
+        rebalance::adopt_newborns(&host);
+    }
+}
+
 /// Runs the planner whenever this node leads the meta group.
 pub(crate) async fn plan_for_ever(host: LocalHost) {
     let (mut placements, mut planning) = (host.cluster.placements(), Planning::default());

@@ -54,7 +54,7 @@ pub enum Unreadable {
 }
 
 /// One shard's feed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Feed {
     setting: FeedSetting,
     rules: Rules,
