@@ -14,7 +14,15 @@ impl ClusterFile {
         };
         let fixed = "only a new cluster can have another: `edkv backup`, then `edkv init --from`";
         compare("`name`", &self.name, &placement.name, fixed);
-        compare("`shards`", &self.shards.to_string(), &placement.shards.len().to_string(), fixed);
+        // A file may keep the number that the cluster began with.
+        if self.shards as usize != placement.shards.iter().filter(|placed| placed.origin.is_none()).count() {
+            compare(
+                "`shards`",
+                &self.shards.to_string(),
+                &placement.shards.len().to_string(),
+                "`edkv split` adds shards",
+            );
+        }
         compare("`replicas`", &self.replicas.to_string(), &placement.copies().to_string(), fixed);
         for ((name, in_file), in_force) in self.settings().list().iter().zip(placement.settings.list().values()) {
             compare(&format!("`{name}`"), in_file, in_force, &format!("`edkv config set {name}` changes it"));

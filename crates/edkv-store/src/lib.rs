@@ -70,7 +70,7 @@ pub use feed::{Feed, FeedChange, FeedChanges, FeedKeys, FeedSetting, Prefixes, S
 pub use garbage::Garbage;
 pub use glob::matches as matches_glob;
 pub use patch::Patch;
-pub use scan::{CURSOR_BITS, POSITION_BITS, Scan};
+pub use scan::{CURSOR_BITS, POSITION_BITS, Scan, is_of_order};
 pub use snapshot::Snapshot;
 pub use splits::{Decision, Splits};
 pub use store::{CommitError, Store};

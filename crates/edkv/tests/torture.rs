@@ -169,6 +169,7 @@ scenarios![
     replace,
     repair,
     home,
+    split,
     upgrade,
     upgrade_crashes,
     certificates,

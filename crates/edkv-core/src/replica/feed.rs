@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ed_raft::{Index, Replica, Time};
 use edkv_store::{Feed, FeedKeys, FeedSetting, Transaction, Unreadable};
-use edkv_wire::FeedId;
+use edkv_wire::{FeedId, Split};
 
 use super::gate::Gate;
 
@@ -32,6 +32,15 @@ pub enum FeedError {
     OtherKeys,
     /// `feed_keys` leaves out some of the keys that the consumer has named.
     NotKept,
+    /// The consumer's stream has ended with a split.
+    Split {
+        /// The split.
+        split: Split,
+        /// The shard's history.
+        history: u64,
+        /// False if some changes before the split can no longer be given.
+        has_every_change: bool,
+    },
 }
 
 impl From<Unreadable> for FeedError {

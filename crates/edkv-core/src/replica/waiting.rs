@@ -7,11 +7,12 @@ use std::task::Waker;
 use std::time::Duration;
 
 use ed_raft::{Barrier, BarrierState, Cut, Fate, Refusal, SyncError, Time};
-use edkv_store::{FeedChanges, Prefixes};
+use edkv_store::{FeedChanges, Prefixes, Unreadable};
 use edkv_wire::{FeedId, Loss, Receipt};
 
 use super::serving::for_protocol;
 use super::{FeedError, Now, Shard, Urgency};
+use crate::lineage;
 use crate::waiters::KeyWait;
 
 /// The capacity that the list of waiters keeps after a crowd has gone. No connection is charged for it by then.
@@ -60,6 +61,8 @@ pub enum Awaited {
     Feed(Option<FeedId>),
     /// A follower knows that its keys are recent enough to be read.
     Freshness,
+    /// Nothing but the end of the wait.
+    Deadline,
 }
 
 /// A blocked client.
@@ -214,6 +217,7 @@ impl Shard {
                 bottleneck.is_none() || self.writable(now).is_err()
             }
             Awaited::Freshness => self.freshness.time_for_read(now.time, &self.replica).is_some(),
+            Awaited::Deadline => false,
             Awaited::Feed(seen) => self.has_feed_moved(now, seen),
             Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.gate(now.time).has_new_room(),
             Awaited::EndOf(refusal) => self.serving(now).err() != Some(refusal),
@@ -256,26 +260,32 @@ impl Shard {
 
 /// Reading the feed.
 impl Shard {
-    /// The shard's history, and the id of its last durable change.
+    /// The feed's [era](edkv_wire::feed_name), and the id of its last durable change.
     pub fn feed_end(&self, now: Now) -> Result<Result<(u64, FeedId), FeedError>, Refusal> {
         let history = self.serving(now)?.history;
-        Ok(self.feed.end_of(self.store.feed()).map(|end| (history, end)))
+        Ok(self.feed.end_of(self.store.feed()).map(|end| match self.splits().last() {
+            Some(split) => (split.era_of(self.number, history), end.max(split.feed_id())),
+            None => (history, end),
+        }))
     }
 
-    /// The durable changes that follow `after` in `history`, for a consumer of the `wanted` keys.
+    /// The durable changes that follow `after` in `era`, for a consumer of the `wanted` keys.
     pub fn read_feed(
         &mut self,
         now: Now,
-        history: u64,
+        era: u64,
         after: FeedId,
         wanted: &Prefixes,
     ) -> Result<Result<FeedChanges, FeedError>, Refusal> {
-        Ok(self.feed_end(now)?.and_then(|(ours, _)| {
+        let history = self.serving(now)?.history;
+        Ok(self.feed_end(now)?.and_then(|_| {
             self.feed.note_read(now.time);
-            if ours != history {
-                return Err(FeedError::OtherHistory);
-            }
-            Ok(self.store.feed().read(after, wanted)?)
+            let era = lineage::eras(self, history).find(|it| it.name == era).ok_or(FeedError::OtherHistory)?;
+            let changes =
+                if after < era.start { Err(Unreadable::Dropped) } else { self.store.feed().read(after, wanted) };
+            let Some(split) = era.ended_by else { return Ok(changes?) };
+            let end = FeedError::Split { split, history, has_every_change: changes.is_ok() };
+            changes.ok().map(|it| it.before(split.index)).filter(|it| !it.is_empty()).ok_or(end)
         }))
     }
 
