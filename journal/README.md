@@ -261,6 +261,7 @@ Each page begins where the one before fell short.
 - 980 [A second reading, after the features](980-a-second-reading-after-the-features.md): a verdict on each changed test, and on seven limits.
 - 990 [A second reading, after the work on speed](990-a-second-reading-after-the-speed-work.md): two bugs, and a verdict on each changed test.
 - 1000 [Six limits and two trades](1000-six-limits-and-two-trades.md): a last search for fixes of the faults that lose a put or answer wrongly.
+- 1025 [What clients see of a split](1025-what-clients-see-of-a-split.md): a receipt that counts cuts, streams that end with an error, and asking the leader for its slots.
 - 038 [Why `slow` failed, and why faults did not bite](038-why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - 094 [Earlier names](094-earlier-names.md): we took the field's word wherever it has one. A table translates the older pages.
 - 108 [A stranger's trial](108-a-strangers-trial.md): what a new reader tripped on in an election, a new command and the README.

@@ -55,7 +55,7 @@ assert follow_to(follower.feed(), b"3") == (0, 8)
 
 last = client.key_for_shard(7)
 scope = adopter.scope()
-scope.adopt(client.put(last, "kept").receipt)
+scope.adopt(client.put(last, "kept"))
 scope.sync()
 everything.sync()
 input("cut off\n")

@@ -24,57 +24,51 @@ const HEIRS: usize = 4;
 /// A home zone with fewer shards has too few to be worth spreading.
 const FEWEST_TO_SPREAD: usize = 16;
 
-impl Placement {
-    /// The placement of a new cluster, without its cluster id, and at the first cluster version. The order of the nodes in `file` does not matter.
-    ///
-    /// # Panics
-    /// If `file` would not pass [`ClusterFile::validate`].
-    pub fn initial(file: &ClusterFile) -> Self {
-        let nodes = number_nodes(file);
-        let mut zones: Vec<Zone> = file.zones().into_iter().map(|name| Zone::new(name, &nodes)).collect();
-        choose_zones(file, &mut zones);
+pub(crate) fn place(file: &ClusterFile) -> Placement {
+    let nodes = number_nodes(file);
+    let mut zones: Vec<Zone> = file.zones().into_iter().map(|name| Zone::new(name, &nodes)).collect();
+    choose_zones(file, &mut zones);
 
-        let mut shards = vec![ShardPlacement::default(); file.shards as usize];
-        for zone in &zones {
-            zone.at_home.iter().for_each(|&shard| shards[shard].home_zone = zone.name.to_owned());
-        }
-        for zone in &mut zones {
-            zone.away.sort_by_key(|&shard| &shards[shard].home_zone);
-            for same_home in zone.away.chunk_by_mut(|&one, &next| shards[one].home_zone == shards[next].home_zone) {
-                let home_nodes = nodes.iter().filter(|node| node.zone == shards[same_home[0]].home_zone).count();
-                stagger(same_home, zone.nodes.len(), home_nodes);
-            }
-            for (&shard, &node) in zone.at_home.iter().chain(&zone.away).zip(zone.nodes.iter().cycle()) {
-                shards[shard].replicas.push(node);
-            }
-        }
-        // On the same nodes as a shard, the meta group needs no extra connections.
-        let meta_group = shards[0].clone();
-        let (name, settings) = (file.name.clone(), file.settings());
-        Self {
-            cluster_version: Version::FIRST,
-            name,
-            cluster_id: ClusterId::default(),
-            ids: vec![ClusterId::default()],
-            foundings: Vec::new(),
-            hash_seed: None,
-            initial_nodes: nodes.len() as u32,
-            version: 0,
-            pace: INITIAL_PACE,
-            durable_keys_version: u64::from(!settings.durable_keys.is_off()),
-            settings,
-            users: Default::default(),
-            nodes,
-            orders: Vec::new(),
-            removed: Vec::new(),
-            splitting: None,
-            slots: SlotMap::even(file.shards),
-            slots_revision: 0,
-            shards,
-            meta_group,
-        }
-        .with_id(ClusterId::default())
+    let mut shards = vec![ShardPlacement::default(); file.shards as usize];
+    for zone in &zones {
+        zone.at_home.iter().for_each(|&shard| shards[shard].home_zone = zone.name.to_owned());
     }
+    for zone in &mut zones {
+        zone.away.sort_by_key(|&shard| &shards[shard].home_zone);
+        for same_home in zone.away.chunk_by_mut(|&one, &next| shards[one].home_zone == shards[next].home_zone) {
+            let home_nodes = nodes.iter().filter(|node| node.zone == shards[same_home[0]].home_zone).count();
+            stagger(same_home, zone.nodes.len(), home_nodes);
+        }
+        for (&shard, &node) in zone.at_home.iter().chain(&zone.away).zip(zone.nodes.iter().cycle()) {
+            shards[shard].replicas.push(node);
+        }
+    }
+    // On the same nodes as a shard, the meta group needs no extra connections.
+    let meta_group = shards[0].clone();
+    let (name, settings) = (file.name.clone(), file.settings());
+    Placement {
+        cluster_version: Version::FIRST,
+        name,
+        cluster_id: ClusterId::default(),
+        ids: vec![ClusterId::default()],
+        foundings: Vec::new(),
+        hash_seed: None,
+        initial_nodes: nodes.len() as u32,
+        version: 0,
+        pace: INITIAL_PACE,
+        durable_keys_version: u64::from(!settings.durable_keys.is_off()),
+        settings,
+        users: Default::default(),
+        nodes,
+        orders: Vec::new(),
+        removed: Vec::new(),
+        splitting: None,
+        slots: SlotMap::even(file.shards),
+        slots_revision: 0,
+        shards,
+        meta_group,
+    }
+    .with_id(ClusterId::default())
 }
 
 /// Rotates each whole lap of `shards` over a zone's `nodes`. Every node still gets one shard of each lap.

@@ -259,6 +259,14 @@ impl ShardPlacement {
 }
 
 impl Placement {
+    /// The placement of a new cluster, without its cluster id, and at the first cluster version. The order of the nodes in `file` does not matter.
+    ///
+    /// # Panics
+    /// If `file` would not pass [`ClusterFile::validate`].
+    pub fn initial(file: &crate::ClusterFile) -> Self {
+        crate::initial::place(file)
+    }
+
     /// This placement, for a new cluster with the id `id`.
     pub fn with_id(mut self, id: ClusterId) -> Self {
         self.shards.iter_mut().chain([&mut self.meta_group]).for_each(|placed| placed.history = History::of(id, 0));

@@ -248,7 +248,7 @@ async fn a_backup_of_a_split_cluster_restores_and_an_older_one_recovers_no_shard
     assert!(edkv(&cluster, &["backup", "after"], "", 0)?.contains("Saved 3 shards"));
     edkv(&cluster, &["recover", "--shards", "0", "--from", "before", "--yes"], "", 1)?;
 
-    let restored = Cluster::start_uninitialized(Options { shards: 3, ..single() })?;
+    let restored = Cluster::start_uninitialized(Options { shards: 3, ..small() })?;
     let backup = cluster.dir().join("after").display().to_string();
     restored.init(&["--from", &backup])?;
     restored.wait_ready()?;
