@@ -143,6 +143,8 @@ fn simulate(from: u64) -> Result<()> {
         ("cluster", 5_000),
         ("rewind", 5_000),
         ("relapse", 5_000),
+        ("splits", 2_000),
+        ("split-trials", 2_000),
         ("backups", 5_000),
         ("rollback", 5_000),
         ("long-faults", 10_000),

@@ -78,7 +78,7 @@ pub enum Target {
     Rivals,
     /// Like `cluster`, with clients whose writes depend on each other across shards, and one backup after another.
     Backups,
-    /// `cluster`, `rewind`, `relapse` and `rivals`, with shards that split, checkpoints, and faults that are aimed at the splits.
+    /// `cluster` and its variants, with shards that split, checkpoints, and faults that are aimed at the splits.
     Splits,
     /// Short runs of `cluster`, in each of which one split meets one narrow situation.
     SplitTrials,

@@ -38,6 +38,8 @@ pub(super) struct Splitter {
     last_losses: BTreeMap<MachineId, Time>,
     /// When each order was first seen.
     ordered_at: BTreeMap<(ClusterId, u64), Time>,
+    /// Each shard, with each node that it has ever been moving to or from.
+    moved: BTreeSet<(u32, u32)>,
 }
 
 /// A backup of one shard, as far as its trail has been read.
@@ -51,8 +53,8 @@ struct ShardCopy {
 impl Splitter {
     /// One that orders no split, and injects no fault.
     pub(super) fn idle(rng: Rng, checkpoints: u32, forgetting: u32) -> Self {
-        let (orders, aimed_faults, copy, last_losses, ordered_at) = Default::default();
-        Self { rng, orders, checkpoints, aimed_faults, forgetting, copy, last_losses, ordered_at }
+        let (orders, aimed_faults, copy, last_losses, ordered_at, moved) = Default::default();
+        Self { rng, orders, checkpoints, aimed_faults, forgetting, copy, last_losses, ordered_at, moved }
     }
 }
 
@@ -69,7 +71,13 @@ impl Cluster {
         self.splitter = Some(Splitter { orders, aimed_faults, ..Splitter::idle(rng, checkpoints, 5) });
         match seed % 8 {
             0..3 => Self::play_splits,
-            3 | 4 => Self::play,
+            3 => Self::play,
+            4 => match seed / 8 % 4 {
+                0 => Self::play,
+                1 => |cluster| cluster.play_libraries(None),
+                2 => |cluster| cluster.play_libraries(Some(Default::default())),
+                _ => Self::play_rollbacks,
+            },
             5 => Self::play_rewinds,
             6 => Self::play_relapses,
             _ => Self::play_rivals,
@@ -198,7 +206,7 @@ impl Cluster {
 
     /// Checks that a child lacks data only where a disk has failed. Otherwise a split would use up the losses that a shard
     /// survives, which only a second fault would show. Moves and recoveries start empty replicas, and end the check.
-    fn check_children(&mut self, latest: &Placement, Splitter { last_losses, ordered_at, .. }: &mut Splitter) {
+    fn check_children(&mut self, latest: &Placement, Splitter { last_losses, ordered_at, moved, .. }: &mut Splitter) {
         let is_lost = |&id: &MachineId| self.machines[id].loss.is_some() || self.machines[id].unmounted.is_some();
         last_losses.extend((0..self.machines.len()).filter(is_lost).map(|id| (id, self.now)));
         latest.splitting.inspect(|order| _ = ordered_at.entry((latest.cluster_id, order.revision)).or_insert(self.now));
@@ -208,7 +216,8 @@ impl Cluster {
             for (&child, shard) in node.shards.borrow().range(placement.slots.shards()) {
                 let placed = placement.group(child);
                 let Some(split) = placed.origin.map(|origin| origin.split) else { continue };
-                let has_moved = placed.is_moving() || placed.floor.is_none_or(|floor| floor.index != split.index);
+                moved.extend(placed.joining.iter().chain(&placed.leaving).map(|&number| (child, number)));
+                let has_moved = moved.contains(&(child, node.id().0));
                 let is_excused =
                     has_moved || last_losses.get(&id) >= ordered_at.get(&(placement.cluster_id, split.order));
                 if shard.replica().disk_state().status.has_lost_data() && !is_excused {
