@@ -140,7 +140,8 @@ impl<E: Environment> Command<E> {
         }
         let losses = |(&node, outsider): (&u32, &Description)| {
             let is_replaced = |group, history: &String| {
-                view.placement.group(group).history.id.is_some_and(|id| id.to_string() != *history)
+                !view.placement.has_group(group)
+                    || view.placement.group(group).history.id.is_some_and(|id| id.to_string() != *history)
             };
             let replaced =
                 outsider.replicas.iter().filter(|it| it.history.iter().any(|own| is_replaced(it.shard, own)));
