@@ -71,6 +71,16 @@ fn rows_are_read_back() {
 
 proptest! {
     #[test]
+    fn the_end_of_a_stream_reads_back_and_each_new_name_leads_to_its_half(at in 1..SLOTS, history: u64, index in 2..1u64 << 60) {
+        let split = edkv_wire::Split { parent: 0, child: 1, first: 0, at, last: SLOTS - 1, epoch: 1, index, order: 1 };
+        let end = edkv_wire::FeedSplit::new(&split, history, true);
+        for half in &end.halves {
+            prop_assert!(edkv_wire::is_feed_name(half.stream.as_bytes()) && half.slots.contains(&slot(half.stream.as_bytes())));
+        }
+        prop_assert_eq!(edkv_wire::FeedSplit::parse(&end.to_string()), Some(end));
+    }
+
+    #[test]
     fn a_shard_owns_exactly_the_slots_that_lead_to_it(shards in 1..=u32::from(SLOTS), some_slot in 0..SLOTS) {
         let map = SlotMap::even(shards);
         let shard = map.shard_of(some_slot);

@@ -15,6 +15,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&packet_bytes, stream)) = input.split_first() else { return };
     check_requests(stream, usize::from(packet_bytes % 16) + 1);
     check_reply(stream);
+    if let Some(end) = str::from_utf8(stream).ok().and_then(edkv_wire::FeedSplit::parse) {
+        assert_eq!(edkv_wire::FeedSplit::parse(&end.to_string()), Some(end));
+    }
     if let Ok(receipt) = Receipt::parse(stream) {
         assert_eq!(Receipt::parse(receipt.text().as_bytes()), Ok(receipt));
     }

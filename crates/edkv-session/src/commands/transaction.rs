@@ -114,6 +114,10 @@ impl Transaction {
         self.bytes + self.args * BYTES_PER_ARG
     }
 
+    pub(crate) fn slot(&self) -> Option<u16> {
+        self.slot
+    }
+
     pub(crate) fn has_keys(&self) -> bool {
         self.slot.is_some()
     }

@@ -121,6 +121,8 @@ pub(super) fn around<N: Node>(
         opt_in_early(call);
     }
     let Some(observer) = Observer::of(call) else { return run(call) };
+    let first_key = if let Handler::Data(data) = command.handler { data.spec.keys(args).next() } else { None };
+    let routed = first_key.map(slot).or(call.transaction.slot()).map(|slot| (slot, call.node.shard_of(slot)));
     match command.handler {
         Handler::Data(data) if !call.transaction.is_open() => observer.note(call.node, data.spec, args),
         _ if command.name == "exec" => {
@@ -133,6 +135,10 @@ pub(super) fn around<N: Node>(
         _ => {}
     }
     let result = run(call);
+    // A split has come in between, so the keys may have been noted under another shard than the one that was read.
+    if routed.is_some_and(|(slot, shard)| call.node.shard_of(slot) != shard) {
+        call.pushes.inbox.invalidate(None);
+    }
     if observer.skips_own_writes {
         observer.tracker.end_own_writes();
     }

@@ -170,9 +170,7 @@ async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Sum
         let progress = progress_bar(summary.passes, source.key_count());
         let findings = Pass { source, target, policy, shards }.run(&progress).await;
         progress.finish_and_clear();
-        // A pass sorts the keys by the client's map, and each mark must have covered a whole shard of that map.
-        let (findings, is_split) = (findings?, target.client.count_shards().await? != count);
-        ensure!(!is_split, "a shard was split during the import; run it again");
+        let findings = findings?;
         eprintln!("Pass {}: {}", summary.passes, describe(&findings));
         for (shard, findings) in findings {
             summary.written += findings.written;
@@ -187,12 +185,25 @@ async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Sum
             }
         }
     }
+    check_not_split(&target.client, count).await?;
     if source.chosen_db.is_none() {
         let why = "edkv has only one database; --db chooses the one to copy";
         summary.skipped.extend(other_databases(source, policy).await?.into_iter().map(|key| (key, why.to_owned())));
     }
     summary.written_masters = source.find_written_masters().await?;
     Ok(summary)
+}
+
+/// The passes sort the keys into `count` shards, and each of their marks must have covered one of those whole.
+async fn check_not_split(client: &Client, count: u32) -> Result<()> {
+    let mut counted = client.count_shards().await;
+    for _ in 1..MAX_PASSES {
+        if let Err(edkv_client::Error::Unavailable { .. }) = counted {
+            counted = client.count_shards().await;
+        }
+    }
+    ensure!(counted? == count, "a shard was split during the import; run it again");
+    Ok(())
 }
 
 /// Lists the keys outside database 0.

@@ -58,8 +58,8 @@ impl RecentWrites {
     }
 
     /// Records that billing has read the trip of `put`, and is about to sync.
-    pub(super) fn note_sync(&self, put: Answered) {
-        let mut trips = self.0[put.receipt.shard as usize].lock();
+    pub(super) fn note_sync(&self, shard: u32, put: Answered) {
+        let mut trips = self.0[shard as usize].lock();
         if trips.has_moved_on_from(put.receipt.epoch) {
             remember(&mut trips.synced_late, put);
         }

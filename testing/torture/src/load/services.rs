@@ -89,7 +89,7 @@ async fn charge(recorder: Rc<Recorder>, scope: Scope) {
     recorder.close(get, answer);
     if let Ok((Found::Value(_), _)) = answer {
         pause_up_to(recorder.shared.workload.billing_pause).await;
-        recorder.shared.recent_writes.note_sync(put);
+        recorder.shared.recent_writes.note_sync(shard, put);
         let sync = recorder.open(caller, shard, Call::Sync(Some(start)));
         recorder.close(sync, synced(&scope).await);
     }
