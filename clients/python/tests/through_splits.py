@@ -42,6 +42,7 @@ def follow_to(feed: edkv.Feed, version: bytes) -> tuple[int, int]:
 client, marker, adopter, follower = connect(), connect(), connect(), connect()
 beginning = client.feed_end()
 running = client.feed(beginning)
+early = client.mark(client.key_for_shard(0))
 for version, shards in (b"1", 3), (b"2", 8), (b"3", 8):
     put_all(client, version)
     input(f"edkv split --to {shards}\n")
@@ -55,7 +56,8 @@ assert follow_to(follower.feed(), b"3") == (0, 8)
 
 last = client.key_for_shard(7)
 scope = adopter.scope()
-scope.adopt(client.put(last, "kept"))
+for receipt in early, client.mark(client.key_for_shard(0)), client.put(last, "kept"):
+    scope.adopt(receipt)
 scope.sync()
 everything.sync()
 input("cut off\n")

@@ -248,19 +248,30 @@ impl Client {
         if !(self.shard_count()..edkv_wire::SLOTS.into()).contains(&receipt.shard) {
             return self.ask_known_shard(receipt, name, shape, convert, began);
         }
-        // A split may have made the shard.
         let (client, (caller, outcome)) = (self.clone(), oneshot::channel());
         self.pools().runtime.spawn(async move {
-            let (soon, deadline) = (Instant::now() + NEW_SHARD_WAIT.0, client.deadline(began));
-            let is_hopeful =
-                |now| now < deadline && (now < soon || client.0.router.lock().has_heard_from(receipt.shard));
-            while client.shard_count() <= receipt.shard && is_hopeful(Instant::now()) {
-                client.0.router.lock().look_for_new_shards(None, Instant::now());
-                tokio::time::sleep(NEW_SHARD_WAIT.1).await;
-            }
+            client.look_for(receipt.shard, began).await;
             _ = caller.send(client.ask_known_shard(receipt, name, shape, Some, began).await);
         });
         Pending { outcome, convert, shard: receipt.shard, access: Access::Shard, write: None, observer: None }
+    }
+
+    /// Waits a little for a shard that the map lacks, since a split may have made it.
+    pub(crate) async fn look_for(&self, shard: u32, began: Instant) {
+        let (soon, deadline) = (Instant::now() + NEW_SHARD_WAIT.0, self.deadline(began));
+        let is_hopeful = |now| now < deadline && (now < soon || self.0.router.lock().has_heard_from(shard));
+        while self.shard_count() <= shard && is_hopeful(Instant::now()) {
+            self.0.router.lock().look_for_new_shards(None, Instant::now());
+            tokio::time::sleep(NEW_SHARD_WAIT.1).await;
+        }
+    }
+
+    /// The error for a shard that the map lacks.
+    pub(crate) fn lack_of(&self, shard: u32) -> Error {
+        match self.0.router.lock().has_heard_from(shard) {
+            true => Error::Unavailable { shard, cause: crate::Cause::NoLeader },
+            false => Error::no_such_shard(shard),
+        }
     }
 
     fn ask_known_shard<T>(
@@ -272,10 +283,7 @@ impl Client {
         began: Instant,
     ) -> Pending<T> {
         let Some(key) = self.key_for_shard(receipt.shard) else {
-            return Pending::failed(match self.0.router.lock().has_heard_from(receipt.shard) {
-                true => Error::Unavailable { shard: receipt.shard, cause: crate::Cause::NoLeader },
-                false => Error::no_such_shard(receipt.shard),
-            });
+            return Pending::failed(self.lack_of(receipt.shard));
         };
         let text = receipt.text();
         let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.sync_timeout_ms.as_bytes()];

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from ._call import Argument, Call
 from ._commands import WriteCommands, unchanged, write
 from ._errors import Error, Lost, Rejected, Unavailable
-from ._owners import on_every_shard
+from ._owners import has_been_split, on_every_shard
 from ._pipeline import Pipelines
 from ._scope_state import InFlight, ScopeState, ShardPlan
 from ._types import Answer, Data, Receipt
@@ -95,15 +95,21 @@ class AsyncScope(WriteCommands, Pipelines):
         """Records each shard's successful sync, once the shard has vouched for the adopted receipts that the sync left
         unproven. Returns those queries.
         """
-        fates = {it: self._client._fate_call(it) for part, last in succeeded.items() for it in part.unproven(last)}
+        unproven = {part: part.unproven(following) for part, following in succeeded.items()}
+        for part, following in succeeded.items():
+            # After a split, `following` stays in the split's epoch, and so says nothing of later ones.
+            later = [it for it in part.adopted if it.epoch > following.epoch]
+            if later and await has_been_split(self._client, part.origin.shard):
+                unproven[part] += later
+        fates = {it: self._client._fate_call(it) for receipts in unproven.values() for it in receipts}
         await self._client._router.run(list(fates.values()), began)
         with self._lock:
             for fate in fates.values():
                 if isinstance(fate.outcome, Lost):
                     self._state.note_loss(fate.outcome.losses[0])
             for part, following in succeeded.items():
-                if all(fates[receipt].outcome is True for receipt in part.unproven(following)):
-                    self._state.synced(part, planned_at, following)
+                if all(fates[receipt].outcome is True for receipt in unproven[part]):
+                    self._state.synced(part, planned_at, following, unproven[part])
         return list(fates.values())
 
     async def _wait_for_operations(self) -> BaseException | None:

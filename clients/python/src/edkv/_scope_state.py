@@ -145,12 +145,12 @@ class ScopeState:
     def plan(self) -> list[ShardPlan]:
         return [ShardPlan(start.receipt, tuple(sorted(start.adopted, key=_position))) for start in self.starts.values()]
 
-    def synced(self, part: ShardPlan, planned_at: int, following: Receipt) -> None:
-        """Records that a sync succeeded and returned `following`, and that its unproven receipts are durable."""
+    def synced(self, part: ShardPlan, planned_at: int, following: Receipt, proven: list[Receipt]) -> None:
+        """Records that a sync succeeded and returned `following`, and that the `proven` receipts are durable."""
         origin = part.origin
         start = self.starts.get(origin.shard)
         for adopted in part.adopted:
-            if _is_beyond(adopted, following):
+            if _is_beyond(adopted, following) and adopted not in proven:
                 return self.poison(Rejected(f"the shard's history never issued the receipt {adopted}"))
         self._judge(lambda moment, receipt: True if receipt.shard == origin.shard and moment <= planned_at else None)
         if start is None:

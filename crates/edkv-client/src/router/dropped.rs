@@ -21,7 +21,7 @@ pub(crate) struct WriteId {
 
 impl WriteId {
     pub(super) fn of(call: &Call) -> Option<Self> {
-        call.writes().then(|| Self { kind: call.request.kind, slot: call.request.slot, number: call.number })
+        call.writes().then_some(Self { kind: call.request.kind, slot: call.request.slot, number: call.number })
     }
 }
 

@@ -133,6 +133,14 @@ impl Scope {
             return Err(Error::Unavailable { shard: first.from.shard, cause: Cause::BehindEarlierCall });
         }
 
+        if let Some(last) = plan.shards.iter().map(|it| it.from.shard).max()
+            && last >= self.client.shard_count()
+        {
+            self.client.look_for(last, called_at).await;
+            if last >= self.client.shard_count() {
+                return Err(self.client.lack_of(last));
+            }
+        }
         let syncs: Vec<_> =
             plan.shards.iter().map(|part| (part, self.client.sync_since(part.from, called_at))).collect();
         let (mut result, mut confirmations) = (Ok(()), Vec::new());
@@ -161,8 +169,17 @@ impl Scope {
         next: Receipt,
         began: Instant,
     ) -> impl Future<Output = Result<(), Error>> {
-        let fates: Vec<_> = part.unproven(next).map(|receipt| self.client.fate_since(receipt, began)).collect();
+        let mut fates: Vec<_> = part.unproven(next).map(|receipt| self.client.fate_since(receipt, began)).collect();
         async move {
+            // After a split, `next` stays in the split's epoch, and so says nothing of later ones.
+            let later = Vec::from_iter(part.adopted.iter().copied().filter(|it| it.epoch > next.epoch));
+            let is_split = !later.is_empty() && self.client.has_been_split(part.from.shard).await?;
+            if let Some(receipt) = part.adopted.iter().find(|&it| *it > next && !(is_split && later.contains(it))) {
+                let error = Error::rejected(format!("the shard's history never issued the receipt {receipt}"));
+                self.state.send_modify(|state| state.poison(error));
+                return Ok(());
+            }
+            fates.extend(later.into_iter().map(|receipt| self.client.fate_since(receipt, began)));
             for fate in fates {
                 if let Fate::Lost(loss) = fate.await?.value {
                     self.state.send_modify(|state| state.note_loss(loss));

@@ -53,12 +53,12 @@ struct Start {
 pub(super) struct ShardPlan {
     /// The receipt that the sync starts from.
     pub(super) from: Receipt,
-    adopted: Vec<Receipt>,
+    pub(super) adopted: Vec<Receipt>,
 }
 
 impl ShardPlan {
     /// The adopted receipts that may be made up, although the sync has returned `next`. It does not say where the
-    /// epochs began, nor where the earlier ones ended. After a split, `next` stays in the split's epoch.
+    /// epochs began, nor where the earlier ones ended.
     pub(super) fn unproven(&self, next: Receipt) -> impl Iterator<Item = Receipt> {
         // A receipt was issued if it lies between two of its epoch that were.
         let others = |it: Receipt| {
@@ -67,10 +67,7 @@ impl ShardPlan {
         };
         let has_lower = move |it| others(it).any(|other| other <= it);
         let has_higher = move |it: Receipt| it.epoch == next.epoch || others(it).any(|other| other >= it);
-        self.adopted
-            .iter()
-            .copied()
-            .filter(move |&it| it.epoch > next.epoch || (it <= next && !(has_lower(it) && has_higher(it))))
+        self.adopted.iter().copied().filter(move |&it| it <= next && !(has_lower(it) && has_higher(it)))
     }
 }
 
@@ -181,9 +178,6 @@ impl ScopeState {
 
     /// Records that a sync, planned at `made_at`, succeeded and returned `next`, and that its unproven receipts are durable.
     pub(super) fn synced(&mut self, &ShardPlan { from, ref adopted }: &ShardPlan, made_at: Moment, next: Receipt) {
-        if let Some(receipt) = adopted.iter().find(|&&receipt| receipt > next && receipt.epoch <= next.epoch) {
-            return self.poison(Error::rejected(format!("the shard's history never issued the receipt {receipt}")));
-        }
         self.judge(|moment, receipt| (receipt.shard == from.shard && moment <= made_at).then_some(true));
         let Some(start) = self.starts.get_mut(&from.shard) else { return };
         start.adopted.retain(|receipt| !adopted.contains(receipt));

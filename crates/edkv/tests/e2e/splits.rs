@@ -67,6 +67,7 @@ async fn a_client_follows_splits_and_a_new_home_and_the_keys_outlast_a_crash() -
     let cluster = one_shard(led_by_a0())?;
     let (client, idle) = (connect(&cluster).await?, connect(&cluster).await?);
     put_all(&client, "old").await?;
+    let early = client.mark("any").await?.receipt;
     split(&cluster, &["--to", "4"])?;
     split(&cluster, &["--isolate", "{nyc}"])?;
     edkv(&cluster, &["home", "--key", "{nyc}", "b"], "", 0)?;
@@ -76,7 +77,9 @@ async fn a_client_follows_splits_and_a_new_home_and_the_keys_outlast_a_crash() -
     assert_eq!((city.shard, &*cluster.current_placement()?.shards[5].home_zone), (5, "b"));
 
     let scope = idle.scope();
-    scope.adopt(city);
+    let late = client.mark(client.key_for_shard(0).unwrap()).await?.receipt;
+    assert!(late.shard == early.shard && late.epoch > early.epoch);
+    [early, late, city].into_iter().for_each(|receipt| scope.adopt(receipt));
     scope.sync().await?;
     cluster.kill_all();
     cluster.nodes().iter().try_for_each(|node| node.start())?;
