@@ -4,15 +4,16 @@ use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 
-/// The most that one write carries. A piece stays in the processor's cache while it is copied and summed, and a backlog
-/// of any size needs no fresh memory.
+/// The most that one write of the log carries, so that a backlog of any size needs no fresh memory.
+pub(crate) const MAX_BYTES: usize = HUGE_PAGE_BYTES;
+/// The same for any other file. A flush of the log may wait behind such a write.
 pub(crate) const PIECE_BYTES: usize = 1 << 20;
 
 /// A node that never writes more at once spends no huge page.
 const SMALL_BYTES: usize = 128 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// A buffer that starts at a page, and holds up to a piece.
+/// A buffer that starts at a page, and holds up to [`MAX_BYTES`].
 #[derive(Default)]
 pub(crate) struct AlignedBuffer {
     pages: Option<MmapMut>,

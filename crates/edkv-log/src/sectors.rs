@@ -13,10 +13,12 @@
 use std::io;
 use std::ops::Range;
 
-use crate::aligned::{AlignedBuffer, PIECE_BYTES};
+use crate::aligned::{AlignedBuffer, MAX_BYTES};
 use crate::disk::File;
 
 const CHECKSUM_BYTES: usize = 4;
+/// Twice this fits the first cache of any processor.
+const STEP_BYTES: usize = 8 << 10;
 
 /// Where a segment's sectors are. The default has none, so that offsets and places are the same.
 #[derive(Clone, Copy, Debug, Default)]
@@ -141,38 +143,88 @@ impl Appender {
         self.layout.place(self.end).next_multiple_of(self.block_bytes) as u64
     }
 
-    /// Appends `parts`, with one write for each piece. After an error, the next call takes this one's place.
+    /// Appends `start`, a checksum of `parts`, and `parts`, with one write for each piece. Returns that checksum. After an
+    /// error, the next call takes this one's place.
+    ///
+    /// Each step is summed, copied and sealed while it is in the processor's first cache.
     pub(crate) fn append<'a>(
         &mut self,
         file: &dyn File,
+        start: &[u8],
         parts: impl Iterator<Item = &'a [u8]> + Clone,
         buffer: &mut AlignedBuffer,
-    ) -> io::Result<()> {
+    ) -> io::Result<u32> {
         let (layout, block) = (self.layout, self.block_bytes);
-        let write = |piece: &mut [u8], place: usize, filled: usize| {
-            let length = filled.next_multiple_of(block);
-            piece[filled..length].fill(0);
-            layout.seal(&mut piece[..filled.next_multiple_of(layout.sector_bytes.unwrap_or(1))], place);
-            let start = place.max(layout.start);
-            file.write_direct(start as u64, &piece[start - place..length])
-        };
-        let end = self.end + parts.clone().map(<[u8]>::len).sum::<usize>();
-        let (mut place, mut filled) = (layout.place(self.end) - self.tail.len(), self.tail.len());
-        let piece = buffer.first((layout.place(end).next_multiple_of(block) - place).min(PIECE_BYTES / block * block));
-        piece[..filled].copy_from_slice(&self.tail);
-        for mut part in parts {
-            while !part.is_empty() {
-                if filled == piece.len() {
-                    write(piece, place, filled)?;
-                    (place, filled) = (place + filled, 0);
-                }
-                filled = layout.fill(piece, filled, &mut part);
-            }
+        let checksum_at = self.end + start.len()..self.end + start.len() + CHECKSUM_BYTES;
+        let end = checksum_at.end + parts.clone().map(<[u8]>::len).sum::<usize>();
+        let place = layout.place(self.end) - self.tail.len();
+        let bytes = buffer.first((layout.place(end).next_multiple_of(block) - place).min(MAX_BYTES / block * block));
+        bytes[..self.tail.len()].copy_from_slice(&self.tail);
+        let head = layout.sectors_of(checksum_at.clone()).end - place;
+        let mut piece = Piece { layout, block, file, bytes, place, filled: self.tail.len(), sealed: head..head };
+        piece.append(start)?;
+        piece.append(&[0; CHECKSUM_BYTES])?;
+
+        let (mut hasher, mut offset) = (crc32fast::Hasher::new(), checksum_at.end);
+        let mut steps = parts.flat_map(|part| part.chunks(STEP_BYTES)).peekable();
+        while let Some(step) = steps.next_if(|step| layout.place(offset + step.len()) <= place + piece.bytes.len()) {
+            hasher.update(step);
+            piece.append(step)?;
+            offset += step.len();
         }
-        write(piece, place, filled)?;
-        piece[filled / block * block..filled].clone_into(&mut self.tail);
+        steps.clone().for_each(|step| hasher.update(step));
+        let checksum = hasher.finalize();
+        checksum_at.zip(checksum.to_le_bytes()).for_each(|(at, byte)| piece.bytes[layout.place(at) - place] = byte);
+
+        steps.try_for_each(|step| piece.append(step))?;
+        piece.write()?;
+        piece.bytes[piece.filled / block * block..piece.filled].clone_into(&mut self.tail);
         self.end = end;
+        Ok(checksum)
+    }
+}
+
+/// One write, while it is assembled.
+struct Piece<'a> {
+    layout: Layout,
+    block: usize,
+    file: &'a dyn File,
+    bytes: &'a mut [u8],
+    place: usize,
+    filled: usize,
+    /// The sectors that have their checksums. Those before them wait for the frame's checksum.
+    sealed: Range<usize>,
+}
+
+impl Piece<'_> {
+    /// Writes the piece, and begins another, only if `bytes` do not fit.
+    #[inline]
+    fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            if self.filled == self.bytes.len() {
+                self.write()?;
+                (self.place, self.filled, self.sealed) = (self.place + self.filled, 0, 0..0);
+            }
+            self.filled = self.layout.fill(self.bytes, self.filled, &mut bytes);
+        }
+        if self.filled >= self.sealed.end + STEP_BYTES / 2 {
+            self.seal_until(self.filled - self.filled % self.layout.sector_bytes.unwrap_or(1));
+        }
         Ok(())
+    }
+
+    fn seal_until(&mut self, end: usize) {
+        self.layout.seal(&mut self.bytes[self.sealed.end..end], self.place + self.sealed.end);
+        self.sealed.end = end;
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let length = self.filled.next_multiple_of(self.block);
+        self.bytes[self.filled..length].fill(0);
+        self.seal_until(self.filled.next_multiple_of(self.layout.sector_bytes.unwrap_or(1)));
+        self.layout.seal(&mut self.bytes[..self.sealed.start], self.place);
+        let start = self.place.max(self.layout.start);
+        self.file.write_direct(start as u64, &self.bytes[start - self.place..length])
     }
 }
 
@@ -193,7 +245,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let disk = RealDisk::existing(directory.path()).unwrap();
         for seed in 0..200 {
-            let longest = if seed < 4 { 3 * PIECE_BYTES } else { 600 << (seed % 5) };
+            let longest = if seed < 4 { 3 * MAX_BYTES } else { 600 << (seed % 5) };
             check(seed, &*disk.create(&seed.to_string()).unwrap(), &[Some(512)], longest);
         }
     }
@@ -205,9 +257,11 @@ mod tests {
         let mut all = vec![0; layout.start];
         for _ in 0..rng.usize(1..8) {
             let bytes: Vec<_> = (0..rng.usize(1..longest)).map(|_| rng.u8(..)).collect();
-            let parts = <[_; 2]>::from(bytes.split_at(rng.usize(..=bytes.len())));
-            appender.append(file, parts.into_iter(), &mut buffer).unwrap();
-            all.extend(bytes);
+            let (start, rest) = bytes.split_at(rng.usize(..=bytes.len().min(8)));
+            let parts = <[_; 2]>::from(rest.split_at(rng.usize(..=rest.len())));
+            let checksum = appender.append(file, start, parts.into_iter(), &mut buffer).unwrap();
+            assert_eq!(checksum, crc32fast::hash(rest), "seed {seed}");
+            all.extend([start, &checksum.to_le_bytes(), rest].concat());
         }
         let from = rng.usize(layout.start..=all.len());
         let range = from..rng.usize(from..=all.len());

@@ -146,12 +146,8 @@ impl Writer {
         bytes[POSITION].copy_from_slice(&after.position.to_le_bytes());
         bytes[LENGTH].copy_from_slice(&length.to_le_bytes());
         bytes[SEALED] = sealed.into();
-        let mut hasher = crc32fast::Hasher::new();
-        [&bytes[CHECKSUM.end..]].iter().chain(entries).for_each(|part| hasher.update(part));
-        let checksum = hasher.finalize();
-        bytes[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
-
-        self.appender.append(&*self.file, [&bytes[..]].iter().chain(entries).copied(), buffer)?;
+        let summed = [&bytes[CHECKSUM.end..]].into_iter().chain(entries.iter().copied());
+        let checksum = self.appender.append(&*self.file, &bytes[..CHECKSUM.start], summed, buffer)?;
         self.frame_count += 1;
         Ok(FrameBoundary { position: after.position + length, checksum })
     }

@@ -72,7 +72,7 @@ pub const LONGEST_BEAT: Duration = Duration::from_millis(2);
 
 /// Records that nobody waits for are gathered for so many beats, or (below) to this size, before they go to the log.
 pub const UNAWAITED_BEATS: u32 = 3;
-/// See [`UNAWAITED_BEATS`]. The log writes no more than this at a time.
+/// See [`UNAWAITED_BEATS`]. With the round that passes this size, they are still one write.
 pub const UNAWAITED_BYTES: usize = 1 << 20;
 
 /// Whoever has waited for a flush is expected to wait again within this time. Only rarer syncs find a flush put off.
