@@ -43,7 +43,18 @@ impl Data {
 
     #[inline]
     pub(crate) fn range(&self, range: Range<u64>) -> impl Iterator<Item = &[u8]> + Clone {
-        range.map(|place| &self.buffer[self.start_of(place)..self.start_of(place + 1)])
+        let (start, count) = (self.start_of(range.start), range.end.saturating_sub(range.start) as usize);
+        let ends = self.table().get(self.places.start as usize + range.start as usize..).unwrap_or_default();
+        Writes { contents: &self.buffer[..self.table_at as usize], start, ends: ends.iter(), count }
+    }
+
+    /// The length of the longest write.
+    pub(crate) fn longest(&self) -> u64 {
+        let rows = self.parts().1.as_chunks().0;
+        let inner = rows.iter().zip(rows.get(1..).unwrap_or_default());
+        let inner = inner.map(|(&start, &end)| u32::from_le_bytes(end) - u32::from_le_bytes(start)).fold(0, u32::max);
+        let last = self.length_of(self.count()) - self.length_of(self.count() - 1);
+        self.length_of(1).max(inner.into()).max(last)
     }
 
     /// The total length of the first `count` writes.
@@ -101,12 +112,41 @@ impl Data {
     pub(crate) fn from_parts(origin: u32, table: &[u8], contents: &[u8]) -> Option<Self> {
         let (rows, []) = table.as_chunks::<START_BYTES>() else { return None };
         let (table_at, count) = (u32::try_from(contents.len()).ok()?, u32::try_from(rows.len() + 1).ok()?);
-        let (mut buffer, mut previous) = ([contents, table].concat(), 0);
-        for row in buffer[contents.len()..].as_chunks_mut().0 {
-            previous = u32::from_le_bytes(*row).checked_sub(origin).filter(|it| (previous..=table_at).contains(it))?;
-            *row = previous.to_le_bytes();
+        let start = |row: &[u8; START_BYTES]| u32::from_le_bytes(*row);
+        // No loop here ends early, so each takes many rows in a step.
+        let pairs = rows.iter().zip(rows.get(1..).unwrap_or_default());
+        let is_sorted = pairs.fold(true, |is_sorted, (one, next)| is_sorted & (start(one) <= start(next)));
+        let is_inside = |row| start(row).checked_sub(origin).is_some_and(|it| it <= table_at);
+        if !(is_sorted && rows.first().is_none_or(is_inside) && rows.last().is_none_or(is_inside)) {
+            return None;
+        }
+        let mut buffer = [contents, table].concat();
+        if origin > 0 {
+            let rows = buffer[contents.len()..].as_chunks_mut().0;
+            rows.iter_mut().for_each(|row| *row = (start(row) - origin).to_le_bytes());
         }
         Some(Self { buffer: buffer.into(), table_at, places: 0..count })
+    }
+}
+
+/// The next `count` writes of a buffer.
+#[derive(Clone)]
+struct Writes<'a> {
+    contents: &'a [u8],
+    start: usize,
+    /// The buffer's last write has no row.
+    ends: std::slice::Iter<'a, [u8; START_BYTES]>,
+    count: usize,
+}
+
+impl<'a> Iterator for Writes<'a> {
+    type Item = &'a [u8];
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<&'a [u8]> {
+        self.count = self.count.checked_sub(1)?;
+        let end = self.ends.next().map_or(self.contents.len(), |&end| u32::from_le_bytes(end) as usize);
+        Some(&self.contents[std::mem::replace(&mut self.start, end)..end])
     }
 }
 

@@ -170,7 +170,7 @@ impl Entries {
     /// Whether any one entry has a size of `bytes` or more.
     pub fn has_entry_of(&self, bytes: u64) -> bool {
         let may_have = |run: &&Run| run.size() - (run.count() - 1) * ENTRY_WEIGHT >= bytes;
-        self.runs.iter().filter(may_have).any(|run| run.sizes().any(|size| size >= bytes))
+        self.runs.iter().filter(may_have).any(|run| ENTRY_WEIGHT + run.data().map_or(0, Data::longest) >= bytes)
     }
 
     /// The largest entry, if its size is more than `bytes`.

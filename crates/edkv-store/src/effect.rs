@@ -97,13 +97,15 @@ impl Kind {
     }
 
     /// False only in a process that [pretends](edkv_wire::Versions::pretend) to be an earlier build.
+    #[inline(always)]
     fn is_known(self) -> bool {
-        self.version().check().is_ok()
+        self.version() == Version::FIRST || self.version().check().is_ok()
     }
 
     /// The first cluster version that has this kind. See [`Transaction::limit_version`].
     ///
     /// [`Transaction::limit_version`]: crate::Transaction::limit_version
+    #[inline(always)]
     pub(crate) fn version(self) -> Version {
         match self {
             Self::String | Self::Fields | Self::Expiry | Self::Copy | Self::Delete | Self::Clear => Version::FIRST,
@@ -264,6 +266,7 @@ pub fn split_chunk(chunk: &[u8]) -> Result<impl Iterator<Item = (&[u8], &[u8])>,
 }
 
 /// Checks that an effect or a chunk can be decoded to its end, bodies included.
+#[inline(always)]
 pub fn validate(bytes: &[u8]) -> Result<(), DecodeError> {
     decode_checked(bytes, |_, _| {})
 }
@@ -275,21 +278,28 @@ pub fn version_of(bytes: &[u8]) -> Result<Version, DecodeError> {
 }
 
 /// Calls `visit` with each change and its encoding, and [validates](validate) `bytes` in the same pass.
+#[inline(always)]
 pub(crate) fn decode_checked<'a>(
-    bytes: &'a [u8],
+    mut bytes: &'a [u8],
     mut visit: impl FnMut(Change<'a>, &'a [u8]),
 ) -> Result<(), DecodeError> {
-    let whole: usize = decode::<Change>(bytes)
-        .take_while(|(change, _)| change.kind.is_known() && change.has_valid_body())
-        .inspect(|&(change, encoded)| visit(change, encoded))
-        .map(|(_, encoded)| encoded.len())
-        .sum();
-    match &bytes[whole..] {
-        [] => Ok(()),
-        rest => match postcard::from_bytes::<u32>(rest) {
-            Ok(code) if !Kind::of_code(code.into()).is_some_and(Kind::is_known) => Err(DecodeError::UnknownKind(code)),
-            _ => Err(DecodeError::Malformed),
-        },
+    while !bytes.is_empty() {
+        let Some((change, len)) = Change::take(bytes) else { return Err(fault_of(bytes)) };
+        if !(change.kind.is_known() && change.has_valid_body()) {
+            return Err(fault_of(bytes));
+        }
+        visit(change, &bytes[..len]);
+        bytes = &bytes[len..];
+    }
+    Ok(())
+}
+
+/// Why the change at the start of `bytes` is not valid.
+#[cold]
+fn fault_of(bytes: &[u8]) -> DecodeError {
+    match postcard::from_bytes::<u32>(bytes) {
+        Ok(code) if !Kind::of_code(code.into()).is_some_and(Kind::is_known) => DecodeError::UnknownKind(code),
+        _ => DecodeError::Malformed,
     }
 }
 

@@ -59,7 +59,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::task::Waker;
 
-use ed_raft::{Body, Config, Entries, HistoryId, Message, NodeId, Refusal, Replica, Time, WriteId};
+use ed_raft::{Body, Config, Entries, HistoryId, Message, NodeId, Refusal, Replica, Run, Time, WriteId};
 use edkv_store::{DecodeError, Store, Work, validate};
 use edkv_wire::Version;
 use edkv_wire::status::ReplicaStatus;
@@ -581,5 +581,5 @@ impl Shard {
 }
 
 fn validate_entries(entries: &Entries) -> Result<(), DecodeError> {
-    entries.writes().try_for_each(validate)
+    entries.runs().iter().filter_map(Run::data).try_for_each(|data| data.iter().try_for_each(validate))
 }

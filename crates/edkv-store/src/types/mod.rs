@@ -327,7 +327,12 @@ impl<'a> Change<'a> {
     }
 
     /// Whether the body can be decoded to its end.
+    #[inline(always)]
     pub(crate) fn has_valid_body(&self) -> bool {
+        self.kind == Kind::String || self.has_valid_structure()
+    }
+
+    fn has_valid_structure(&self) -> bool {
         match self.kind {
             Kind::Fields | Kind::ExpiringFields | Kind::Set => fields::effect::is_valid(self),
             Kind::Patch => string::patch::is_valid(self.body),
