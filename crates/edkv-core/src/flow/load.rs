@@ -9,13 +9,15 @@ use std::time::Duration;
 use ed_raft::Time;
 use serde::{Deserialize, Serialize};
 
-use super::tuning::{FLUSH_BYTES, INTERVAL, SHORTEST_BATCH, TARGET_QUEUE};
+use super::tuning::{BATCH_INTERVAL, FLUSH_BYTES, INTERVAL, SHORTEST_BATCH, TARGET_QUEUE};
 
 /// How busy a node is. A leader and its followers report their nodes' loads to each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     /// An upper bound on how long work has queued in the node.
     busy: Duration,
+    /// The part of `busy` that one batch may explain, and that is no queue.
+    burst: Duration,
     /// The delay in the node that fewer writes would not shorten.
     latency: Duration,
     /// The part of `latency` that exceeds twice the target. It is subtracted from delays, so that a slow disk is not
@@ -32,7 +34,13 @@ impl Load {
         let latency = flush.mul_f64(FLUSH_BYTES as f64 / bytes.max(FLUSH_BYTES) as f64);
         // An entry may wait for one flush to end, and then for its own.
         let slow_flushes = (2 * latency).saturating_sub(2 * TARGET_QUEUE);
-        Self { busy: awake + 2 * (flush - latency), latency: 2 * latency, slow_flushes, is_unawaited: false }
+        Self { busy: awake + 2 * (flush - latency), latency: 2 * latency, slow_flushes, ..Self::default() }
+    }
+
+    /// Like [`Self::new`], for a thread whose core is full. Entries come in a burst every [`BATCH_INTERVAL`], and a thread
+    /// that finishes each burst before the next keeps up. A limit would only divide the same puts into more rounds.
+    pub fn saturated(awake: Duration, flush: Duration, bytes: u64) -> Self {
+        Self { burst: awake.min(BATCH_INTERVAL), ..Self::new(awake, flush, bytes) }
     }
 
     /// Like [`Self::new`], for a thread that uses little processor time. Such a thread stays awake only for small
@@ -40,6 +48,11 @@ impl Load {
     pub fn starved(awake: Duration, flush: Duration, bytes: u64) -> Self {
         let disk = Self::new(Duration::ZERO, flush, bytes);
         Self { latency: disk.latency + awake, ..disk }
+    }
+
+    /// An upper bound on the node's queue.
+    fn queue(self) -> Duration {
+        self.busy.saturating_sub(self.burst)
     }
 
     /// About how long a new write waits for the disk, if flushes are slow.
@@ -98,7 +111,7 @@ impl Sample {
             Traffic::CatchUp => (INTERVAL / 4, TARGET_QUEUE / 2),
         };
         let in_network = delay.saturating_sub(leader.latency + follower.latency + jitter);
-        let in_nodes = delay.saturating_sub(follower.slow_flushes).min(leader.busy + follower.busy);
+        let in_nodes = delay.saturating_sub(follower.slow_flushes).min(leader.queue() + follower.queue());
         Self {
             round_trip,
             shortest: shortest.min(round_trip),

@@ -6,7 +6,7 @@ use edkv_log::Batch;
 use edkv_store::DecodeError;
 use edkv_wire::META_GROUP;
 
-use crate::flow::{Limits, Load};
+use crate::flow::{Flushes, Limits, Load};
 use crate::replica::{Budget, DiskLimits, FlushToken, Now, Output, PeerMessage, Shard, Shortage};
 
 /// The state that one worker keeps from round to round.
@@ -19,6 +19,8 @@ pub struct Round {
     pub batch: Batch,
     /// Give each to [`Shard::flushed`] of its shard, once the records now in `batch` are on disk.
     pub tokens: Vec<(u32, FlushToken)>,
+    /// When to give `batch` to the log. Each poll tells it who may be waiting.
+    pub flushes: Flushes,
 }
 
 /// What a node's memory and disk allow each replica. The default has no limits.
@@ -112,7 +114,9 @@ impl Round {
         shard.note_inflow(now, received_from);
         shard.set_load(load);
         shard.set_shortage(resources.of(shard).shortage(replicas, is_catching_up));
-        shard.poll_ready(now, may_transfer, &mut self.limits, &mut self.output)
+        let due = shard.poll_ready(now, may_transfer, &mut self.limits, &mut self.output);
+        self.flushes.note(now.time, shard.haste(now));
+        due
     }
 
     /// Wakes the clients of the shard that was just polled, gives its messages to `send`, and adds its records to the

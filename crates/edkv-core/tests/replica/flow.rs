@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use ed_raft::{Refusal, Time};
-use edkv_core::flow::tuning::INTERVAL;
+use edkv_core::flow::tuning::{BATCH_INTERVAL, INTERVAL, LONGEST_BEAT};
 use edkv_core::flow::{Load, WriteRate};
+use edkv_core::node::{Conditions, Round};
 use edkv_core::replica::DiskLimits;
 use edkv_wire::resp::Writer;
 
@@ -140,6 +141,40 @@ fn slow_flushes_hold_no_put_on_nodes_that_never_rest() {
     }
     run(&mut group, 2000, &mut [(&mut client, 5)]);
     assert_eq!((client.throttled, client.refused), (0, 0));
+}
+
+#[test]
+fn a_thread_that_finishes_each_batch_before_the_next_holds_no_put_but_one_that_never_rests_does() {
+    let burst = BATCH_INTERVAL - Duration::from_millis(1);
+    let held = [burst, INTERVAL].map(|awake| {
+        let (mut group, mut client) = (Group::new(), Client::default());
+        group.slow_disks = (0..3).map(|node| (node, 2 * burst)).collect();
+        group.shards.iter_mut().for_each(|shard| shard.set_load(Load::saturated(awake, Duration::ZERO, 0)));
+        run(&mut group, 1000, &mut [(&mut client, 20)]);
+        client.throttled > 0
+    });
+    assert_eq!(held, [false, true]);
+}
+
+#[test]
+fn a_follower_puts_off_its_flushes_only_while_nobody_waits_on_its_leaders_node() {
+    for is_unawaited in [false, true] {
+        let (mut group, mut round, mut load) = (Group::new(), Round::default(), Load::default());
+        load.is_unawaited = is_unawaited;
+        group.shards[0].set_load(load);
+        run(&mut group, 100, &mut [(&mut Client::default(), 1)]);
+        let conditions = Conditions {
+            now: group.now,
+            resources: Default::default(),
+            load: Load::default(),
+            replicas: 1,
+            is_catching_up: false,
+            may_transfer: false,
+            received_from: &mut |_| 0,
+        };
+        round.poll(&mut group.shards[1], conditions);
+        assert_eq!(round.flushes.put_off(group.now.time, 1, LONGEST_BEAT).is_some(), is_unawaited);
+    }
 }
 
 /// These are the bytes of two million small puts a second.

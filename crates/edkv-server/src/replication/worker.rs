@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use ed_raft::{NodeId, Time};
-use edkv_core::flow::{Flushes, Limits, Load};
+use edkv_core::flow::{Limits, Load};
 use edkv_core::node::{Conditions, Leftovers, Round};
 use edkv_core::replica::{Now, Shard};
 use edkv_wire::{META_GROUP, group_label};
@@ -34,7 +34,6 @@ pub(super) struct Worker {
     agenda: Agenda,
     links: Links,
     round: Round,
-    flushes: Flushes,
     /// The node's counts of bytes from each leader, kept here so that a round takes no lock for them.
     received: BTreeMap<NodeId, Arc<AtomicU64>>,
     slice: TimeSlice,
@@ -61,7 +60,6 @@ impl Worker {
             number,
             arrivals: Vec::new(),
             agenda: Agenda::default(),
-            flushes: Flushes::default(),
             slice: TimeSlice::default(),
         };
         let inbox = shared.workers.inbox(number);
@@ -126,7 +124,7 @@ impl Worker {
 
         let workers = self.shared.workers;
         workers.inbox(self.number).pace(pass.load, pass.beat);
-        let flush_at = self.flushes.put_off(clock::boot_time(), self.round.batch.len(), pass.beat);
+        let flush_at = self.round.flushes.put_off(clock::boot_time(), self.round.batch.len(), pass.beat);
         if flush_at.is_none() || !pass.leaving.is_empty() {
             self.shared.log.submit(&mut self.round.batch, &mut self.round.tokens, pass.beat);
         }
@@ -139,12 +137,12 @@ impl Worker {
         let (now, loads) = (clock::now(), self.shared.loads);
         let workers_in_use = loads.workers_in_use().min(self.shared.workers.count());
         let (flush, bytes) = self.shared.log.last_flush();
-        let load = if is_saturated(now.time) { Load::new } else { Load::starved };
+        let load = if is_saturated(now.time) { Load::saturated } else { Load::starved };
         let mut load = load(replication_lag(now.time), flush, bytes);
         let Replication { replicas, workers, .. } = self.shared;
         let is_changing = replicas.is_stopping.load(Relaxed) || replicas.is_catching_up.load(Relaxed);
-        self.flushes.note_wait(if is_changing { now.time } else { workers.inbox(self.number).wanted_at() });
-        load.is_unawaited = self.flushes.is_unawaited(now.time);
+        self.round.flushes.note_wait(if is_changing { now.time } else { workers.inbox(self.number).wanted_at() });
+        load.is_unawaited = self.round.flushes.is_unawaited(now.time);
         let heartbeat = self.shared.cluster.settings().timing.heartbeat_interval();
         Pass { now, heartbeat, workers_in_use, load, beat: loads.beat(now.time), leaving: Vec::new() }
     }

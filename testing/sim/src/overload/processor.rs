@@ -38,7 +38,7 @@ impl Processor {
     /// The load that the server would report, after a flush of `bytes` that took `flush`.
     pub(super) fn load(&self, now: Time, (flush, bytes): (Duration, u64)) -> Load {
         let awake = self.previous_spell.max(self.queue.empty_at.min(now) - self.awake_since);
-        let load = if self.utilization.as_of(now) > TARGET_UTILIZATION { Load::new } else { Load::starved };
+        let load = if self.utilization.as_of(now) > TARGET_UTILIZATION { Load::saturated } else { Load::starved };
         load(awake, flush, bytes)
     }
 }
