@@ -254,6 +254,7 @@ Each page begins where the one before fell short.
 - 077 [Simulating a cluster's life](077-simulating-a-clusters-life.md): the real `init` and `recover` among lost disks and killed commands, and a seeded bug for each rule.
 - 015 [Checking ed-raft exhaustively](015-checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
 - 016 [Checking a store that may lose puts](016-checking-a-store-that-may-lose-puts.md): losses are inferred from reads, and not taken from the store.
+- 1011 [Collections in torture](1011-collections-in-torture.md): an element is a key that is written once.
 - 096 [Tiers of tests](096-tiers-of-tests.md): `cargo test` needs only Rust, and every other test names the task that runs it.
 - 404 [Mutants are hooks](404-mutants-are-hooks.md): one build for all of them, and moving code breaks none.
 - 490 [Speed and CI's time after the safety work](490-where-things-stand-after-the-safety-work.md): in budget on a quiet host, and 18 minutes is missed.

@@ -50,6 +50,11 @@ pub(crate) struct Args {
     /// Switch the change feed on, follow every shard, and check the changes too
     #[arg(long)]
     feed: bool,
+    // Off by default, so that each scenario's load stays Kestrel's. Gains a check of the elements of collections. Turn it
+    // on after a change to their types, or to scripts. See journal/1011-collections-in-torture.md.
+    /// Also write and read lists, sets and streams, partly by scripts, and check each element
+    #[arg(long)]
+    collections: bool,
     #[command(flatten)]
     rates: Rates,
     /// The program that the nodes run [default: this one]
@@ -169,6 +174,9 @@ fn play(args: &Args, scenario: &Scenario, replicas: usize, stem: &Path) -> Resul
         setup = setup.with_feed();
     }
     setup.workload = args.rates.applied_to(setup.workload);
+    if args.collections {
+        setup = setup.with_collections();
+    }
     setup.previous = args.previous.clone().map_or(Previous::Pretended, Previous::Release);
     setup.cluster.dir = Some(stem.to_owned());
     if stem.join("cluster.toml").exists() {

@@ -115,22 +115,26 @@ macro_rules! scenarios {
     };
 }
 
-macro_rules! with_the_feed {
-    ($($name:ident),*) => {
-        mod with_the_feed {
+macro_rules! variants {
+    ($module:ident, $with:ident: $($name:ident),*) => {
+        mod $module {
             $(#[test]
             #[ignore = "cargo xtask torture"]
             fn $name() {
-                super::apart(concat!("with_the_feed::", stringify!($name)), || {
-                    super::play_with(stringify!($name), "feed", super::Setup::short(super::EDKV, 3).with_feed());
+                super::apart(concat!(stringify!($module), "::", stringify!($name)), || {
+                    super::play_with(stringify!($name), stringify!($with), super::Setup::short(super::EDKV, 3).$with());
                 });
             })*
         }
     };
 }
 
+// An undo, a replay, and a snapshot. `edkv torture --collections` runs all.
+variants![with_collections, with_collections: zone_partition, kill_all, empty_disk];
+
 // One scenario for each way in which a replica loses, regains or hands over its state. `edkv torture --feed` runs all.
-with_the_feed![
+variants![
+    with_the_feed, with_feed:
     sigterm,
     divergent_tail,
     pause,

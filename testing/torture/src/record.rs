@@ -4,6 +4,7 @@
 //! `replied` after the answer has arrived, so the store acted at some instant between the two. Nothing else is assumed
 //! about time.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -20,7 +21,7 @@ pub type Nanos = u64;
 pub type OpId = u32;
 
 /// The first bytes of a saved record. The number changes whenever the types below do.
-const MAGIC: &[u8] = b"edkv torture record 2\n";
+const MAGIC: &[u8] = b"edkv torture record 3\n";
 
 /// One run, with everything needed to check the run later on another machine.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub struct Record {
     pub shards: Vec<Vec<Op>>,
     /// What the consumer of each shard's change feed saw, in order. Empty if the feed was off.
     pub feeds: Vec<Vec<Op>>,
+    /// The elements that each successful [`Call::List`] returned, in order.
+    pub listings: BTreeMap<OpId, Vec<Found>>,
 }
 
 /// An injected fault. The fault was fully in effect from `from` to `until`, and may have lasted slightly longer.
@@ -93,6 +96,8 @@ pub enum Caller {
     ReadBack,
     /// Follows the change feed.
     Consumer,
+    /// The service that uses lists, sets, streams and scripts.
+    Dispatcher(u16),
 }
 
 /// One request and its answer.
@@ -121,16 +126,31 @@ pub enum Key {
     Driver(u32),
     /// Overwritten and deleted constantly, by several clients at once.
     Hot(u32),
+    /// An element of a collection. It is added only once, by the operation with this id, and may be removed.
+    Element(Collection, OpId),
+}
+
+/// A collection of some shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Collection {
+    /// The jobs that were pushed on a list: those that have been taken from it, and then those that are still in it.
+    Jobs(u16),
+    /// The runs of a script, each of which takes the first of those jobs, if there is one.
+    Takes(u16),
+    /// A set.
+    Set(u16),
+    /// A stream.
+    Stream(u16),
 }
 
 /// A request.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
-    /// `ED.SET`.
+    /// `ED.SET`, or what adds an element.
     Put(Key),
     /// `ED.SET ... DURABLE`.
     DurablePut(Key),
-    /// `ED.DEL`.
+    /// `ED.DEL`, or what removes an element.
     Delete(Key),
     /// `ED.GET`.
     Get(Key),
@@ -147,6 +167,8 @@ pub enum Call {
     Change(Key),
     /// The consumer was told `STALE`.
     Stale,
+    /// A read of every element. See [`Record::listings`].
+    List(Collection),
 }
 
 /// An answer.
@@ -189,6 +211,17 @@ pub struct LogPosition {
 }
 
 impl Op {
+    /// The collection that the operation is about.
+    pub fn collection(&self) -> Option<Collection> {
+        match self.call {
+            Call::List(it)
+            | Call::Put(Key::Element(it, _))
+            | Call::Delete(Key::Element(it, _))
+            | Call::Get(Key::Element(it, _)) => Some(it),
+            _ => None,
+        }
+    }
+
     /// Whether the answer was a success.
     pub fn succeeded(&self) -> bool {
         matches!(self.outcome, Outcome::Done(..))
@@ -278,6 +311,7 @@ impl fmt::Display for Call {
             Self::Delete(key) => write!(f, "delete {key}"),
             Self::Get(key) => write!(f, "get {key}"),
             Self::Change(key) => write!(f, "change of {key}"),
+            Self::List(collection) => write!(f, "read all of {collection:?}"),
             Self::Stale => write!(f, "STALE"),
             Self::Mark => write!(f, "mark"),
             Self::Durably(get) => write!(f, "make get #{get} durable"),
@@ -294,6 +328,7 @@ impl fmt::Display for Key {
             Self::Trip(number) => write!(f, "trip:{number}"),
             Self::Driver(number) => write!(f, "driver:{number}"),
             Self::Hot(number) => write!(f, "hot:{number}"),
+            Self::Element(collection, put) => write!(f, "element {put} of {collection:?}"),
         }
     }
 }

@@ -36,6 +36,11 @@ pub(super) fn check<'a>(ops: &[Op], feed: &'a [Op], evidence: &Evidence, verdict
     check_copy(ops, &changes, verdicts);
 }
 
+/// The consumer records no change of a collection.
+fn of_strings(ops: &[Op]) -> impl Iterator<Item = &Op> {
+    ops.iter().filter(|op| op.collection().is_none())
+}
+
 /// A put is lost if a read missed it, or if any `LOST` error names a cut before it.
 fn check_nothing_lost(ops: &[Op], changes: &[Change], evidence: &Evidence, verdicts: &mut Verdicts) {
     let cut_in =
@@ -69,7 +74,7 @@ fn check_no_gap(ops: &[Op], changes: &[Change], evidence: &Evidence, verdicts: &
         _ => None,
     };
     let last: HashMap<u64, &Change> = changes.iter().filter_map(|change| Some((epoch_of(change)?, change))).collect();
-    for (write, key, at) in ops.iter().filter_map(|op| Some((op, op.written_key()?, op.log_position()?))) {
+    for (write, key, at) in of_strings(ops).filter_map(|op| Some((op, op.written_key()?, op.log_position()?))) {
         if let Some(later) =
             last.get(&at.epoch).filter(|later| later.index > at.index && !shown.contains(&(at.index, key)))
         {
@@ -81,7 +86,7 @@ fn check_no_gap(ops: &[Op], changes: &[Change], evidence: &Evidence, verdicts: &
 
 /// Each read of the read-back found what the copy held at the index of the read's receipt.
 fn check_copy(ops: &[Op], changes: &[Change], verdicts: &mut Verdicts) {
-    let read_back = ops.iter().filter(|op| op.caller == Caller::ReadBack);
+    let read_back = of_strings(ops).filter(|op| op.caller == Caller::ReadBack);
     let mut reads: Vec<_> = read_back.filter_map(|op| Some((op.log_position()?.index, op.reading()?, op))).collect();
     reads.sort_unstable_by_key(|&(index, ..)| index);
     verdicts.count(Claim::FeedIsComplete, reads.len());

@@ -15,6 +15,7 @@
 //! The work is O(n log n) in a shard's operations, times at worst the number of operations that overlap on one key.
 
 mod bound;
+mod collections;
 mod evidence;
 mod feed;
 mod receipts;
@@ -81,6 +82,7 @@ pub fn check(record: &Record) -> Findings {
 
 fn check_shard(record: &Record, shard: usize, ops: &[Op]) -> Findings {
     let mut verdicts = Verdicts::default();
+    let ops = &*collections::check(ops, &record.listings, &mut verdicts);
     let evidence = Evidence::gather(ops, record.load_ended, &mut verdicts);
     let lives = suffix::lives(&evidence.writes);
     suffix::check(&evidence.writes, &lives, &mut verdicts);

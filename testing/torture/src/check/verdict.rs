@@ -30,11 +30,15 @@ pub enum Claim {
     FeedIsDurable,
     /// The consumer sees each surviving write once and in order, is never stale, and ends with a copy of the shard.
     FeedIsComplete,
+    /// No read of a collection shows an element twice, or one that was not added to it.
+    ElementsComeOnce,
+    /// Every read of a list or a stream shows its elements in the one order in which they were added.
+    ElementsKeepOrder,
 }
 
 impl Claim {
     /// Every claim, in the order in which they are shown.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 13] = [
         Self::SyncedSurvives,
         Self::LossIsSuffix,
         Self::LostStaysLost,
@@ -46,6 +50,8 @@ impl Claim {
         Self::EverythingReadBack,
         Self::FeedIsDurable,
         Self::FeedIsComplete,
+        Self::ElementsComeOnce,
+        Self::ElementsKeepOrder,
     ];
 
     /// A description of the claim, and of what [`Verdict::cases`] counts for the claim.
@@ -64,6 +70,8 @@ impl Claim {
             Self::EverythingReadBack => ("Every key was read back at the end", "keys"),
             Self::FeedIsDurable => ("The feed never shows a lost put", "changes"),
             Self::FeedIsComplete => ("A copy built from the feed equals the shard", "keys"),
+            Self::ElementsComeOnce => ("No element is repeated or invented", "elements read"),
+            Self::ElementsKeepOrder => ("Lists and streams keep their order", "reads"),
         }
     }
 }

@@ -72,7 +72,7 @@ impl Keys {
         &self.tags[shard as usize]
     }
 
-    pub(super) fn name(&self, shard: u32, key: Key) -> String {
+    pub(super) fn name(&self, shard: u32, key: impl std::fmt::Display) -> String {
         format!("torture-{:x}{{{}}}{key}", self.run, self.tag(shard))
     }
 

@@ -4,11 +4,13 @@
 //! also has one `pinned` client for each of its nodes. Every call goes through the thread's `recorder`, which times and
 //! records the call. The threads share a clock and a list of `recent_writes`, so that one client can read what another
 //! wrote. When the load ends, `read_back` reads every key that was ever written.
-//! If the cluster has its change feed on, the `consumer` follows every shard throughout.
+//! If the cluster has its change feed on, the `consumer` follows every shard throughout. A `dispatcher` uses
+//! collections, if the workload has any.
 //!
 //! The load is open-loop: calls are made on schedule, whether or not earlier calls have been answered.
 
 mod consumer;
+mod dispatcher;
 mod keys;
 mod pinned;
 mod read_back;
@@ -16,7 +18,7 @@ mod recent_writes;
 mod recorder;
 mod services;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::panic::resume_unwind;
 use std::rc::Rc;
@@ -28,6 +30,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use edkv_client::{Client, Credentials};
 use edkv_cluster::{ClusterFile, Placement};
+use parking_lot::Mutex;
 use tokio::task::LocalSet;
 
 use self::consumer::Consumer;
@@ -35,7 +38,7 @@ use self::keys::Keys;
 pub(crate) use self::recent_writes::AckedWrites;
 use self::recent_writes::RecentWrites;
 use self::recorder::Recorder;
-use crate::record::{Nanos, Op, OpId, Record, nanos};
+use crate::record::{Found, Nanos, Op, OpId, Record, nanos};
 
 /// The puts a second that one thread can easily make, together with as many gets.
 const PUTS_PER_THREAD: u32 = 30_000;
@@ -50,6 +53,8 @@ pub struct Workload {
     pub puts: u32,
     /// How many times a second billing reads a trip and syncs.
     pub charges: u32,
+    /// How many elements a second are added to lists, sets and streams.
+    pub elements: u32,
     /// How many driver keys there are. Each is overwritten occasionally.
     pub drivers: u32,
     /// Billing waits for up to this long between its get and its sync.
@@ -63,6 +68,7 @@ impl Workload {
     pub const FULL: Self = Self {
         puts: 150_000,
         charges: 3_000,
+        elements: 0,
         drivers: 400_000,
         billing_pause: Duration::ZERO,
         patience: Duration::from_secs(90),
@@ -91,6 +97,9 @@ struct Shared {
     workload: Workload,
     keys: Keys,
     recent_writes: RecentWrites,
+    /// How many elements have been sent to each shard.
+    elements: Vec<AtomicU32>,
+    listings: Mutex<BTreeMap<OpId, Vec<Found>>>,
     /// The origin of the record's times.
     began: Instant,
     next_id: AtomicU32,
@@ -123,6 +132,8 @@ impl Load {
         let shared = Arc::new(Shared {
             keys: Keys::new(file, &placement, &shards, workload.drivers),
             recent_writes: RecentWrites::new(file.shards),
+            elements: (0..file.shards).map(|_| AtomicU32::new(0)).collect(),
+            listings: Mutex::default(),
             file: file.clone(),
             placement,
             dial_overrides,
@@ -178,6 +189,7 @@ impl Load {
             faults: Vec::new(),
             shards: vec![Vec::new(); shared.file.shards as usize],
             feeds: Vec::new(),
+            listings: BTreeMap::new(),
         };
         for thread in self.threads.drain(..) {
             append(&mut record, thread.join().unwrap_or_else(|panic| resume_unwind(panic))?);
@@ -185,6 +197,7 @@ impl Load {
         for reads in read_back::everything(&shared, &record.shards) {
             append(&mut record, reads?);
         }
+        record.listings = std::mem::take(&mut shared.listings.lock());
         record.feeds = self.consumer.take().map_or(Ok(Vec::new()), Consumer::finish)?;
         Ok((record, shared.hung.load(Ordering::Relaxed)))
     }
@@ -215,6 +228,7 @@ fn work_at(
 
 async fn serve(recorder: Rc<Recorder>) -> Result<()> {
     services::start(&recorder).await?;
+    dispatcher::start(&recorder).await?;
     if recorder.thread_share.is_first {
         pinned::start(&recorder);
     }

@@ -12,8 +12,9 @@ use edkv_client::Client;
 use edkv_wire::Receipt;
 use tokio::task::spawn_local;
 
+use super::dispatcher::list;
 use super::recent_writes::Answered;
-use super::recorder::Recorder;
+use super::recorder::{CallResult, Recorder};
 use super::services::ask_fate;
 use super::{RETRY_PAUSE, Shared, ThreadShare, work_at};
 use crate::record::{Call, Caller, Found, Key, LogPosition, Op};
@@ -64,18 +65,32 @@ fn written_keys(ops: &[Op]) -> Vec<(Key, Option<LogPosition>)> {
     let mut keys: Vec<_> = ops.iter().filter_map(entry).collect();
     keys.sort_unstable();
     keys.dedup();
+    // One element stands for its whole collection.
+    keys.dedup_by(
+        |next, first| matches!((next.0, first.0), (Key::Element(one, _), Key::Element(other, _)) if one == other),
+    );
     keys
 }
 
 impl UnreadKeys {
+    async fn get(&self, key: Key) -> CallResult {
+        let Self { recorder, client, shard, .. } = self;
+        if let Key::Element(collection, _) = key {
+            // A gap breaks promise 2 only if a later element is seen after the read that missed the earlier one.
+            list(recorder, client, Caller::ReadBack, *shard, collection).await?;
+            return list(recorder, client, Caller::ReadBack, *shard, collection).await.and(Ok((Found::NotRead, None)));
+        }
+        let open = recorder.open(Caller::ReadBack, *shard, Call::Get(key));
+        let answer = recorder.get_result(client.get(recorder.shared.keys.name(*shard, key)).await);
+        recorder.close(open, answer);
+        answer
+    }
+
     async fn read(self: Rc<Self>) {
-        let Self { recorder, client, shard, .. } = &*self;
+        let Self { recorder, client, .. } = &*self;
         while self.last_answer.get().elapsed() < recorder.shared.workload.patience {
             let Some((key, log_position)) = self.keys.borrow_mut().pop() else { return };
-            let open = recorder.open(Caller::ReadBack, *shard, Call::Get(key));
-            let answer = recorder.get_result(client.get(recorder.shared.keys.name(*shard, key)).await);
-            recorder.close(open, answer);
-            let Ok(answer) = answer else {
+            let Ok(answer) = self.get(key).await else {
                 self.keys.borrow_mut().push((key, log_position));
                 tokio::time::sleep(RETRY_PAUSE).await;
                 continue;

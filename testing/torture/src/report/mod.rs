@@ -5,9 +5,10 @@ mod page;
 mod timeline;
 
 use std::fmt;
+use std::mem::discriminant;
 
 use crate::check::{Claim, Findings, Loss, check};
-use crate::record::{Call, Caller, Nanos, Op, Outcome, Record, seconds};
+use crate::record::{Call, Caller, Collection, Key, Nanos, Op, Outcome, Record, seconds};
 
 /// A record, with the result of every check.
 pub struct Report {
@@ -52,6 +53,14 @@ impl Report {
         let syncs = report.count(|op| matches!(op.call, Call::Sync(_)) && op.succeeded());
         let basis = format!("{puts} puts and {syncs} syncs succeeded");
         report.expectations.push(Line::new("The cluster did some work", puts > 0 && syncs > 0, basis));
+        if report.count(|op| op.collection().is_some()) > 0 {
+            let added = [Collection::Jobs, Collection::Takes, Collection::Set, Collection::Stream].map(|kind| {
+                let is_of_kind = |it| discriminant(&it) == discriminant(&kind(0));
+                report.count(|op| matches!(op.call, Call::Put(Key::Element(it, _)) if is_of_kind(it)) && op.succeeded())
+            });
+            let basis = format!("{added:?} pushes, scripts, members and entries");
+            report.expectations.push(Line::new("Every kind of collection was written", !added.contains(&0), basis));
+        }
         report
     }
 
@@ -81,8 +90,11 @@ impl Report {
     }
 
     fn lines(&self) -> Vec<Line> {
-        let applies =
-            |claim| !self.record.feeds.is_empty() || !matches!(claim, Claim::FeedIsDurable | Claim::FeedIsComplete);
+        let applies = |claim| match claim {
+            Claim::FeedIsDurable | Claim::FeedIsComplete => !self.record.feeds.is_empty(),
+            Claim::ElementsComeOnce | Claim::ElementsKeepOrder => !self.record.listings.is_empty(),
+            _ => true,
+        };
         let verdicts = self.findings.verdicts.iter().filter(|&(claim, _)| applies(claim)).map(|(claim, verdict)| {
             let (claim, cases) = claim.words();
             let violations =

@@ -157,6 +157,13 @@ impl Setup {
         self.cluster.feed.keep = 16 << 20;
         self
     }
+
+    /// Adds the clients of lists, sets, streams and scripts.
+    pub fn with_collections(mut self) -> Self {
+        // The checker makes dozens of gets of each read, so the full rate would take too much memory.
+        self.workload.elements = self.workload.puts.min(10_000) / 2;
+        self
+    }
 }
 
 impl Scenario {
@@ -184,7 +191,8 @@ impl Scenario {
     pub fn run(&self, mut setup: Setup) -> Result<Report> {
         (self.arrange)(&mut setup);
         if self.needs_previous {
-            // Version 1 has no feed.
+            // Version 1 has no feed, lists, sets or streams.
+            setup.workload.elements = 0;
             (setup.cluster.previous, setup.cluster.feed) = (Some(setup.previous.clone()), Default::default());
         }
         let cluster = Cluster::start(setup.cluster.clone())?;

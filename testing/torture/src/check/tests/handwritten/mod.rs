@@ -3,7 +3,11 @@
 use super::{WINDOW_AGE, blank, broken};
 use crate::check::Claim::*;
 use crate::check::{Claim, check};
-use crate::record::{Call, Caller, Fault, Found, Key, LogPosition, Nanos, Op, OpId, Outcome, Record, WithoutMajority};
+use crate::record::{
+    Call, Caller, Collection, Fault, Found, Key, LogPosition, Nanos, Op, OpId, Outcome, Record, WithoutMajority,
+};
+
+mod collections;
 
 const A: Key = Key::Driver(0);
 const B: Key = Key::Driver(1);
@@ -56,6 +60,15 @@ impl History {
 
     fn get(&mut self, key: Key, put: Option<OpId>) -> OpId {
         self.done(Call::Get(key), put.map_or(Found::Absent, Found::Value))
+    }
+
+    fn add(&mut self, collection: Collection) -> OpId {
+        self.put(Key::Element(collection, self.record.shards[0].len() as OpId))
+    }
+
+    fn list(&mut self, collection: Collection, puts: &[OpId]) {
+        let id = self.ok(Call::List(collection));
+        self.record.listings.insert(id, puts.iter().copied().map(Found::Value).collect());
     }
 
     /// Extends an operation until just after the latest operation has ended.
