@@ -25,11 +25,10 @@ use either::Either;
 
 use self::fields::{FieldTable, Fields};
 use self::opened::{Opened, of_type};
-use self::ordered::{Element, Ordered};
-use self::packing::{is_same_name, splice};
+use self::ordered::{Elements, Ordered};
+use self::packing::{is_same_name, pack_spliced, splice};
 pub use self::prefetch::ElementPrefetch;
 pub(crate) use self::prefetch::{Wanted, prefetch_edits};
-use self::tree::Tree;
 use crate::buffer::Buffer;
 use crate::effect::{Change, Kind};
 use crate::feed::{self, EMPTY, FeedChange};
@@ -58,8 +57,8 @@ pub(crate) enum Collection {
     Hash(FieldTable),
     Set(FieldTable),
     SortedSet(zset::SortedSet),
-    List(Tree<Element>),
-    Stream(Tree<Element>),
+    List(Elements),
+    Stream(Elements),
 }
 
 /// Appends a collection's next element to the body of a change. Returns false if none is left.
@@ -156,7 +155,7 @@ impl Collection {
     pub(crate) fn memory(&self) -> usize {
         match self {
             Self::Hash(table) | Self::Set(table) => table.memory(),
-            Self::List(tree) | Self::Stream(tree) => tree.total_memory(),
+            Self::List(tree) | Self::Stream(tree) => tree.memory(),
             Self::SortedSet(set) => set.memory(),
         }
     }
@@ -166,7 +165,7 @@ impl Collection {
         match self {
             Self::Hash(table) | Self::Set(table) => table.records().slack(),
             Self::SortedSet(set) => set.records().slack(),
-            Self::List(_) | Self::Stream(_) => 0,
+            Self::List(tree) | Self::Stream(tree) => tree.slack(),
         }
     }
 
@@ -174,7 +173,7 @@ impl Collection {
     pub(crate) fn data_size(&self) -> usize {
         match self {
             Self::Hash(table) | Self::Set(table) => table.data_size(),
-            Self::List(_) | Self::Stream(_) => self.memory(),
+            Self::List(tree) | Self::Stream(tree) => tree.data_size(),
             Self::SortedSet(set) => set.data_size(),
         }
     }
@@ -207,10 +206,7 @@ impl Collection {
                 of_table(table.records().clone().into_reader(), fields::effect::encode_field)
             }
             Self::SortedSet(set) => of_table(set.records().clone().into_reader(), zset::effect::encode_member),
-            Self::List(tree) | Self::Stream(tree) => {
-                let mut elements = tree.clone().into_members();
-                Box::new(move |body| elements.next().map(|it| body.extend_from_slice(it.encoded())).is_some())
-            }
+            Self::List(tree) | Self::Stream(tree) => tree.writer(),
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crate::effect::Change;
+
 /// The names in a collection tend to differ at their ends, which saves the call that compares them whole.
 #[inline(always)]
 pub(super) fn is_same_name(one: &[u8], other: &[u8]) -> bool {
@@ -23,4 +25,16 @@ pub(super) fn splice(bytes: &mut Vec<u8>, range: Range<usize>, new: &[u8]) {
         bytes.truncate(len - range.len() + new.len());
     }
     bytes[range.start..end].copy_from_slice(new);
+}
+
+/// Writes to the empty `record` a `change` whose body is `old`, with `new` in place of `range`. Returns whether that body has
+/// any bytes.
+#[inline(always)]
+pub(super) fn pack_spliced(change: &Change, old: &[u8], range: Range<usize>, new: &[u8], record: &mut Vec<u8>) -> bool {
+    let len = old.len() - range.len() + new.len();
+    change.append_header(len, record);
+    record.extend_from_slice(&old[..range.start]);
+    record.extend_from_slice(new);
+    record.extend_from_slice(&old[range.end..]);
+    len > 0
 }

@@ -15,6 +15,8 @@ use crate::table::{Key, Table};
 
 /// Nothing pays for prefetching, so a longer name is not hashed.
 const LONGEST_NAME: usize = 1 << 10;
+const FIRST: SortKey = SortKey { prefix: 0, name: &[] };
+const LAST: SortKey = SortKey { prefix: u64::MAX, name: &[] };
 
 /// What a command or a change will probably touch in the collection at its key.
 #[derive(Clone, Copy)]
@@ -23,7 +25,9 @@ pub(crate) enum Wanted<'a> {
     Named(&'a [u8], Option<f64>),
     /// The value of the element with this name, but not its place in the order.
     Value(&'a [u8]),
-    /// Both ends of a list or a stream.
+    /// One end of a list or a stream, or both.
+    First,
+    Last,
     Ends,
 }
 
@@ -58,6 +62,8 @@ enum Lookup<'a> {
     Underway(Key<'a>, Prefetch),
     Fetched(Key<'a>),
     Done,
+    /// A list or a stream has no table, and has had so many steps.
+    InList(u8),
 }
 
 impl<'a> ElementPrefetch<'a> {
@@ -93,17 +99,15 @@ impl<'a> ElementPrefetch<'a> {
             // Few are this long, and most writes are at their ends.
             Collection::List(tree) | Collection::Stream(tree) if tree.len() >= ALWAYS_CACHED => false,
             Collection::List(tree) | Collection::Stream(tree) => {
-                // The key may have held another type at the last step.
-                self.lookup = Lookup::Done;
-                if is_first {
-                    self.ways = match self.wanted {
-                        Wanted::Named(name, _) | Wanted::Value(name) => {
-                            [Some(Descent::new(ordered::sort_key(name))), None]
-                        }
-                        Wanted::Ends => [0, u64::MAX].map(|prefix| Some(Descent::new(SortKey { prefix, name: &[] }))),
-                    };
+                let steps = if let Lookup::InList(steps) = self.lookup { steps } else { 0 };
+                self.lookup = Lookup::InList(steps + 1);
+                let mut towards = |key| tree.prefetch(key, steps, sink);
+                match self.wanted {
+                    Wanted::Named(name, _) | Wanted::Value(name) => towards(ordered::sort_key(name)),
+                    Wanted::First => towards(FIRST),
+                    Wanted::Last => towards(LAST),
+                    Wanted::Ends => towards(FIRST) | towards(LAST),
                 }
-                self.descend(is_first, tree, sink)
             }
         }
     }
@@ -131,7 +135,8 @@ impl<'a> ElementPrefetch<'a> {
                 self.ways[0] = by_name.get(key).and_then(prefix_of).map(|prefix| way(prefix, key.bytes));
                 self.lookup = Lookup::Done;
             }
-            Lookup::NotBegun | Lookup::Done => self.lookup = Lookup::Done,
+            // The key may have held another type at the last step.
+            Lookup::NotBegun | Lookup::Done | Lookup::InList(_) => self.lookup = Lookup::Done,
         }
     }
 

@@ -10,7 +10,7 @@ use crate::buffer::Buffer;
 use crate::effect::{Change, Decode, Encode, Kind, decode, encode};
 use crate::record::{New, Record};
 use crate::types::expiring::Expiries;
-use crate::types::{Collection, MAX_EDITS_IN_PLACE, Wanted, is_same_name, splice};
+use crate::types::{Collection, MAX_EDITS_IN_PLACE, Wanted, is_same_name, pack_spliced, splice};
 use crate::undo::{Target, Undo};
 use crate::varint;
 use crate::work::{self, CHANGE, ELEMENT};
@@ -130,16 +130,13 @@ pub(crate) fn apply(change: &Change, target: Target, encoded: &[u8]) -> Undo {
             if change.kind == Kind::Fields
                 && old.is_some_and(|old| old.kind() == Kind::Fields)
                 && let Some(run) = overwritten_run(bytes, change.body)
-                && let len @ ..=MAX_PACKED_BYTES = bytes.len() - run.len() + change.body.len()
+                && bytes.len() - run.len() + change.body.len() <= MAX_PACKED_BYTES
             {
                 if run.len() == bytes.len() {
                     return target.replace(Some(New::encoded(change, encoded)));
                 }
                 let mut record = Buffer::new();
-                change.append_header(len, &mut record);
-                record.extend_from_slice(&bytes[..run.start]);
-                record.extend_from_slice(change.body);
-                record.extend_from_slice(&bytes[run.end..]);
+                pack_spliced(change, bytes, run, change.body, &mut record);
                 return target.replace(Some(New::encoded(change, &record)));
             }
             let (mut body, mut record) = (Buffer::new(), Buffer::new());

@@ -6,8 +6,8 @@ use crate::commands::{Call, Error, Result, write_strings};
 use crate::effect::Change;
 use crate::transaction::{Blocked, Transaction, Want};
 use crate::types::Opened;
-use crate::types::ordered::STEP_COST;
 use crate::types::ordered::effect::Edits;
+use crate::types::ordered::{Ordered, Pair, STEP_COST};
 
 #[derive(Clone, Copy, PartialEq)]
 enum End {
@@ -16,6 +16,11 @@ enum End {
 }
 
 impl End {
+    #[inline]
+    fn of(self, all: Ordered<'_>) -> Option<Pair<'_>> {
+        if self == Self::Left { all.nth(0) } else { all.end(true).0 }
+    }
+
     fn parse(word: &[u8]) -> Result<Self> {
         match keyword(word).as_str() {
             "left" => Ok(Self::Left),
@@ -51,9 +56,8 @@ fn push_command(call: Call, end: End, may_create: bool) -> Result {
 /// Returns the new length.
 fn push(transaction: &mut Transaction, list: Opened, end: End, elements: &[&[u8]]) -> Result<usize> {
     let (all, mut edits) = (list.ordered(), Edits::default());
-    let len = all.len();
-    let (outermost, step) = if end == End::Left { (0, -1) } else { (len.saturating_sub(1), 1) };
-    let first = all.nth(outermost).map_or(0, |(name, _)| position::head(name) + step);
+    let ((outermost, len), step) = (all.end(end == End::Right), if end == End::Left { -1 } else { 1 });
+    let first = outermost.map_or(0, |(name, _)| position::head(name) + step);
     for (count, element) in (0..).zip(elements) {
         transaction.pay(STEP_COST + element.len())?;
         edits.set(&position::whole(first + count * step), element)?;
@@ -96,13 +100,16 @@ fn pop_command(mut call: Call, end: End) -> Result {
 /// Pops from a list that exists. The reply is one element, or with a `count` an array.
 fn pop(call: &mut Call, list: Opened, end: End, count: Option<usize>) -> Result {
     let (all, mut edits) = (list.ordered(), Edits::default());
-    let (len, taken) = (all.len(), count.unwrap_or(1).min(all.len()));
-    let ranks = if end == End::Left { 0..taken } else { len - taken..len };
-    if count.is_some() {
-        call.out.array(taken);
+    if let Some(count) = count {
+        let len = all.len();
+        let ranks = if end == End::Left { 0..count.min(len) } else { len.saturating_sub(count)..len };
+        call.out.array(ranks.len());
+        write_strings(call, all.walk(ranks.clone(), end == End::Right).map(|(_, element)| element))?;
+        edits.remove_ranks(all, ranks);
+    } else if let Some((name, element)) = end.of(all) {
+        write_strings(call, [element])?;
+        edits.remove(name);
     }
-    write_strings(call, all.walk(ranks.clone(), end == End::Right).map(|(_, element)| element))?;
-    edits.remove_ranks(all, ranks);
     list.write(call.transaction, &edits.0)
 }
 
@@ -185,7 +192,7 @@ fn blocking_move(mut call: Call, from: End, to: End) -> Result {
 fn move_element(call: &mut Call, from: End, to: End) -> Result<bool> {
     let (source, mut removal) = (open(call.transaction, call.args[0])?, Edits::default());
     let all = source.ordered();
-    let Some((name, element)) = all.nth(if from == End::Left { 0 } else { all.len().saturating_sub(1) }) else {
+    let Some((name, element)) = from.of(all) else {
         call.out.nil();
         return Ok(false);
     };

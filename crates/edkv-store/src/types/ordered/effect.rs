@@ -1,21 +1,23 @@
 //! Changing a list or a stream. A few edits of a tree are made in place, and their undo is the inverse change. Any other
 //! change builds a new record, which shares its untouched elements with the old record.
 
-use arrayvec::ArrayVec;
+use std::ops::Range;
 
-use super::{Element, Ordered, SEARCH_COST, sort_key};
+use super::{Elements, Ordered, SEARCH_COST, sort_key};
 use crate::buffer::Buffer;
 use crate::effect::{Change, Decode, Encode, Kind, decode, encode};
 use crate::record::{New, Record};
 use crate::transaction::{Abort, check_sizes};
-use crate::types::tree::{Item, Tree};
-use crate::types::{Collection, MAX_EDITS_IN_PLACE, Wanted, splice};
+use crate::types::{Collection, MAX_EDITS_IN_PLACE, Wanted, pack_spliced, splice};
 use crate::undo::{Target, Undo};
 use crate::varint;
 use crate::work::{self, CHANGE, ELEMENT};
 
-pub(super) const MAX_PACKED_ELEMENTS: usize = 32;
+const MAX_PACKED_ELEMENTS: usize = 32;
 const MAX_PACKED_BYTES: usize = 1 << 10;
+/// While no element is longer than this, more edits are made in place: one delivery to a group takes two for each entry.
+const SHORT_BYTES: usize = 4 << 10;
+const MAX_SHORT_EDITS_IN_PLACE: usize = 32;
 
 /// The codes on disk of the kinds of [`Edit`].
 const SET: u8 = 0;
@@ -132,75 +134,109 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
         }
         Ordered::Indexed(tree) => tree.clone(),
         Ordered::Packed(bytes) => {
-            let (mut body, mut record) = (Buffer::new(), Buffer::new());
+            let mut record = Buffer::new();
+            if let Some((edit, len)) = Edit::first_of(change.body)
+                && len == change.body.len()
+                && let (replaced, new, true) = place_of(bytes, edit, change.body)
+            {
+                let is_empty = !pack_spliced(change, bytes, replaced, new, &mut record);
+                return target.replace((!is_empty).then(|| New::encoded(change, &record)));
+            }
+            let mut body = Buffer::new();
             body.extend_from_slice(bytes);
-            if edits.all(|(edit, encoded)| edit_packed(&mut body, edit, encoded)) {
+            if edits.all(|(edit, encoded)| {
+                let (replaced, new, fits) = place_of(&body, edit, encoded);
+                splice(&mut body, replaced, new);
+                fits
+            }) {
                 let packed = Change { body: &body, ..*change };
                 return target.replace((!body.is_empty()).then(|| New::pack(&packed, &mut record)));
             }
-            let mut tree = Tree::EMPTY;
-            decode::<Edit>(&body).for_each(|(_, encoded)| _ = tree.insert(Element::new(encoded)));
-            tree
+            Elements::of(decode::<Edit>(&body).map(|(_, encoded)| encoded))
         }
     };
     let mut unshared = 0;
     for (edit, encoded) in edits {
-        let before = tree.total_memory();
-        let replaced = edit_tree(&mut tree, edit, encoded).map_or(0, |old| old.encoded().len());
-        unshared += tree.path_memory() + before.saturating_sub(tree.total_memory()).max(replaced);
+        let ((first, last), before, mut replaced) = (edit.names(), tree.memory(), 0);
+        unshared +=
+            tree.shared_memory(sort_key(first)) + if first == last { 0 } else { tree.shared_memory(sort_key(last)) };
+        edit_tree(&mut tree, edit, encoded, |old| replaced = old.len());
+        unshared += before.saturating_sub(tree.memory()).max(replaced);
     }
     let collection = if change.kind == Kind::List { Collection::List } else { Collection::Stream };
     let new = (tree.len() > 0).then(|| New::indexed(change.key, change.expires_at, collection(tree)));
     target.replace_sharing(new, unshared)
 }
 
-/// Whether the edits are few, each has a small inverse, and they cannot empty the tree.
-fn is_for_editing_in_place(body: &[u8], tree: &Tree<Element>) -> bool {
-    let is_single = |(place, (edit, _))| place < MAX_EDITS_IN_PLACE && !matches!(edit, Edit::RemoveRange { .. });
-    tree.len() > MAX_EDITS_IN_PLACE && decode::<Edit>(body).enumerate().all(is_single)
+/// Whether the edits are few, have a small inverse, and cannot empty the tree.
+#[inline(always)]
+fn is_for_editing_in_place(body: &[u8], tree: &Elements) -> bool {
+    let (most, mut left) =
+        (if tree.longest() <= SHORT_BYTES { MAX_SHORT_EDITS_IN_PLACE } else { MAX_EDITS_IN_PLACE }, tree.len());
+    decode::<Edit>(body).enumerate().all(|(place, (edit, _))| {
+        left -= usize::from(matches!(edit, Edit::Remove(_)));
+        place < most && left > 0 && !matches!(edit, Edit::RemoveRange { .. })
+    })
 }
 
 fn edit_in_place(change: &Change, target: Target) -> Undo {
+    let may_be_undone = target.saved.is_some();
     target.edit(change, |collection, inverse| {
         let (Collection::List(tree) | Collection::Stream(tree)) = collection else { unreachable!("it has a tree") };
-        let mut replaced = ArrayVec::<_, MAX_EDITS_IN_PLACE>::new();
-        decode(change.body).for_each(|(edit, encoded)| replaced.push((edit, edit_tree(tree, edit, encoded))));
-        for (edit, old) in replaced.iter().rev() {
-            match (old, edit) {
-                (Some(old), _) => inverse.extend_from_slice(old.encoded()),
-                (None, Edit::Set { name, .. }) => encode(&Edit::Remove(name), inverse),
-                (None, _) => {}
+        for (edit, encoded) in decode(change.body) {
+            let start = inverse.len();
+            edit_tree(tree, edit, encoded, |old| inverse.extend_from_slice(if may_be_undone { old } else { &[] }));
+            if let Edit::Set { name, .. } = edit
+                && may_be_undone
+                && inverse.len() == start
+            {
+                encode(&Edit::Remove(name), inverse);
+            }
+            // A name may come twice, so the last edit is undone first.
+            if start > 0 {
+                inverse.rotate_left(start);
             }
         }
     })
 }
 
-/// Returns whether the elements are still few and small enough to stay packed.
-fn edit_packed(elements: &mut Vec<u8>, edit: Edit, encoded: &[u8]) -> bool {
-    let (mut list, mut offset) = (ArrayVec::<_, MAX_PACKED_ELEMENTS>::new(), 0);
-    for (element, bytes) in decode::<Edit>(elements) {
-        list.push((element.names().0, offset));
-        offset += bytes.len();
+/// The bytes of the packed `elements` that `edit` replaces, what it puts there, and whether the result may stay packed.
+#[inline(always)]
+fn place_of<'a>(elements: &[u8], edit: Edit, encoded: &'a [u8]) -> (Range<usize>, &'a [u8], bool) {
+    let ((first, last), is_set) = (edit.names(), matches!(edit, Edit::Set { .. }));
+    // A removal stops at its element, and a push compares only the last name.
+    let (mut len, mut replaced) = (0, 0..0);
+    if is_set {
+        let end;
+        (end, len) = Ordered::Packed(elements).end(true);
+        if end.is_some_and(|(name, _)| name < first) {
+            replaced = elements.len()..elements.len();
+        }
     }
-    let (first, last) = edit.names();
-    let start = list.partition_point(|&(name, _)| name < first);
-    let replaced = list[start..].iter().take_while(|&&(name, _)| name <= last).count();
-    let [start, end] = [start, start + replaced].map(|at| list.get(at).map_or(offset, |&(_, offset)| offset));
-    let new = if let Edit::Set { .. } = edit { encoded } else { &[] };
-    let len = list.len() - replaced + usize::from(!new.is_empty());
-    drop(list);
-    splice(elements, start..end, new);
-    len <= MAX_PACKED_ELEMENTS && elements.len() <= MAX_PACKED_BYTES
+    for (element, bytes) in decode::<Edit>(&elements[replaced.end..]) {
+        let (name, _) = element.names();
+        let order = name.cmp(last);
+        replaced.end += if order.is_le() { bytes.len() } else { 0 };
+        if order.is_ge() {
+            break;
+        } else if std::ptr::eq(first, last) || name < first {
+            replaced.start = replaced.end;
+        }
+    }
+    let (new, len) = (if is_set { encoded } else { &[] }, len + usize::from(replaced.is_empty()));
+    let fits = len <= MAX_PACKED_ELEMENTS && elements.len() - replaced.len() + new.len() <= MAX_PACKED_BYTES;
+    (replaced, new, fits)
 }
 
-/// Returns the element that the edit replaced or removed, unless it removed a range.
-fn edit_tree(tree: &mut Tree<Element>, edit: Edit, encoded: &[u8]) -> Option<Element> {
+/// Shows the element that the edit replaces or removes, unless it removes a range.
+#[inline(always)]
+fn edit_tree(tree: &mut Elements, edit: Edit, encoded: &[u8], see_old: impl FnOnce(&[u8])) {
     match edit {
-        Edit::Set { .. } => tree.insert(Element::new(encoded)),
-        Edit::Remove(name) => tree.remove(sort_key(name)),
+        Edit::Set { name, .. } | Edit::Remove(name) => {
+            tree.edit(sort_key(name), matches!(edit, Edit::Set { .. }).then_some(encoded), see_old);
+        }
         Edit::RemoveRange { first, last } => {
-            tree.remove_ranks(tree.rank(sort_key(first))..tree.partition_point(|it| it.name() <= last));
-            None
+            tree.remove_ranks(tree.rank(sort_key(first))..tree.partition_point(|name| name <= last))
         }
     }
 }

@@ -1,22 +1,24 @@
 //! A map from names to values, in the order of the names' bytes: what a list or a stream holds.
 //!
 //! A change says what each name's value became, so changes can be applied twice, and a snapshot's chunks in any order.
-//! A small map is one packed record. A map that outgrows it becomes a [`Tree`], and never converts back.
+//! A small map is one packed record. A map that outgrows it becomes a tree of [`Elements`], and never converts back.
 
 pub(crate) mod effect;
+mod elements;
+mod leaf;
+mod node;
 
 use std::ops::Range;
 
 use either::Either;
-use smallvec::SmallVec;
-use triomphe::Arc;
 
-use self::effect::{Edit, MAX_PACKED_ELEMENTS};
-use super::Value;
-use super::tree::{Extent, Item, SortKey, Tree};
+use self::effect::Edit;
+pub(crate) use self::elements::Elements;
+use super::tree::SortKey;
+use super::{Value, is_same_name};
 use crate::commands::{Call, Error, Result};
 use crate::effect::decode;
-use crate::record::{Record, allocation};
+use crate::record::Record;
 use crate::scan::{MAX_STEP_BYTES, Scan};
 use crate::varint;
 
@@ -32,15 +34,7 @@ pub(super) type Pair<'a> = (&'a [u8], &'a [u8]);
 pub(crate) enum Ordered<'a> {
     /// One [`Edit::Set`] for each element, in order.
     Packed(&'a [u8]),
-    Indexed(&'a Tree<Element>),
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Element {
-    /// See [`sort_key`]. Most comparisons need only this, and so do not miss the cache.
-    prefix: u64,
-    /// The encoding of the [`Edit::Set`] that made the element. Only the default has none.
-    encoded: Option<Arc<[u8]>>,
+    Indexed(&'a Elements),
 }
 
 /// A key that sorts as `name` does.
@@ -53,7 +47,7 @@ pub(super) fn sort_key(name: &[u8]) -> SortKey<'_> {
     const COUNT_BITS: u32 = 14;
     let word = |at: usize| {
         let rest = name.get(at..).unwrap_or_default();
-        let padded = || (0..8).fold(0, |word, at| word << 8 | u64::from(rest.get(at).copied().unwrap_or(0)));
+        let padded = || (0..8).rev().zip(rest).fold(0, |word, (at, &byte)| word | u64::from(byte) << (8 * at));
         rest.first_chunk().map_or_else(padded, |&word| u64::from_be_bytes(word))
     };
     let Some(&tag @ ..b' ') = name.first() else { return SortKey { prefix: word(0), name } };
@@ -64,17 +58,15 @@ pub(super) fn sort_key(name: &[u8]) -> SortKey<'_> {
     SortKey { prefix: u64::from(tag) << (TIME_BITS + COUNT_BITS) | numbers, name }
 }
 
-/// The heap bytes of some elements.
-#[derive(Clone, Copy)]
-pub(crate) struct Bytes(usize);
-
 impl<'a> Ordered<'a> {
     /// The elements of a list or a stream. Any other record has none.
+    #[inline(always)]
     pub(super) fn of(record: Option<Record<'a>>) -> Self {
         let Some(Value::List(all) | Value::Stream(all)) = record.map(Record::value) else { return Self::Packed(&[]) };
         all
     }
 
+    #[inline]
     pub(super) fn len(self) -> usize {
         match self {
             Self::Packed(bytes) => packed_pairs(bytes).count(),
@@ -99,35 +91,52 @@ impl<'a> Ordered<'a> {
     fn partition_point(self, is_before: impl Fn(&[u8]) -> bool) -> usize {
         match self {
             Self::Packed(bytes) => packed_pairs(bytes).take_while(|(name, _)| is_before(name)).count(),
-            Self::Indexed(tree) => tree.partition_point(|element| is_before(element.name())),
+            Self::Indexed(tree) => tree.partition_point(is_before),
         }
     }
 
     pub(super) fn get(self, name: &[u8]) -> Option<&'a [u8]> {
         let found = match self {
-            Self::Packed(bytes) => packed_pairs(bytes).find(|pair| pair.0 == name),
-            Self::Indexed(tree) => tree.get(sort_key(name)).map(Element::pair),
+            Self::Packed(bytes) => packed_pairs(bytes).find(|pair| is_same_name(pair.0, name)),
+            Self::Indexed(tree) => tree.get(sort_key(name)).map(pair_in),
         };
         found.map(|(_, value)| value)
     }
 
+    #[inline]
     pub(super) fn nth(self, rank: usize) -> Option<Pair<'a>> {
         match self {
             Self::Packed(bytes) => packed_pairs(bytes).nth(rank),
-            Self::Indexed(tree) => tree.at((rank < tree.len()).then_some(rank)).next().map(Element::pair),
+            Self::Indexed(tree) => tree.nth(rank).map(pair_in),
+        }
+    }
+
+    /// The first or the last element, and the number of elements.
+    #[inline]
+    pub(super) fn end(self, is_last: bool) -> (Option<Pair<'a>>, usize) {
+        match self {
+            Self::Packed(bytes) if is_last => packed_pairs(bytes).fold((None, 0), |(_, len), it| (Some(it), len + 1)),
+            Self::Packed(_) | Self::Indexed(_) => {
+                (self.nth(if is_last { self.len().wrapping_sub(1) } else { 0 }), self.len())
+            }
         }
     }
 
     /// The elements at `ranks`, which must all exist, from the first or from the last.
     pub(super) fn walk(self, ranks: Range<usize>, is_backwards: bool) -> impl Iterator<Item = Pair<'a>> + use<'a> {
-        let end = ranks.end;
-        let ranks = if is_backwards { Either::Left(ranks.rev()) } else { Either::Right(ranks) };
         match self {
             Self::Packed(bytes) => {
-                let pairs: SmallVec<[_; MAX_PACKED_ELEMENTS]> = packed_pairs(bytes).take(end).collect();
-                Either::Left(ranks.map(move |rank| pairs[rank]))
+                let pairs = packed_pairs(bytes).take(ranks.end).skip(ranks.start);
+                Either::Left(if is_backwards {
+                    Either::Left(Vec::from_iter(pairs).into_iter().rev())
+                } else {
+                    Either::Right(pairs)
+                })
             }
-            Self::Indexed(tree) => Either::Right(tree.at(ranks).map(Element::pair)),
+            Self::Indexed(tree) => {
+                let ranks = if is_backwards { Either::Left(ranks.rev()) } else { Either::Right(ranks) };
+                Either::Right(tree.at(ranks).map(pair_in))
+            }
         }
     }
 }
@@ -155,79 +164,10 @@ pub(super) fn scan_step(
     Ok(ranks.start..end)
 }
 
-const VALIDATED: &str = "an element has been validated";
-
-impl Element {
-    #[inline]
-    fn new(encoded: &[u8]) -> Self {
-        let (name, _) = packed_pairs(encoded).next().expect(VALIDATED);
-        Self { prefix: sort_key(name).prefix, encoded: Some(encoded.into()) }
-    }
-
-    #[inline]
-    fn pair(&self) -> Pair<'_> {
-        packed_pairs(self.encoded()).next().expect(VALIDATED)
-    }
-
-    #[inline(always)]
-    pub(super) fn encoded(&self) -> &[u8] {
-        self.encoded.as_deref().unwrap_or_default()
-    }
-}
-
-impl Item for Element {
-    type Extent = Bytes;
-
-    #[inline(always)]
-    fn prefix(&self) -> u64 {
-        self.prefix
-    }
-
-    #[inline(always)]
-    fn name(&self) -> &[u8] {
-        varint::take_bytes(&mut &self.encoded()[1..]).expect(VALIDATED)
-    }
-
-    #[inline(always)]
-    fn extent(&self) -> Bytes {
-        // This `Arc` has one count fewer than `allocation` expects.
-        Bytes(allocation(self.encoded().len()) - size_of::<usize>())
-    }
-
-    #[inline(always)]
-    fn allocation(&self) -> Option<*const u8> {
-        self.encoded.as_ref().map(|encoded| encoded.heap_ptr().cast())
-    }
-}
-
-impl Extent for Bytes {
-    fn join(self, other: Self) -> Self {
-        Self(self.0 + other.0)
-    }
-
-    fn without(self, member: Self) -> Option<Self> {
-        Some(Self(self.0 - member.0))
-    }
-}
-
-impl Tree<Element> {
-    /// The heap bytes of the elements and the nodes.
-    pub(super) fn total_memory(&self) -> usize {
-        self.memory() + self.extent().map_or(0, |Bytes(bytes)| bytes)
-    }
-
-    /// Moves some elements from `rank` on to new allocations. Returns the rank at which to go on.
-    pub(super) fn relocate_from(&mut self, rank: usize) -> Option<usize> {
-        const AT_ONCE: usize = 128;
-        let end = self.len().min(rank + AT_ONCE);
-        for rank in rank..end {
-            let Some(old) = self.at([rank]).next().cloned() else { break };
-            if self.relocate(old.key()) && old.encoded().len() <= crate::table::LARGEST_RELOCATED_BYTES {
-                self.insert(Element::new(old.encoded()));
-            }
-        }
-        (end < self.len()).then_some(end)
-    }
+#[inline(always)]
+fn pair_in(element: &[u8]) -> Pair<'_> {
+    let rest = &mut &element[1..];
+    varint::take_bytes(rest).zip(varint::take_bytes(rest)).expect("an element has been validated")
 }
 
 #[inline(always)]

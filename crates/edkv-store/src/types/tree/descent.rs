@@ -31,7 +31,7 @@ impl<'a> Descent<'a> {
         let mut node = self.path.iter().try_fold(root, |node, &at| node.items.children().get(usize::from(at)))?;
         if !std::mem::replace(&mut self.has_items, true) {
             node.prefetch_items(sink);
-            return (matches!(node.items, Items::Branch(_)) || node.first.allocation().is_some()).then_some(());
+            return matches!(node.items, Items::Branch(_)).then_some(());
         }
         while let Items::Branch(branch) = &node.items {
             let at = branch.child_for(self.key);
@@ -43,10 +43,6 @@ impl<'a> Descent<'a> {
             }
             node = &branch.children[at];
         }
-        let Items::Leaf(members) = &node.items else { return None };
-        let at = members.partition_point(|member| member.prefix() < self.key.prefix);
-        let neighbours = members[at.saturating_sub(1)..].iter().take(2).filter_map(T::allocation);
-        neighbours.for_each(|start| sink.want_bytes(start, size_of::<[usize; 4]>()));
         None
     }
 }

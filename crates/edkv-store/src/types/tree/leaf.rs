@@ -1,6 +1,6 @@
 //! The members of a leaf, in one allocation. The parent knows their number, and so can prefetch them in one step.
 
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 
 use triomphe::Arc;
 
@@ -76,13 +76,6 @@ impl<T: Clone + Default> Leaf<T> {
         members[at..].rotate_left(1);
         self.shorten(1);
         member
-    }
-
-    pub(super) fn remove_ranks(&mut self, ranks: Range<usize>) {
-        let members = self.members_mut();
-        members[ranks.clone()].fill_with(T::default);
-        members[ranks.start..].rotate_left(ranks.len());
-        self.shorten(ranks.len());
     }
 
     pub(super) fn append(&mut self, mut right: Self) {

@@ -1,4 +1,4 @@
-//! A copy-on-write B+ tree, for sorted sets, lists and streams.
+//! A copy-on-write B+ tree, for sorted sets and the expiries of fields.
 //!
 //! Each node knows how many members are below it, which gives ranks, and their [`Extent`]. A sorted set's extent is its
 //! earliest and latest expiry, which finds expired members without another index.
@@ -12,7 +12,6 @@ mod node;
 mod tests;
 
 use std::cmp::Ordering;
-use std::ops::Range;
 
 pub(crate) use self::descent::{ALWAYS_CACHED, Descent};
 use self::node::{Branch, Items, MAX_CHILDREN, MAX_MEMBERS, Node, search};
@@ -34,12 +33,6 @@ pub(crate) trait Item: Clone + Default {
     fn name(&self) -> &[u8];
 
     fn extent(&self) -> Self::Extent;
-
-    /// The member's own allocation, if commands usually read that.
-    #[inline(always)]
-    fn allocation(&self) -> Option<*const u8> {
-        None
-    }
 
     #[inline(always)]
     fn key(&self) -> SortKey<'_> {
@@ -131,15 +124,6 @@ impl<T: Item> Tree<T> {
         }
     }
 
-    /// Removes the members at `ranks`. Only the nodes at the two ends of the range are visited.
-    pub(super) fn remove_ranks(&mut self, ranks: Range<usize>) {
-        self.root.take_if(|root| root.summary.len <= ranks.len());
-        if let Some(root) = self.root.as_mut().filter(|_| !ranks.is_empty()) {
-            root.remove_ranks(ranks);
-            self.settle();
-        }
-    }
-
     /// Splits a root that is too wide, or drops roots that have one child.
     #[inline(always)]
     fn settle(&mut self) {
@@ -203,25 +187,6 @@ impl<T: Item> Tree<T> {
                 }
             }
         }
-    }
-
-    pub(super) fn get(&self, key: SortKey) -> Option<&T> {
-        let (_, leaf) = self.descend(|branch| branch.enter(key));
-        search(leaf, key).ok().map(|at| &leaf[at])
-    }
-
-    /// Every member, in order. Each node is released once it has been passed.
-    pub(super) fn into_members(self) -> impl Iterator<Item = T> {
-        let mut pending: Vec<_> = self.root.into_iter().collect();
-        let leaves = std::iter::from_fn(move || {
-            loop {
-                match pending.pop()?.items {
-                    Items::Leaf(members) => return Some(members.to_vec()),
-                    Items::Branch(branch) => pending.extend(branch.children.iter().rev().cloned()),
-                }
-            }
-        });
-        leaves.flatten()
     }
 
     /// The members at `ranks`, which must all exist. Neighbouring ranks share one search from the root.

@@ -1,7 +1,5 @@
 //! The nodes of a [`Tree`](super::Tree), and their edits.
 
-use std::ops::Range;
-
 use triomphe::Arc;
 
 use super::leaf::{Leaf, SPARE};
@@ -136,28 +134,6 @@ impl<T: Item> Node<T> {
             Some(extent) => Summary { len: self.summary.len - 1, extent },
             None => self.items.summary(),
         };
-    }
-
-    /// `ranks` must leave a member. May leave this node too narrow: the caller merges it.
-    pub(super) fn remove_ranks(&mut self, ranks: Range<usize>) {
-        match &mut self.items {
-            Items::Leaf(members) => members.remove_ranks(ranks),
-            Items::Branch(branch) => {
-                let (branch, mut start) = (Arc::make_mut(branch), 0);
-                branch.children.retain_mut(|child| {
-                    let len = child.summary.len;
-                    let within = ranks.start.saturating_sub(start)..ranks.end.saturating_sub(start).min(len);
-                    start += len;
-                    let stays = within.len() < len;
-                    if stays && !within.is_empty() {
-                        child.remove_ranks(within);
-                    }
-                    stays
-                });
-                branch.mend();
-            }
-        }
-        (self.first, self.summary) = (self.items.first().clone(), self.items.summary());
     }
 
     /// Takes the items of the next node at the same depth.

@@ -56,25 +56,3 @@ fn the_tree_and_its_old_clones_match_a_sorted_list() {
     }
     assert_eq!(deepest, 3);
 }
-
-#[test]
-fn removing_any_range_leaves_a_balanced_tree() {
-    let (mut whole, mut random) = (Tree::EMPTY, fastrand::Rng::with_seed(2));
-    (0..40_000).for_each(|score| _ = whole.insert(Member::new(b"", score.into(), Some(random.u64(..1000)))));
-    assert_eq!(check(whole.root.as_ref().unwrap(), true), 4);
-    for _ in 0..300 {
-        let (mut tree, mut scores) = (whole.clone(), (0..40_000).map(f64::from).collect::<Vec<_>>());
-        while let Some(root) = &tree.root {
-            check(root, true);
-            assert!(tree.at(0..tree.len()).map(|member| member.score).eq(scores.iter().copied()));
-            // Ranges that leave only a few members at an end make the deepest chains of lone children.
-            let mut kept =
-                |most: usize| if random.bool() { random.usize(..=most.min(3)) } else { random.usize(..=most) };
-            let start = kept(scores.len() - 1);
-            let end = scores.len() - kept(scores.len() - 1 - start);
-            tree.remove_ranks(start..end);
-            scores.drain(start..end);
-        }
-        assert!(scores.is_empty());
-    }
-}
