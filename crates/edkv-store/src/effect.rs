@@ -63,6 +63,8 @@ pub(crate) enum Kind {
     ExpiringFields = 14,
     /// Gives a string a new length, and overwrites some parts of it.
     Patch = 15,
+    /// Like [`Self::Members`], and a score may take fewer bytes.
+    ShortMembers = 34,
 }
 
 impl Kind {
@@ -92,6 +94,7 @@ impl Kind {
             13 => Self::DurableRule,
             14 => Self::ExpiringFields,
             15 => Self::Patch,
+            34 => Self::ShortMembers,
             _ => return None,
         })
     }
@@ -116,6 +119,7 @@ impl Kind {
             | Self::Ceiling
             | Self::DurableRule
             | Self::ExpiringFields
+            | Self::ShortMembers
             | Self::Patch => Version::THIRD,
             // It is in no backup, and a build that lacks it opens no directory of a build that has it.
             Self::Watched => Version::FIRST,

@@ -23,6 +23,16 @@ pub(crate) const SHAPES: &[(&str, usize, Shape)] = &[
     ("hset-huge", 1, |id, _, rng| format!("HSET city:{} driver:{id:08} {}", id % 4, value(20, rng))),
     ("hsetex", 1, |id, _, rng| format!("HSETEX city:{} EX 600 FIELDS 1 driver:{id:08} {}", id % 4, value(20, rng))),
     ("zadd10", 1, |id, _, rng| format!("ZADD cell:{} {} driver:{id:08}", id / 10, rng.u32(..))),
+    ("zincrby100", 1, |id, _, _| format!("ZINCRBY ranks:{} 1 driver:{id:08}", id / 100)),
+    ("zrange100", 4, |id, ping, rng| match id == ping {
+        true => format!("ZADD ranks:{} {} driver:{id:08}", id / 100, rng.u16(..)),
+        false => format!("ZRANGE ranks:{} 0 9", id / 100),
+    }),
+    ("zpop100", 4, |id, ping, _| then(id != ping, format!("ZADD due:{} {ping} job:{ping}", id / 100), "ZPOPMIN")),
+    ("geosearch100", 10, |id, ping, rng| match id == ping {
+        true => format!("GEOADD cell:{} {} driver:{id:08}", id / 100, anywhere(rng)),
+        false => format!("GEOSEARCH cell:{} FROMLONLAT {} BYRADIUS 10 km ASC COUNT 10", id / 100, anywhere(rng)),
+    }),
     ("geoadd100", 1, |id, _, rng| format!("GEOADD cell:{} {} driver:{id:08}", id / 100, anywhere(rng))),
     ("geoadd1000", 1, |id, _, rng| format!("GEOADD cell:{} {} driver:{id:08}", id / 1000, anywhere(rng))),
     ("geoadd", 1, |id, _, rng| format!("GEOADD city:{} {} driver:{id:08}", id % 4, anywhere(rng))),
@@ -35,9 +45,14 @@ pub(crate) const SHAPES: &[(&str, usize, Shape)] = &[
     ("sadd10", 1, |id, _, rng| format!("{} tags:{} driver:{id:08}", ["SADD", "SREM"][rng.usize(..2)], id / 20)),
     ("sadd", 1, |id, _, rng| format!("{} online:{} driver:{id:08}", ["SADD", "SREM"][rng.usize(..2)], id % 4)),
     ("spop", 4, |id, ping, _| then(id != ping, format!("SADD free:{} {ping}", id / 1000), "SPOP")),
+    ("queue0", 4, |id, _, rng| then(true, format!("RPUSH jobs:{} {}", id % 4, value(100, rng)), "LPOP")),
     ("queue10", 4, |id, ping, rng| then(id != ping, format!("RPUSH jobs:{} {}", id / 10, value(40, rng)), "LPOP")),
     ("queue", 4, |id, ping, rng| then(id != ping, format!("RPUSH jobs:{} {}", id % 4, value(100, rng)), "LPOP")),
     ("capped", 4, |id, _, rng| format!("LPUSH last:{0} {1}|LTRIM last:{0} 0 99", id / 100, value(40, rng))),
+    ("lrange", 4, |id, ping, rng| match id == ping {
+        true => format!("RPUSH last:{} {}", id / 100, value(40, rng)),
+        false => format!("LRANGE last:{} 0 19", id / 100),
+    }),
     ("xadd", 4, |id, ping, rng| format!("XADD trips:{} MAXLEN ~ 10000 {} at {}", id % 4, entry(ping), value(60, rng))),
     ("xadd-exact", 4, |id, ping, rng| {
         format!("XADD way:{} MAXLEN 100 {} at {}", id / 100, entry(ping), value(20, rng))

@@ -75,7 +75,9 @@ pub(super) fn changes_in(effect: &[u8]) -> impl Iterator<Item = FeedChange<'_>> 
 #[inline]
 pub(super) fn has_changes(effect: &[u8]) -> bool {
     // Every edit of these kinds is a change. A stream's may concern only its groups.
-    let is_edit = |it: Change| matches!(it.kind, Kind::Fields | Kind::Set | Kind::Members) && !it.body.is_empty();
+    let is_edit = |it: Change| {
+        matches!(it.kind, Kind::Fields | Kind::Set | Kind::Members | Kind::ShortMembers) && !it.body.is_empty()
+    };
     effect.first() == Some(&(Kind::String as u8))
         || decode::<Change>(effect).next().is_some_and(|(change, _)| is_edit(change))
         || changes_in(effect).next().is_some()

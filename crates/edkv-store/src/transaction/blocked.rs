@@ -40,7 +40,7 @@ impl Blocked {
 impl Want {
     /// How many commands that want this could go on. A key of another type leaves a pop waiting, as in Valkey.
     pub(crate) fn supply(&self, record: Option<Record>) -> usize {
-        let of_kind = |kind| record.filter(|record| record.kind() == kind);
+        let of_kind = |kind| record.filter(|record| record.kind().of_type() == kind);
         match self {
             Self::Element => of_kind(Kind::List).map_or(0, |list| list.value().len()),
             Self::Member => of_kind(Kind::Members).map_or(0, |set| set.value().len()),

@@ -277,5 +277,5 @@ fn class_of(kind: Kind) -> Class {
         (Kind::Stream, Class::STREAM),
     ];
     let other = if kind.edits_elements() { Class::HASH } else { Class::GENERIC };
-    classes.into_iter().find(|&(own, _)| own == kind).map_or(other, |(_, class)| class)
+    classes.into_iter().find(|&(own, _)| own == kind.of_type()).map_or(other, |(_, class)| class)
 }

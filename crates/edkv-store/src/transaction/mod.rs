@@ -431,7 +431,7 @@ impl<'a> Transaction<'a> {
         !has_feed && !may_get_feed && self.check_version(Kind::Patch).is_ok()
     }
 
-    fn check_version(&self, kind: Kind) -> Result<(), Abort> {
+    pub(crate) fn check_version(&self, kind: Kind) -> Result<(), Abort> {
         if kind.version() > self.version { Err(Abort::Version(kind.version())) } else { Ok(()) }
     }
 

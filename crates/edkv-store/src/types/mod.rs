@@ -26,7 +26,7 @@ use either::Either;
 use self::fields::{FieldTable, Fields};
 use self::opened::{Opened, of_type};
 use self::ordered::{Elements, Ordered};
-use self::packing::{is_same_name, pack_spliced, splice};
+use self::packing::{is_same_name, pack_spliced, reversed_if, splice};
 pub use self::prefetch::ElementPrefetch;
 pub(crate) use self::prefetch::{Wanted, prefetch_edits};
 use crate::buffer::Buffer;
@@ -74,7 +74,7 @@ impl<'a> Value<'a> {
             Kind::Set => Self::Set(Fields::Packed(change.body)),
             Kind::List => Self::List(Ordered::Packed(change.body)),
             Kind::Stream => Self::Stream(Ordered::Packed(change.body)),
-            Kind::Members => Self::SortedSet(zset::Members::Packed(change.body)),
+            Kind::Members | Kind::ShortMembers => Self::SortedSet(zset::Members::Packed(change.body)),
             Kind::Patch
             | Kind::Ceiling
             | Kind::Watched
@@ -212,16 +212,28 @@ impl Collection {
 }
 
 impl Kind {
-    /// The kind that stands for this kind's data type. Only hashes have two.
+    /// The kind that stands for this kind's data type. Hashes and sorted sets have two.
     #[inline]
     pub(crate) fn of_type(self) -> Self {
-        if self == Self::ExpiringFields { Self::Fields } else { self }
+        if self == Self::ExpiringFields {
+            Self::Fields
+        } else if self == Self::ShortMembers {
+            Self::Members
+        } else {
+            self
+        }
     }
 
     /// Whether a change of this kind edits some elements of a collection.
     pub(crate) fn edits_elements(self) -> bool {
         match self {
-            Self::Fields | Self::ExpiringFields | Self::Set | Self::Members | Self::List | Self::Stream => true,
+            Self::Fields
+            | Self::ExpiringFields
+            | Self::Set
+            | Self::Members
+            | Self::ShortMembers
+            | Self::List
+            | Self::Stream => true,
             Self::String
             | Self::Patch
             | Self::Expiry
@@ -253,7 +265,7 @@ impl<'a> Change<'a> {
             Kind::String => unreachable!("it needs no old value"),
             Kind::Fields | Kind::ExpiringFields | Kind::Set => fields::effect::apply(self, target, encoded),
             Kind::List | Kind::Stream => ordered::effect::apply(self, target),
-            Kind::Members => zset::effect::apply(self, target),
+            Kind::Members | Kind::ShortMembers => zset::effect::apply(self, target),
             Kind::Patch => string::patch::apply(self, target),
             Kind::Expiry => self.set_expiry(target),
             Kind::Copy => self.copy_from(target.table.key(self.body), target),
@@ -280,10 +292,10 @@ impl<'a> Change<'a> {
     #[inline(always)]
     pub(crate) fn expiries(&self) -> (u64, u64) {
         let key = self.expires_at.unwrap_or(NEVER);
-        if !matches!(self.kind, Kind::Members | Kind::ExpiringFields) {
+        if !matches!(self.kind, Kind::Members | Kind::ShortMembers | Kind::ExpiringFields) {
             return (key, key);
         }
-        let (first, last) = match self.kind == Kind::Members {
+        let (first, last) = match self.kind.of_type() == Kind::Members {
             true => zset::Members::Packed(self.body).expiries(),
             false => fields::effect::expiries(self.body),
         };
@@ -292,7 +304,7 @@ impl<'a> Change<'a> {
 
     /// The length of a packed record's body, without the expiries of a sorted set's members.
     pub(crate) fn body_size(&self) -> usize {
-        if self.kind == Kind::Members { zset::packed::size(self.body).1 } else { self.body.len() }
+        if self.kind.of_type() == Kind::Members { zset::packed::size(self.body).1 } else { self.body.len() }
     }
 
     /// The [work] of applying the change to `key` in `table`, on the leader or on a follower.
@@ -318,7 +330,7 @@ impl<'a> Change<'a> {
             // A field also leaves one place in the index of expiries, and enters another.
             Kind::ExpiringFields => 2 * fields::effect::cost(self.body, table.get(key)),
             Kind::List | Kind::Stream => ordered::effect::cost(self.body, table.get(key)),
-            Kind::Members => zset::effect::cost(self.body, table.get(key)),
+            Kind::Members | Kind::ShortMembers => zset::effect::cost(self.body, table.get(key)),
         }
     }
 
@@ -335,7 +347,7 @@ impl<'a> Change<'a> {
             Kind::List => list::is_valid(self.body),
             Kind::Stream => stream::is_valid(self.body),
             Kind::Ceiling => self.body.len() == size_of::<u64>(),
-            Kind::Members => zset::effect::is_valid(self.body),
+            Kind::Members | Kind::ShortMembers => zset::effect::is_valid(self),
             Kind::Feed => feed::is_valid(self.body),
             Kind::DurableRule => crate::DurableRule::from_body(self.body).is_some(),
             Kind::Watched => crate::Watched::from_body(self.body).is_some(),
@@ -349,7 +361,7 @@ impl<'a> Change<'a> {
             Kind::String | Kind::Patch | Kind::Copy => true,
             Kind::Fields | Kind::ExpiringFields | Kind::Set => fields::effect::sets_a_field(self.body),
             Kind::List | Kind::Stream => ordered::effect::sets_an_element(self.body),
-            Kind::Members => zset::effect::sets_a_member(self.body),
+            Kind::Members | Kind::ShortMembers => zset::effect::sets_a_member(self.body),
             Kind::Expiry
             | Kind::Delete
             | Kind::Clear
@@ -378,7 +390,7 @@ impl<'a> Change<'a> {
             Kind::Patch | Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule => one(None),
             Kind::Fields | Kind::ExpiringFields => many(Box::new(hash::feed_changes(key, body))),
             Kind::Set => many(Box::new(set::feed_changes(key, body))),
-            Kind::Members => many(Box::new(zset::effect::feed_changes(key, body))),
+            Kind::Members | Kind::ShortMembers => many(Box::new(zset::effect::feed_changes(key, body))),
             Kind::List => many(Box::new(list::feed_changes(key, body))),
             Kind::Stream => many(Box::new(stream::feed_changes(key, body))),
         }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use either::Either;
+
 use crate::effect::Change;
 
 /// The names in a collection tend to differ at their ends, which saves the call that compares them whole.
@@ -37,4 +39,10 @@ pub(super) fn pack_spliced(change: &Change, old: &[u8], range: Range<usize>, new
     record.extend_from_slice(new);
     record.extend_from_slice(&old[range.end..]);
     len > 0
+}
+
+/// Packed elements can be decoded only forwards.
+#[inline]
+pub(super) fn reversed_if<T>(is_reversed: bool, elements: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+    if is_reversed { Either::Left(Vec::from_iter(elements).into_iter().rev()) } else { Either::Right(elements) }
 }

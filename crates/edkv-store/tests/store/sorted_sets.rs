@@ -190,7 +190,13 @@ fn a_member_that_expires_breaks_a_watch_even_before_that_is_logged() {
 #[test]
 fn the_encoding_of_members_is_fixed_and_needs_format_2() {
     let mut leader = Leader::new();
-    leader.exec(&["ED.ZADD z PX 1000 1 a 2 b", "ZREM z a"]);
+    let outcome = leader.store.execute_all(leader.context, &mut Writer::default(), |transaction, out| {
+        transaction.limit_version(edkv_wire::Version::SECOND);
+        for args in ["ED.ZADD z PX 1000 1 a 2 b", "ZREM z a"].map(split) {
+            transaction.run(lookup(args[0]).unwrap(), &args, out);
+        }
+    });
+    outcome.map(|_| leader.append()).unwrap();
     let changes: [&[u8]; 3] = [
         b"\x06\x01z\0\x1c\x01a\x01\0\0\0\0\0\0\xf0\x3f\x01\xd0\x0f",
         b"\x01b\x01\0\0\0\0\0\0\0\x40\x01\xd0\x0f",
@@ -208,6 +214,41 @@ fn the_encoding_of_members_is_fixed_and_needs_format_2() {
         }
     });
     assert!(!outcome.unwrap().has_effect && out.as_bytes().starts_with(b"-ERR this command needs cluster version 2"));
+}
+
+#[test]
+fn short_scores_have_a_fixed_encoding_and_mix_with_long_ones() {
+    let (mut leader, mut follower) = (Leader::new(), Store::new(2));
+    for store in [&mut leader.store, &mut follower] {
+        store.load_chunk(b"\x06\x01z\0\x0c\x01o\x01\0\0\0\0\0\0\xf0\x3f\0").unwrap();
+    }
+    leader.exec(&["ED.ZADD z PX 1000 -129 a", "ZADD z 127 b 1.5 c"]);
+    let changes: [&[u8]; 2] =
+        [b"\x22\x01z\0\x07\x03a\x7f\xff\x13\xd0\x0f", b"\x22\x01z\0\x0f\x02b\x7f\x02\x09c\0\0\0\0\0\0\xf8\x3f\x09"];
+    assert_eq!(*leader.uncommitted[0].1, changes.concat());
+    assert_eq!(validate(b"\x06\x01z\0\x04\x02b\x7f\x02"), Err(DecodeError::Malformed), "short, in the old kind");
+    assert_eq!(validate(b"\x22\x01z\0\x04\x02b\x7f\x04"), Err(DecodeError::Malformed), "wider than its string");
+    // A change of the old kind must not give the record that kind.
+    follower.commit(1, &[&changes.concat()[..], b"\x06\x01z\0\x03\x01x\0"].concat()).unwrap();
+    for store in [leader.store, reload(follower.snapshot(), 3)] {
+        assert_eq!(Leader { store, ..Leader::new() }.run("ZRANGE z 0 -1 WITHSCORES"), "[a -129 o 1 c 1.5 b 127]");
+    }
+}
+
+#[test]
+fn every_width_of_score_comes_back_exactly_and_a_damaged_one_causes_no_panic() {
+    let (mut leader, mut rng) = (Leader::new(), Rng::with_seed(1));
+    let edges = (0..66).flat_map(|bits| [-1.0, -0.5, 0.0, 1.0].map(|beside| 2f64.powi(bits) + beside));
+    for score in edges.chain([f64::INFINITY, f64::MIN_POSITIVE]).flat_map(|score| [score, -score]) {
+        for name in [1, 7, 126].map(|len| "n".repeat(len)) {
+            leader.run(&format!("ZADD {name} {score:e} {name}"));
+            assert_eq!(leader.run(&format!("ZSCORE {name} {name}")).parse(), Ok(score));
+            let mut damaged = leader.uncommitted.back().unwrap().1.to_vec();
+            let at = damaged.len() - rng.usize(1..=8);
+            damaged[at] = rng.u8(..32);
+            assert_eq!(Store::new(2).commit(1, &damaged).is_ok(), validate(&damaged).is_ok());
+        }
+    }
 }
 
 #[test]

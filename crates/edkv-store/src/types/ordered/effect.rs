@@ -135,24 +135,10 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
         Ordered::Indexed(tree) => tree.clone(),
         Ordered::Packed(bytes) => {
             let mut record = Buffer::new();
-            if let Some((edit, len)) = Edit::first_of(change.body)
-                && len == change.body.len()
-                && let (replaced, new, true) = place_of(bytes, edit, change.body)
-            {
-                let is_empty = !pack_spliced(change, bytes, replaced, new, &mut record);
-                return target.replace((!is_empty).then(|| New::encoded(change, &record)));
+            match edit_packed(change, bytes, &mut edits, &mut record) {
+                Ok(has_elements) => return target.replace(has_elements.then(|| New::encoded(change, &record))),
+                Err(tree) => tree,
             }
-            let mut body = Buffer::new();
-            body.extend_from_slice(bytes);
-            if edits.all(|(edit, encoded)| {
-                let (replaced, new, fits) = place_of(&body, edit, encoded);
-                splice(&mut body, replaced, new);
-                fits
-            }) {
-                let packed = Change { body: &body, ..*change };
-                return target.replace((!body.is_empty()).then(|| New::pack(&packed, &mut record)));
-            }
-            Elements::of(decode::<Edit>(&body).map(|(_, encoded)| encoded))
         }
     };
     let mut unshared = 0;
@@ -163,8 +149,14 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
         edit_tree(&mut tree, edit, encoded, |old| replaced = old.len());
         unshared += before.saturating_sub(tree.memory()).max(replaced);
     }
+    let (mut body, mut record) = (Buffer::new(), Buffer::new());
     let collection = if change.kind == Kind::List { Collection::List } else { Collection::Stream };
-    let new = (tree.len() > 0).then(|| New::indexed(change.key, change.expires_at, collection(tree)));
+    let new = if tree.len() > MAX_PACKED_ELEMENTS / 4 || tree.data_size() > MAX_PACKED_BYTES / 4 {
+        Some(New::indexed(change.key, change.expires_at, collection(tree)))
+    } else {
+        tree.at(0..tree.len()).for_each(|element| body.extend_from_slice(element));
+        (!body.is_empty()).then(|| New::pack(&Change { body: &body, ..*change }, &mut record))
+    };
     target.replace_sharing(new, unshared)
 }
 
@@ -198,6 +190,33 @@ fn edit_in_place(change: &Change, target: Target) -> Undo {
             }
         }
     })
+}
+
+/// Writes to `record` what the packed `elements` become, and returns whether any are left. If they outgrow that form, returns
+/// them as a tree instead, and leaves the later `edits`.
+#[inline(always)]
+fn edit_packed<'a>(
+    change: &Change,
+    elements: &[u8],
+    edits: &mut impl Iterator<Item = (Edit<'a>, &'a [u8])>,
+    record: &mut Vec<u8>,
+) -> Result<bool, Elements> {
+    if let Some((only, _)) = Edit::first_of(change.body).filter(|&(_, len)| len == change.body.len())
+        && let (replaced, new, true) = place_of(elements, only, change.body)
+    {
+        return Ok(pack_spliced(change, elements, replaced, new, record));
+    }
+    let mut body = Buffer::new();
+    body.extend_from_slice(elements);
+    for (edit, encoded) in edits {
+        let (replaced, new, fits) = place_of(&body, edit, encoded);
+        splice(&mut body, replaced, new);
+        if !fits {
+            return Err(Elements::of(decode::<Edit>(&body).map(|(_, encoded)| encoded)));
+        }
+    }
+    encode(&Change { body: &body, ..*change }, record);
+    Ok(!body.is_empty())
 }
 
 /// The bytes of the packed `elements` that `edit` replaces, what it puts there, and whether the result may stay packed.

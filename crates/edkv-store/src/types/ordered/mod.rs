@@ -1,7 +1,7 @@
 //! A map from names to values, in the order of the names' bytes: what a list or a stream holds.
 //!
 //! A change says what each name's value became, so changes can be applied twice, and a snapshot's chunks in any order.
-//! A small map is one packed record. A map that outgrows it becomes a tree of [`Elements`], and never converts back.
+//! A small map is one packed record. A map that outgrows it becomes a tree of [`Elements`]. Only a trim packs it again.
 
 pub(crate) mod effect;
 mod elements;
@@ -15,7 +15,7 @@ use either::Either;
 use self::effect::Edit;
 pub(crate) use self::elements::Elements;
 use super::tree::SortKey;
-use super::{Value, is_same_name};
+use super::{Value, is_same_name, reversed_if};
 use crate::commands::{Call, Error, Result};
 use crate::effect::decode;
 use crate::record::Record;
@@ -127,11 +127,7 @@ impl<'a> Ordered<'a> {
         match self {
             Self::Packed(bytes) => {
                 let pairs = packed_pairs(bytes).take(ranks.end).skip(ranks.start);
-                Either::Left(if is_backwards {
-                    Either::Left(Vec::from_iter(pairs).into_iter().rev())
-                } else {
-                    Either::Right(pairs)
-                })
+                Either::Left(reversed_if(is_backwards, pairs))
             }
             Self::Indexed(tree) => {
                 let ranks = if is_backwards { Either::Left(ranks.rev()) } else { Either::Right(ranks) };

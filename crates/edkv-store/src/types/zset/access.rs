@@ -1,24 +1,27 @@
 //! How commands read and write a sorted set, by the rules for [expired elements](expiring).
 
 use std::cell::OnceCell;
+use std::ops::Range;
+
+use either::Either;
 
 use super::effect::{EDIT_COST, Edit};
 use super::packed;
 use super::value::{Member, Members, SortedSet};
 use crate::buffer::Buffer;
 use crate::commands::{Error, Result};
-use crate::effect::{Change, Kind, encode};
+use crate::effect::{Change, Kind};
 use crate::record::{Indexed, Kept, Record};
 use crate::transaction::{Transaction, check_sizes};
 use crate::types::expiring::{self, Expiring};
 use crate::types::tree::{Item, Tree};
-use crate::types::{Collection, Value};
+use crate::types::{Collection, Value, is_same_name, reversed_if};
 use crate::work::{self, Work};
 
 /// The set at a key. A missing key has an empty set. Drop this before a write, or the write cannot be made in place.
 pub(super) struct OpenSet {
     record: Option<Kept>,
-    /// The members of a packed set, once a command has asked for their ranks.
+    /// The members of a packed set, once a command has asked for them as a tree.
     unpacked: OnceCell<Tree<Member>>,
 }
 
@@ -48,9 +51,43 @@ impl OpenSet {
         self.members().state(name).map(|(score, expires_at)| Member::new(name, score, expires_at))
     }
 
-    /// How many members sort before `member`.
+    /// The number of members, or `most` if that is less. A packed set is counted no further.
+    pub(super) fn len_up_to(&self, most: usize) -> usize {
+        match self.members() {
+            Members::Packed(set) => packed::entries(set).take(most).count(),
+            Members::Indexed(set) => set.len().min(most),
+        }
+    }
+
+    /// The rank of the first name and score for which `is_before` is false.
+    pub(super) fn partition_point(&self, is_before: impl Fn(&[u8], f64) -> bool) -> usize {
+        match self.members() {
+            Members::Packed(set) => packed::entries(set).take_while(|&(name, score, _)| is_before(name, score)).count(),
+            Members::Indexed(set) => set.by_score.partition_point(|member| is_before(member.name(), member.score)),
+        }
+    }
+
+    /// The names and scores at `ranks`, which must all exist.
+    pub(super) fn entries(&self, ranks: Range<usize>, is_reversed: bool) -> impl Iterator<Item = (&[u8], f64)> {
+        match self.members() {
+            Members::Packed(set) => {
+                let all = packed::entries(set).take(ranks.end).skip(ranks.start).map(|(name, score, _)| (name, score));
+                Either::Left(reversed_if(is_reversed, all))
+            }
+            Members::Indexed(set) => {
+                let mirror = ranks.start + ranks.end;
+                let ranks = ranks.map(move |rank| if is_reversed { mirror - 1 - rank } else { rank });
+                Either::Right(set.by_score.at(ranks).map(|member| (member.name(), member.score)))
+            }
+        }
+    }
+
+    /// How many members sort before `member`, which must be in the set.
     pub(super) fn rank(&self, member: &Member) -> usize {
-        self.by_score().rank(member.key())
+        match self.members() {
+            Members::Packed(_) => self.partition_point(|name, _| !is_same_name(name, member.name())),
+            Members::Indexed(set) => set.by_score.rank(member.key()),
+        }
     }
 }
 
@@ -135,22 +172,28 @@ pub(super) fn write<'a>(
     key: &[u8],
     edits: impl IntoIterator<Item = Edit<'a>>,
 ) -> Result {
-    let (mut body, mut work) = (Buffer::new(), *transaction.work());
-    edits.into_iter().try_for_each(|edit| add_edit(edit, &mut body, &mut work))?;
+    let (kind, mut body, mut work) = (kind_of_edits(transaction), Buffer::new(), *transaction.work());
+    edits.into_iter().try_for_each(|edit| add_edit(edit, kind, &mut body, &mut work))?;
     if !body.is_empty() {
         let expires_at = transaction.get(key)?.and_then(Record::expires_at);
-        transaction.write(Change::members(key, &body, expires_at))?;
+        transaction.write(Change { kind, key, expires_at, body: &body })?;
     }
     Ok(())
+}
+
+/// The kind with the shortest scores that the cluster may store.
+#[inline]
+pub(super) fn kind_of_edits(transaction: &Transaction) -> Kind {
+    if transaction.check_version(Kind::ShortMembers).is_ok() { Kind::ShortMembers } else { Kind::Members }
 }
 
 /// Appends `edit` to the `body` of a change. The change is paid for when it is written, so `work` is only a copy of what is
 /// left, to stop early if that payment must fail.
 #[inline(always)]
-pub(super) fn add_edit(edit: Edit, body: &mut Vec<u8>, work: &mut Work) -> Result {
+pub(super) fn add_edit(edit: Edit, kind: Kind, body: &mut Vec<u8>, work: &mut Work) -> Result {
     work.pay(EDIT_COST + 8 * edit.name.len())?;
     check_sizes(edit.name, 0)?;
-    encode(&edit, body);
+    edit.append_for(kind, body);
     Ok(())
 }
 

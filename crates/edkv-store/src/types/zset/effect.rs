@@ -1,5 +1,7 @@
 //! Changing a sorted set. A packed set is rewritten. A larger one is edited in place, and the undo is the inverse change.
 
+use std::ops::RangeInclusive;
+
 use smallvec::SmallVec;
 
 use super::packed;
@@ -17,7 +19,17 @@ use crate::work::{CHANGE, ELEMENT, repack};
 /// The [work](crate::work) of changing one member in both indexes, in the cache and not shared.
 pub(super) const EDIT_COST: usize = 4 * ELEMENT;
 
-/// One member in the body of a [`Kind::Members`].
+/// A member is a string, and then a byte for its form. These two forms have only the name in the string. The long form goes
+/// on with a score and an optional expiry.
+const REMOVED: u8 = 0;
+const LONG: u8 = 1;
+/// Only a [`Kind::ShortMembers`] has the short forms. Their string ends with the score, so that a search finds the next
+/// member from one byte. The form is [`LONG`], plus the score's width, plus this if an expiry follows.
+const EXPIRING: u8 = 16;
+/// A score that is narrower than this is an integer.
+const FLOAT_BYTES: usize = size_of::<f64>();
+
+/// One member in the body of a change.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Edit<'a> {
     pub name: &'a [u8],
@@ -42,23 +54,78 @@ impl Encode for Edit<'_> {
     }
 }
 
+impl Edit<'_> {
+    /// Appends the shortest encoding that a change of `kind` may hold.
+    #[inline(always)]
+    pub(super) fn append_for(&self, kind: Kind, out: &mut Vec<u8>) {
+        let Some((score, expires_at)) = self.state.filter(|_| kind == Kind::ShortMembers) else {
+            return self.append_to(out);
+        };
+        let whole = score as i64;
+        let (bytes, width) = match (i64::BITS - (whole ^ whole >> 63).leading_zeros()) as usize / 8 + 1 {
+            width @ ..FLOAT_BYTES if (whole as f64).to_bits() == score.to_bits() => (whole.to_le_bytes(), width),
+            _ => (score.to_le_bytes(), FLOAT_BYTES),
+        };
+        varint::put((self.name.len() + width) as u64, out);
+        out.extend_from_slice(self.name);
+        out.extend_from_slice(&bytes);
+        out.truncate(out.len() - (FLOAT_BYTES - width));
+        out.push(LONG + width as u8 + if expires_at.is_some() { EXPIRING } else { 0 });
+        expires_at.inspect(|&at| varint::put(at, out));
+    }
+}
+
 impl<'a> Decode<'a> for Edit<'a> {
     #[inline(always)]
     fn first_of(bytes: &'a [u8]) -> Option<(Self, usize)> {
-        // Most members have a short name, a score, and no expiry.
-        if let [len @ 0..0x80, ref rest @ ..] = *bytes
-            && let Some((name, rest)) = rest.split_at_checked(len.into())
-            && let Some(state @ &[1, ref score @ .., 0]) = rest.first_chunk::<10>()
-        {
-            return Some((
-                Self { name, state: Some((f64::from_le_bytes(*score), None)) },
-                1 + name.len() + state.len(),
-            ));
-        }
+        const SHORT: RangeInclusive<u8> = LONG + 1..=LONG + FLOAT_BYTES as u8;
         let rest = &mut { bytes };
-        let edit = Self { name: varint::take_bytes(rest)?, state: varint::take_option(rest, take_state)? };
-        Some((edit, bytes.len() - rest.len()))
+        let (string, form) = (varint::take_bytes(rest)?, *rest.split_off_first()?);
+        let (width, expires_at) = match form {
+            _ if branches::likely(SHORT.contains(&form)) => (form - LONG, None),
+            _ if SHORT.contains(&form.wrapping_sub(EXPIRING)) => {
+                (form - EXPIRING - LONG, Some(varint::take_time(rest)?))
+            }
+            REMOVED => return Some((Self::remove(string), bytes.len() - rest.len())),
+            LONG => return Some((Self { name: string, state: Some(take_state(rest)?) }, bytes.len() - rest.len())),
+            _ => return None,
+        };
+        let (name, score) = split_score(string, width.into())?;
+        Some((Self { name, state: Some((score, expires_at)) }, bytes.len() - rest.len()))
     }
+}
+
+/// The name of the first member of a packed `set`, and the length of its encoding. Shows any expiry, and reads no score.
+#[inline(always)]
+pub(super) fn skim(set: &[u8], mut see_expiry: impl FnMut(u64)) -> (&[u8], usize) {
+    #[cold]
+    fn decoded(set: &[u8]) -> (Edit<'_>, usize) {
+        Edit::first_of(set).expect("a packed set has been validated")
+    }
+    if let [len @ ..0x80, ref rest @ ..] = *set
+        && let Some((string, &[form, ref after @ ..])) = rest.split_at_checked(len.into())
+    {
+        let name = &string[..string.len() - usize::from((form - LONG) % EXPIRING)];
+        let mut after = if form == LONG { &after[FLOAT_BYTES + 1..] } else { after };
+        if branches::likely(form > LONG && form < EXPIRING) {
+            return (name, 2 + string.len());
+        } else if form > EXPIRING || set[set.len() - after.len() - 1] != 0 {
+            see_expiry(varint::take_time(&mut after).unwrap_or(NEVER));
+        }
+        return (name, set.len() - after.len());
+    }
+    let (Edit { name, state }, len) = decoded(set);
+    state.and_then(|(_, at)| at).into_iter().for_each(see_expiry);
+    (name, len)
+}
+
+/// The name in `string`, and the score in its last `width` bytes.
+#[inline(always)]
+fn split_score(string: &[u8], width: usize) -> Option<(&[u8], f64)> {
+    let name = &string[..string.len().checked_sub(width)?];
+    let padded = || string.iter().fold(0, |word, &byte| word >> 8 | u64::from(byte) << 56);
+    let word = string.last_chunk().map_or_else(padded, |&word| u64::from_le_bytes(word));
+    Some((name, if width == FLOAT_BYTES { f64::from_bits(word) } else { (word as i64 >> (64 - 8 * width)) as f64 }))
 }
 
 #[inline(always)]
@@ -67,15 +134,13 @@ fn take_state(input: &mut &[u8]) -> Option<(f64, Option<u64>)> {
     Some((f64::from_le_bytes(score), varint::take_option(input, varint::take)?))
 }
 
-impl<'a> Change<'a> {
-    pub(super) fn members(key: &'a [u8], edits: &'a [u8], expires_at: Option<u64>) -> Self {
-        Self { kind: Kind::Members, key, expires_at, body: edits }
-    }
-}
-
-pub(crate) fn is_valid(body: &[u8]) -> bool {
-    let valid = decode::<Edit>(body).take_while(|(edit, _)| edit.state.is_none_or(|(score, _)| !score.is_nan()));
-    valid.map(|(_, encoded)| encoded.len()).sum::<usize>() == body.len()
+pub(crate) fn is_valid(change: &Change) -> bool {
+    let is_allowed = |mut encoded: &[u8]| {
+        change.kind == Kind::ShortMembers || varint::take_bytes(&mut encoded).is_some_and(|_| encoded[0] <= LONG)
+    };
+    let is_number = |edit: &Edit| edit.state.is_none_or(|(score, _)| !score.is_nan());
+    let valid = decode(change.body).take_while(|(edit, encoded)| is_number(edit) && is_allowed(encoded));
+    valid.map(|(_, encoded)| encoded.len()).sum::<usize>() == change.body.len()
 }
 
 pub(crate) fn sets_a_member(body: &[u8]) -> bool {
@@ -107,6 +172,7 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
     let Members::Packed(members) = Members::of(old) else { return edit_in_place(change, target) };
     let (mut edits, mut body, mut record) = (decode::<Edit>(change.body), Buffer::new(), Buffer::new());
     let (mut earliest, mut inverse) = (None, None);
+    let kind = if old.is_some_and(|old| old.kind() == Kind::ShortMembers) { Kind::ShortMembers } else { change.kind };
     body.extend_from_slice(members);
     let fits = edits.all(|(edit, encoded)| {
         let edited = packed::edit(&mut body, edit, encoded);
@@ -116,7 +182,7 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
     });
     if fits {
         let earliest = earliest.unwrap_or_else(|| Members::Packed(&body).expiries().0);
-        encode(&Change { body: &body, ..*change }, &mut record);
+        encode(&Change { kind, body: &body, ..*change }, &mut record);
         let (earliest, has_expiry) = (earliest.min(change.expires_at.unwrap_or(NEVER)), change.expires_at.is_some());
         let new = (!body.is_empty()).then_some(New::Packed { bytes: &record, earliest, has_expiry });
         // An undo would hold on to a record of this size, and the new one could not take its place.
@@ -124,8 +190,8 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
         let expires_at = old.and_then(Record::expires_at);
         target.table.set(target.key, new, |_| ());
         body.clear();
-        encode(&inverse, &mut body);
-        return target.save(|key| Change::members(key, &body, expires_at), Undo::Edited);
+        inverse.append_for(kind, &mut body);
+        return target.save(|key| Change { kind, key, expires_at, body: &body }, Undo::Edited);
     }
     let mut set = SortedSet::new(target.table.hasher());
     decode::<Edit>(&body).for_each(|(edit, _)| _ = set.set(edit.name, edit.state));

@@ -91,7 +91,7 @@ pub(super) fn zincrby(call: Call) -> Result {
 
 /// Writes names and scores to the first key, and gives `ZADD`'s reply.
 pub(super) fn add(call: Call, options: &AddOptions, members: &[(&[u8], f64)]) -> Result {
-    let key = call.args[0];
+    let (key, kind) = (call.args[0], access::kind_of_edits(call.transaction));
     let expires_at = options.expiry.map(|(format, time)| format.positive_deadline(time, &call)).transpose()?;
     let was_opened = call.transaction.may_have_expired_keys();
     if was_opened {
@@ -122,17 +122,17 @@ pub(super) fn add(call: Call, options: &AddOptions, members: &[(&[u8], f64)]) ->
             // Adding zero turns -0 into 0.
             let state = (score + 0.0, expires_at);
             match members {
-                [_] => access::add_edit(Edit { name, state: Some(state) }, &mut body, &mut { work })?,
+                [_] => access::add_edit(Edit { name, state: Some(state) }, kind, &mut body, &mut { work })?,
                 _ => _ = changed.insert(name, state),
             }
         }
     }
     call.transaction.pay(left - work.left())?;
     for (name, &state) in &changed {
-        access::add_edit(Edit { name, state: Some(state) }, &mut body, &mut work)?;
+        access::add_edit(Edit { name, state: Some(state) }, kind, &mut body, &mut work)?;
     }
     if !body.is_empty() {
-        call.transaction.write(Change::members(key, &body, key_expires_at))?;
+        call.transaction.write(Change { kind, key, expires_at: key_expires_at, body: &body })?;
     }
     if options.incr {
         write_score(call.out, last_score)

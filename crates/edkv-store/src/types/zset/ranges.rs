@@ -58,10 +58,11 @@ impl<'a> Bounds<'a> {
 
     /// The ranks within the bounds. `is_reversed` says that [`Self::Ranks`] count from the highest score.
     fn ranks(&self, set: &OpenSet, is_reversed: bool, transaction: &mut Transaction) -> Result<Range<usize>> {
-        let len = set.len();
         let (start, end) = match *self {
             Self::Edges(min, max) => (min.rank(set, transaction)?, max.rank(set, transaction)?),
             Self::Ranks(first, last) => {
+                let is_from_start = first >= 0 && last >= 0 && !is_reversed;
+                let len = set.len_up_to(if is_from_start { last as usize + 1 } else { usize::MAX });
                 let Range { start, end } = rank_range(first, last, len);
                 if is_reversed { (len - end, len - start) } else { (start, end) }
             }
@@ -89,20 +90,13 @@ impl<'a> Edge<'a> {
     /// How many members come before the edge.
     fn rank(self, set: &OpenSet, transaction: &mut Transaction) -> Result<usize> {
         transaction.pay(work::lookup(if let Self::Name(name, _) = self { name } else { &[] }))?;
-        Ok(set.by_score().partition_point(|member| match self {
+        Ok(set.partition_point(|own_name, own_score| match self {
             Self::Start => false,
             Self::End => true,
-            Self::Score(score, side) => member.score < score || (side == Side::After && member.score == score),
-            Self::Name(name, side) => member.name() < name || (side == Side::After && member.name() == name),
+            Self::Score(score, side) => own_score < score || (side == Side::After && own_score == score),
+            Self::Name(name, side) => own_name < name || (side == Side::After && own_name == name),
         }))
     }
-}
-
-/// The names and scores at `ranks`.
-fn entries(set: &OpenSet, ranks: Range<usize>, is_reversed: bool) -> impl Iterator<Item = (&[u8], f64)> {
-    let mirror = ranks.start + ranks.end;
-    let ranks = ranks.map(move |rank| if is_reversed { mirror - 1 - rank } else { rank });
-    set.by_score().at(ranks).map(|member| (member.name(), member.score))
 }
 
 pub(super) fn zcard(call: Call) -> Result {
@@ -188,7 +182,7 @@ fn range(mut call: Call, fixed: Option<(By, bool)>, target: Option<&[u8]>) -> Re
     let skipped = if by == By::Rank { 0 } else { usize::try_from(offset).unwrap_or(usize::MAX).min(all.len()) };
     let len = usize::try_from(limit).unwrap_or(usize::MAX).min(all.len() - skipped);
     let start = if is_reversed { all.end - skipped - len } else { all.start + skipped };
-    let members = entries(&set, start..start + len, is_reversed);
+    let members = set.entries(start..start + len, is_reversed);
     let Some(target) = target else { return Listing::new(with_scores, call.out).write(&mut call, len, members) };
     access::store(call.transaction, target, members)?;
     call.out.int(len as i64);
@@ -217,11 +211,11 @@ fn remove_range(call: Call, by: By) -> Result {
 
 /// Removing every member deletes the key, which is cheap for a set of any size.
 fn remove_ranks(transaction: &mut Transaction, key: &[u8], set: OpenSet, ranks: Range<usize>) -> Result {
-    if !ranks.is_empty() && ranks.len() == set.len() {
+    if !ranks.is_empty() && ranks.start == 0 && ranks.end == set.len_up_to(ranks.end + 1) {
         return Ok(transaction.write(Change::delete(key))?);
     }
     transaction.pay(ranks.len() * ELEMENT)?;
-    let members: Vec<Member> = set.by_score().at(ranks).cloned().collect();
+    let members: Vec<Member> = set.entries(ranks, false).map(|(name, score)| Member::new(name, score, None)).collect();
     drop(set);
     access::remove(transaction, key, &members)
 }
@@ -281,7 +275,7 @@ fn blocking_pop(mut call: Call, is_max: bool) -> Result {
 fn pop_first(call: &mut Call, keys: &[&[u8]], is_max: bool, count: Option<usize>) -> Result<bool> {
     for key in keys {
         let set = open(call.transaction, key)?;
-        if set.len() == 0 {
+        if set.len_up_to(1) == 0 {
             continue;
         }
         call.out.array(if count.is_some() { 2 } else { 3 });
@@ -290,7 +284,7 @@ fn pop_first(call: &mut Call, keys: &[&[u8]], is_max: bool, count: Option<usize>
             return pop(call, key, set, is_max, count, Listing::Pairs).map(|()| true);
         }
         let rank = if is_max { set.len() - 1 } else { 0 };
-        for (name, score) in entries(&set, rank..rank + 1, false) {
+        for (name, score) in set.entries(rank..rank + 1, false) {
             call.out.bulk(name);
             score::write_score(call.out, Some(score));
         }
@@ -301,8 +295,8 @@ fn pop_first(call: &mut Call, keys: &[&[u8]], is_max: bool, count: Option<usize>
 }
 
 fn pop(call: &mut Call, key: &[u8], set: OpenSet, is_max: bool, count: usize, listing: Listing) -> Result {
-    let count = count.min(set.len());
-    let ranks = if is_max { set.len() - count..set.len() } else { 0..count };
-    listing.write(call, count, entries(&set, ranks.clone(), is_max))?;
+    let end = set.len_up_to(if is_max { usize::MAX } else { count });
+    let ranks = end.saturating_sub(count)..end;
+    listing.write(call, ranks.len(), set.entries(ranks.clone(), is_max))?;
     remove_ranks(call.transaction, key, set, ranks)
 }

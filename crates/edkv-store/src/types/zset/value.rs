@@ -8,9 +8,9 @@ use crate::buffer::Buffer;
 use crate::effect::Change;
 use crate::record::{NEVER, New, Record, usual_memory};
 use crate::table::{Hasher, Table};
+use crate::types::Value;
 use crate::types::expiring::{Expiries, Name};
 use crate::types::tree::{Item, SortKey, Tree};
-use crate::types::{Value, is_same_name};
 
 /// A sorted set in either form.
 #[derive(Clone, Copy)]
@@ -73,7 +73,7 @@ impl<'a> Members<'a> {
     /// The score and the expiry of the member called `name`.
     pub(super) fn state(self, name: &[u8]) -> Option<(f64, Option<u64>)> {
         let entry = match self {
-            Self::Packed(set) => packed::entries(set).find(|entry| is_same_name(entry.0, name)),
+            Self::Packed(set) => packed::find(set, name),
             Self::Indexed(set) => set.by_name.get(set.by_name.key(name)).map(entry_of),
         };
         entry.map(|(_, score, expires_at)| (score, expires_at))
