@@ -4,7 +4,7 @@
 use triomphe::Arc;
 
 use crate::effect::{Change, Kind, encode};
-use crate::table::MAX_PAGED_BYTES;
+use crate::table::{MAX_PAGED_BYTES, suits_block};
 use crate::types::{Collection, Value};
 
 /// The size of an `Arc`'s reference counts, which precede its contents.
@@ -125,6 +125,11 @@ impl<'a> Packed<'a> {
     #[inline(always)]
     pub(crate) fn bytes(self) -> &'a [u8] {
         self.bytes
+    }
+
+    /// Whether this is a large record that could become `len` bytes long in its block.
+    pub(crate) fn has_room_for(self, len: usize) -> bool {
+        self.bytes.len() > MAX_PAGED_BYTES && suits_block(self.block.len(), len)
     }
 
     pub(crate) fn is_shared(self) -> bool {

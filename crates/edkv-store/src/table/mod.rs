@@ -25,7 +25,7 @@ use edkv_wire::SLOTS;
 use siphasher::sip::SipHasher13;
 use triomphe::Arc;
 
-pub(crate) use self::blocks::MAX_PAGED_BYTES;
+pub(crate) use self::blocks::{MAX_PAGED_BYTES, suits_block};
 use self::node::{Contents, Node};
 pub(crate) use self::reader::Reader;
 pub(crate) use self::relocate::LARGEST_RELOCATED_BYTES;
@@ -190,12 +190,15 @@ impl Table {
         Some(self.root.edit(key, &mut self.tally, edit).0)
     }
 
-    /// The encoding of the record at `key`, if that is too large for a page, and no clone shares it. Only the bytes of a
-    /// string's value may be changed.
-    pub(crate) fn large_mut(&mut self, key: Key) -> Option<&mut [u8]> {
+    /// The encoding of the large record at `key`, resized to `len` bytes, if its block has the room and no clone shares it.
+    /// The caller must leave a whole record there, with the same key and expiry.
+    pub(crate) fn large_mut(&mut self, key: Key, len: usize) -> Option<&mut [u8]> {
         let segment = self.root.segment_mut(key.hash)?;
-        let (place, _) = segment.find(key).filter(|(place, _)| !place.is_cell())?;
-        segment.blocks.own_bytes(place.block())
+        let (place, old) = segment.find(key).filter(|(place, _)| !place.is_cell())?;
+        let old_len = old.packed_len();
+        let block = segment.blocks.own_bytes(place.block()).filter(|block| suits_block(block.len(), len))?;
+        self.tally.resize_large(old_len, len);
+        Some(&mut block[..len])
     }
 
     /// The first millisecond at which some record may have expired.

@@ -57,6 +57,11 @@ impl Tally {
         }
     }
 
+    pub(super) fn resize_large(&mut self, old_len: usize, len: usize) {
+        self.large = self.large + len - old_len;
+        self.unpaged = self.unpaged + allocation(len) - allocation(old_len);
+    }
+
     /// What the records in pages count for: an eighth is added for the ends of pages and the usual holes.
     fn due_for_pages(&self) -> usize {
         self.paged + self.paged / 8

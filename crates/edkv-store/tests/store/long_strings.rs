@@ -1,6 +1,6 @@
 //! Writes to parts of long strings log only those parts, unless the feed needs the whole.
 
-use edkv_store::{Store, validate};
+use edkv_store::{Store, Work, validate};
 use fastrand::Rng;
 
 use crate::feed::{follow, keeping, propose_keep};
@@ -110,12 +110,50 @@ fn copied_for_a_logged_byte(lines: &[&str]) -> usize {
     TIMES * LEN / leader.uncommitted.iter().map(|(_, effect)| effect.len()).sum::<usize>()
 }
 
+/// The bytes that a follower copies for `lines`, going by the work that each entry takes, and the bytes that they log.
+fn copied_and_logged(lines: impl Iterator<Item = String>) -> (usize, usize) {
+    let (mut leader, mut follower, mut copied, mut logged) = (Leader::new(), Store::new(2), 0, 0);
+    for (number, line) in
+        ["SETRANGE long 100000 x".into(), "SETRANGE short 1000 x".into()].into_iter().chain(lines).enumerate()
+    {
+        let (len, mut work) = (leader.run(&line).parse().unwrap(), Work::LIMIT);
+        let (index, effect) = leader.uncommitted[0].clone();
+        follower.commit_all([(index, &*effect)].into_iter(), &mut work).unwrap();
+        leader.commit_all();
+        if number >= 2 {
+            copied += if Work::LIMIT.left() - work.left() > (8 << 10) + 2 * len { len } else { 0 };
+            logged += effect.len();
+        }
+    }
+    (copied, logged)
+}
+
 /// Checkpoints are paced by the log's bytes, so those must bound the time that a start takes.
 #[test]
 fn appends_log_enough_to_bound_their_replay() {
     for lines in [&["APPEND long y"][..], &["APPEND long y", "APPEND short y"]] {
-        let copied = copied_for_a_logged_byte(lines);
-        assert!((100..200).contains(&copied), "{copied}");
+        let (copied, logged) = copied_and_logged(lines.iter().cycle().take(20_000).map(|&line| line.into()));
+        assert!((100_000..5 * logged).contains(&copied) && logged < 20_000 * 20, "{copied} for {logged}");
+    }
+    // Each of these outgrows the string's room.
+    let leaps = || (0..60).map(|leap| format!("SETRANGE leaps {} x", (1000.0 * 1.1f64.powi(leap)) as usize));
+    let (copied, logged) = copied_and_logged((0..100).flat_map(|_| leaps().chain(["DEL leaps".into()])));
+    assert!((100..200).contains(&(copied / logged)), "{copied} for {logged}");
+}
+
+#[test]
+fn a_string_that_grows_in_place_has_zeros_where_an_undone_append_was() {
+    // The second length comes to need another byte in the record.
+    for len in [5000, 16_375] {
+        let mut leader = Leader::new();
+        leader.exec(&[format!("SETRANGE a {} x", len - 2), "APPEND a y".into()]);
+        leader.commit_all();
+        let memory = leader.store.memory();
+        leader.run("APPEND a 12345678");
+        leader.store.drop_speculation();
+        assert_eq!(leader.store.memory(), memory);
+        let lines = [format!("SETRANGE a {} z", len + 3), "APPEND a 12345678".into(), "GETRANGE a -14 -1".into()];
+        assert_eq!(leader.exec(&lines), format!("[{} {} xy\0\0\0z12345678]", len + 4, len + 12));
     }
 }
 

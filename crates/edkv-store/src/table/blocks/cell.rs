@@ -3,6 +3,9 @@
 //! The first byte of the padding gives its length. No change begins with such a byte, a hole keeps the first byte of its
 //! last record, and the unused end of a page is zeros. So the byte after a record says whether there is any padding.
 
+use super::MAX_PAGED_BYTES;
+use crate::table::place::COUNT_BYTES;
+
 const LONGEST_PADDING: usize = 64;
 /// The first byte of a padding is this, plus the padding's length.
 const PADDING_BASE: u8 = u8::MAX - LONGEST_PADDING as u8;
@@ -39,6 +42,19 @@ pub(super) fn fill(cell: &mut [u8], record: &[u8]) {
     // Without padding, the record overwrites this byte.
     cell[record.len().min(cell.len() - 1)] = PADDING_BASE + (cell.len() - record.len()) as u8;
     cell[..record.len()].copy_from_slice(record);
+}
+
+/// The size of the block for a large record of `len` bytes that may well grow again. Allocations come in coarser sizes, so
+/// the room mostly takes no memory.
+#[inline]
+pub(super) fn roomy_block(len: usize) -> usize {
+    (COUNT_BYTES + len).next_multiple_of(1 << (len.ilog2() - 4)) - COUNT_BYTES
+}
+
+/// Whether a large record of `len` bytes may take the place of another, in a block of `size`.
+#[inline]
+pub(crate) fn suits_block(size: usize, len: usize) -> bool {
+    len > MAX_PAGED_BYTES && (len..=roomy_block(len)).contains(&size)
 }
 
 #[cfg(test)]

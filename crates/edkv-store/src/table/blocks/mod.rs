@@ -11,6 +11,7 @@ mod walk;
 
 use triomphe::Arc;
 
+pub(crate) use self::cell::suits_block;
 use self::holes::Holes;
 pub(super) use self::walk::Walk;
 use super::place::{COUNT_BYTES, Place};
@@ -161,9 +162,9 @@ impl Blocks {
     pub(super) fn overwrite(&mut self, place: Place, (old_len, at_most): (usize, u64), new: &New) -> bool {
         let &New::Packed { bytes: new, earliest, .. } = new else { return false };
         let Some(bytes) = self.own_bytes(place.block()) else { return false };
-        let size = cell::size(bytes, place.offset(), old_len);
         let is_large = old_len.max(new.len()) > MAX_PAGED_BYTES;
-        if if is_large { old_len != new.len() } else { !cell::suits(size, new.len()) } {
+        let size = if is_large { new.len() } else { cell::size(bytes, place.offset(), old_len) };
+        if if is_large { place.is_cell() || !suits_block(bytes.len(), size) } else { !cell::suits(size, new.len()) } {
             return false;
         }
         cell::fill(&mut bytes[place.offset()..][..size], new);
@@ -195,6 +196,7 @@ impl Blocks {
                 let place = self.fill_hole(bytes, size, earliest);
                 return place.unwrap_or_else(|| self.append(bytes, size, earliest, tally));
             }
+            New::Packed { bytes, .. } if cell::least_size(bytes.len(), old_len) > bytes.len() => with_room(bytes),
             New::Packed { bytes, .. } => Block::Bytes(bytes.into()),
             New::Indexed(record) => Block::Indexed(Some(record)),
         };
@@ -383,6 +385,14 @@ impl Blocks {
     pub(super) fn earliest(&self) -> u64 {
         self.notes.iter().map(|note| note.earliest).fold(NEVER, u64::min)
     }
+}
+
+/// The block for a large record that has just grown a little.
+#[inline(never)]
+fn with_room(record: &[u8]) -> Block {
+    let mut block = std::iter::repeat_n(0, cell::roomy_block(record.len())).collect();
+    make_mut(&mut block)[..record.len()].copy_from_slice(record);
+    Block::Bytes(block)
 }
 
 /// The bytes of its neighbours that are copied, sooner or later, because `record` leaves a page that a clone shares.

@@ -2,32 +2,31 @@
 //!
 //! The body of a [`Kind::Patch`] is the string's new length, and then some [`Part`]s. A string grows by zeros.
 
-use super::string;
 use crate::buffer::Buffer;
 use crate::commands::Result;
 use crate::effect::{Change, Kind, decode};
 use crate::record::{New, Record};
 use crate::table::MAX_PAGED_BYTES;
 use crate::transaction::{Transaction, check_sizes};
-use crate::types::Value;
+use crate::types::{Value, of_type};
 use crate::undo::{Target, Undo};
 use crate::{varint, work};
 
 /// An offset, and the new bytes from there on.
 pub(super) type Part<'a> = (usize, &'a [u8]);
 
-/// A patch that lengthens a string copies it, and so does each replay. One byte is logged for so many copied, as a whole
-/// string now and then. Checkpoints are paced by the log's size, so a start could otherwise take minutes.
+/// A patch that outgrows its string's block copies it, and so does each replay. One byte is logged for so many copied, as
+/// a whole string now and then. Checkpoints are paced by the log's size, so a start could otherwise take minutes.
 const COPIED_PER_LOGGED: usize = 128;
 
 /// Writes `parts` into the string at `key`, padding with zeros up to them. Returns the new length.
 pub(super) fn overwrite(transaction: &mut Transaction, key: &[u8], parts: &[Part]) -> Result<usize> {
     let (may_patch, unlogged) = (transaction.may_patch(), *transaction.unlogged_copies());
-    let (old, expires_at) = string(transaction, key)?;
-    let old = old.unwrap_or_default();
+    let record = of_type(transaction.get_to_copy(key)?, Kind::String)?;
+    let (old, expires_at) = (string_of(record), record.and_then(Record::expires_at));
     let (len, mut body) = (parts.iter().map(|(at, bytes)| at + bytes.len()).fold(old.len(), usize::max), Buffer::new());
     check_sizes(key, len)?;
-    let copied = if len == old.len() { 0 } else { len };
+    let copied = if len == old.len() || len_in_place(record, len, expires_at).is_some() { 0 } else { len };
     let is_due_whole = copied > 0 && unlogged >= COPIED_PER_LOGGED * len;
     let (kind, unlogged) = if may_patch && old.len() > MAX_PAGED_BYTES && !is_due_whole {
         encode_body(len, parts.iter().copied(), &mut body);
@@ -56,19 +55,32 @@ pub(crate) fn is_valid(mut body: &[u8]) -> bool {
 
 pub(crate) fn cost(change: &Change, old: Option<Record>) -> usize {
     let is_shared = matches!(old, Some(Record::Packed(packed)) if packed.is_shared());
-    let growth = decode_body(change.body).0.saturating_sub(string_of(old).len());
-    if keeps_header(change, old) && !is_shared { 0 } else { work::repack(old) + 3 * growth }
+    let (len, _) = decode_body(change.body);
+    let growth = len.saturating_sub(string_of(old).len());
+    if len_in_place(old, len, change.expires_at).is_some() && !is_shared {
+        growth
+    } else {
+        work::repack(old) + 3 * growth
+    }
 }
 
 pub(crate) fn apply(change: &Change, target: Target) -> Undo {
     let ((len, parts), record) = (decode_body(change.body), target.old());
     let parts = || decode::<Part>(parts).map(|(part, _)| part);
     let (old, old_expiry, mut inverse) = (string_of(record), record.and_then(Record::expires_at), Buffer::new());
-    let (keeps_header, is_string) = (keeps_header(change, record), record.is_some_and(|it| it.kind() == Kind::String));
+    let (old_len, in_place) = (old.len(), len_in_place(record, len, change.expires_at));
+    let is_string = record.is_some_and(|it| it.kind() == Kind::String);
     let overwritten = parts().map(|(at, bytes)| (at, at + bytes.len())).chain([(len, old.len())]);
     let overwritten = overwritten.filter(|&(at, _)| at < old.len()).map(|(at, end)| (at, &old[at..end.min(old.len())]));
     encode_body(old.len(), overwritten, &mut inverse);
-    if keeps_header && let Some(record) = target.table.large_mut(target.key) {
+    if let Some(record) = in_place.and_then(|len| target.table.large_mut(target.key, len)) {
+        if len != old_len {
+            let ((header, string), mut length) = (record.split_at_mut(record.len() - len), Buffer::new());
+            varint::put(len as u64, &mut length);
+            header.rchunks_mut(length.len()).take(1).for_each(|old| old.copy_from_slice(&length));
+            // The room may hold the end of a longer string.
+            string[old_len.min(len)..].fill(0);
+        }
         write_parts(record, len, parts());
     } else {
         let mut record = Buffer::new();
@@ -83,10 +95,14 @@ pub(crate) fn apply(change: &Change, target: Target) -> Undo {
     target.save(|_| Change { expires_at: old_expiry, body: &inverse, ..*change }, Undo::Edited)
 }
 
-/// Whether `old` is a string whose length and expiry stay as they are.
-fn keeps_header(change: &Change, old: Option<Record>) -> bool {
-    old.is_some_and(|old| old.kind() == Kind::String && old.expires_at() == change.expires_at)
-        && string_of(old).len() == decode_body(change.body).0
+/// The length that the record `old` has once its string is `len` bytes long, if the string can stay where it is.
+fn len_in_place(old: Option<Record>, len: usize, expires_at: Option<u64>) -> Option<usize> {
+    let Some(record @ Record::Packed(packed)) = old else { return None };
+    let old_len = string_of(old).len();
+    let stays = record.kind() == Kind::String
+        && record.expires_at() == expires_at
+        && varint::len(old_len as u64) == varint::len(len as u64);
+    Some(packed.bytes().len() - old_len + len).filter(|&len| stays && packed.has_room_for(len))
 }
 
 /// A patch replaces a value of another type as if the key were missing.
