@@ -75,6 +75,10 @@ pub(crate) const SHAPES: &[(&str, usize, Shape)] = &[
         true => format!("SETBIT {{day}}{} {} 1", id % 2, 80_000 - id % 80_000),
         false => "BITOP OR {day}s {day}0 {day}1".into(),
     }),
+    ("bitop-new", 20, |id, ping, _| match id == ping {
+        true => format!("SETBIT {{day}}{} {} 1", id % 2, 80_000 - id % 80_000),
+        false => "BITOP AND {day}s {day}0 {day}1|BITCOUNT {day}s|DEL {day}s".into(),
+    }),
     ("script", 4, |id, _, _| format!("EVAL {LIMITER} 1 rider:{id} 600")),
 ];
 

@@ -67,6 +67,24 @@ fn a_dense_hyperloglog_logs_little_and_is_counted_afresh_after_each_change() {
 }
 
 #[test]
+fn a_bit_operation_logs_only_what_it_changes_if_that_is_little() {
+    let (mut patching, mut whole, rng) = (Leader::new(), keeping(1), &mut Rng::with_seed(1));
+    for _ in 0..2000 {
+        let other = match rng.u8(..20) {
+            0 => "BITOP NOT b a".into(),
+            1 => "PEXPIRE b 1000".into(),
+            2 => format!("SETRANGE a 4999 {}", rng.alphabetic()),
+            _ => any_write(rng),
+        };
+        let lines = [&other, "BITOP OR b a", "GET b", "PTTL b"];
+        assert_eq!(patching.exec(&lines), whole.exec(&lines), "{other}");
+    }
+    let [little, much] =
+        [patching, whole].map(|it| it.uncommitted.iter().map(|(_, effect)| effect.len()).sum::<usize>());
+    assert!(3 * little < much, "{little} against {much}");
+}
+
+#[test]
 fn the_feed_has_whole_strings_from_its_first_entry_on() {
     let mut leader = Leader::new();
     leader.run("SETRANGE a 4999 x");

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::patch::overwrite;
+use super::patch::{overwrite, replace};
 use super::ranges::{clamp_each, clamped_range};
 use super::string;
 use crate::commands::arguments::{Keyword, integer, keyword};
@@ -95,7 +95,7 @@ pub(super) fn bitop(mut call: Call) -> Result {
         _ => return Err(Error::SYNTAX),
     };
     if !result.is_empty() {
-        call.transaction.write(Change::string(destination, &result, None))?;
+        replace(call.transaction, destination, &result)?;
     } else if call.transaction.get(destination)?.is_some() {
         call.transaction.write(Change::delete(destination))?;
     }

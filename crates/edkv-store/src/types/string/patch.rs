@@ -45,6 +45,29 @@ pub(super) fn overwrite(transaction: &mut Transaction, key: &[u8], parts: &[Part
     Ok(len)
 }
 
+/// Sets `key`, whatever it holds, to `new` with no expiry. Logs only the difference from a long string that is much the same.
+pub(super) fn replace(transaction: &mut Transaction, key: &[u8], new: &[u8]) -> Result {
+    const PART_BYTES: usize = 64;
+    let (mut change, mut body) = (Change::string(key, new, None), Buffer::new());
+    if transaction.may_patch()
+        && new.len() > MAX_PAGED_BYTES
+        && let old = string_of(transaction.get(key)?.filter(|old| old.expires_at().is_none()))
+        && old.len() == new.len()
+    {
+        let ((blocks, tail), most) = (new.as_chunks::<PART_BYTES>(), new.len() / PART_BYTES / 4);
+        let pairs = (0..).step_by(PART_BYTES).zip(blocks.iter().zip(old.as_chunks().0));
+        let changed = pairs.filter(|(_, (new, old))| new != old).map(|(at, (new, _))| (at, &new[..]));
+        let mut parts = changed.chain([(new.len() - tail.len(), tail)]);
+        encode_body(new.len(), parts.by_ref().take(most), &mut body);
+        if parts.next().is_none() {
+            // Any replica may have to copy the string, because a snapshot shares it.
+            transaction.pay(2 * new.len())?;
+            change = Change { kind: Kind::Patch, body: &body, ..change };
+        }
+    }
+    Ok(transaction.write(change)?)
+}
+
 pub(crate) fn is_valid(mut body: &[u8]) -> bool {
     let Some(len) = varint::take(&mut body).filter(|&len| len <= edkv_wire::MAX_VALUE_BYTES as u64) else {
         return false;
