@@ -127,16 +127,16 @@ pub(crate) fn apply(change: &Change, target: Target, encoded: &[u8]) -> Undo {
         Fields::Indexed(table) if is_for_editing_in_place(change.body, table) => return edit_in_place(change, target),
         Fields::Indexed(table) => table.clone(),
         Fields::Packed(bytes) => {
-            if change.kind == Kind::Fields
-                && old.is_some_and(|old| old.kind() == Kind::Fields)
-                && let Some(run) = overwritten_run(bytes, change.body)
-                && bytes.len() - run.len() + change.body.len() <= MAX_PACKED_BYTES
+            if change.kind != Kind::ExpiringFields
+                && old.is_none_or(|old| old.kind() == change.kind)
+                && let Some((run, new)) = as_one_splice(bytes, change.body)
+                && bytes.len() - run.len() + new.len() <= MAX_PACKED_BYTES
             {
                 if run.len() == bytes.len() {
-                    return target.replace(Some(New::encoded(change, encoded)));
+                    return target.replace((!new.is_empty()).then(|| New::encoded(change, encoded)));
                 }
                 let mut record = Buffer::new();
-                pack_spliced(change, bytes, run, change.body, &mut record);
+                pack_spliced(change, bytes, run, new, &mut record);
                 return target.replace(Some(New::encoded(change, &record)));
             }
             let (mut body, mut record) = (Buffer::new(), Buffer::new());
@@ -209,16 +209,23 @@ fn edit_packed<'a, 'e: 'a>(
     body.len() <= MAX_PACKED_BYTES || bytes() <= MAX_PACKED_BYTES
 }
 
-/// The bytes of the packed `fields` that `edits` replace, if they only overwrite neighbours in order, as a ping does.
+/// The bytes of the packed `fields` that the edits in `body` replace, and what they put there. That is known for one edit, and
+/// for edits that only overwrite neighbours in order, as a ping does.
 #[inline(always)]
-fn overwritten_run(fields: &[u8], edits: &[u8]) -> Option<Range<usize>> {
-    let mut edits = decode::<Field>(edits).map(|(edit, _)| edit.value.and(Some(edit.name)));
-    let mut run = locate(fields, edits.next()??, 0).ok()?;
-    for name in edits {
-        let (field, len) = Field::first_of(&fields[run.end..])?;
-        run.end += is_same_name(field.name, name?).then_some(len)?;
+fn as_one_splice<'a>(fields: &[u8], body: &'a [u8]) -> Option<(Range<usize>, &'a [u8])> {
+    let mut edits = decode::<Field>(body);
+    let (first, encoded) = edits.next()?;
+    let (is_alone, new) = (encoded.len() == body.len(), if first.value.is_some() { body } else { &[] });
+    let mut run = match locate(fields, first.name, 0) {
+        Ok(run) if is_alone || first.value.is_some() => run,
+        Err(others) if is_alone && others < MAX_PACKED_FIELDS => fields.len()..fields.len(),
+        Ok(_) | Err(_) => return None,
+    };
+    for (edit, _) in edits {
+        let (field, len) = edit.value.and(Field::first_of(&fields[run.end..]))?;
+        run.end += is_same_name(field.name, edit.name).then_some(len)?;
     }
-    Some(run)
+    Some((run, new))
 }
 
 /// The bytes of the field called `name` among packed `fields`, or else the number of fields.

@@ -1,6 +1,6 @@
 //! Adding, deleting and listing a stream's entries.
 
-use std::collections::BTreeSet;
+use smallvec::SmallVec;
 
 use super::id::{StreamId, number};
 use super::layout::{Header, Name, Stream, Tag, entry_id, put, put_entry, write_entries};
@@ -106,10 +106,16 @@ pub(super) fn xscan(mut call: Call) -> Result {
     write_entries(&mut call, &stream, ranks, usize::MAX, false)
 }
 
-/// The distinct ids among `texts`. Pays for a search for each.
-pub(super) fn parse_ids(call: &mut Call, texts: &[&[u8]]) -> Result<BTreeSet<StreamId>> {
+/// The distinct ids among `texts`, in order. Pays for a search for each.
+pub(super) fn parse_ids(call: &mut Call, texts: &[&[u8]]) -> Result<SmallVec<[StreamId; 4]>> {
     call.transaction.pay(texts.len() * SEARCH_COST)?;
-    texts.iter().map(|text| StreamId::parse(text)).collect()
+    let mut ids = SmallVec::new();
+    for text in texts {
+        ids.push(StreamId::parse(text)?);
+    }
+    ids.sort_unstable();
+    ids.dedup();
+    Ok(ids)
 }
 
 pub(super) fn xdel(mut call: Call) -> Result {
@@ -117,7 +123,7 @@ pub(super) fn xdel(mut call: Call) -> Result {
     // Valkey does not look at the ids if the key is missing.
     let texts = if stream.exists() { &call.args[1..] } else { &[] };
     let mut ids = parse_ids(&mut call, texts)?;
-    ids.retain(|&id| stream.entry(id).is_some());
+    ids.retain(|id| stream.entry(*id).is_some());
     if let Some(&greatest) = ids.last() {
         ids.iter().for_each(|&id| edits.remove(&Name::new(Tag::Entry).id(id)));
         let Header { last_id, removed, max_deleted_id } = stream.header();

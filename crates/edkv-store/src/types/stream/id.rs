@@ -78,5 +78,9 @@ impl fmt::Display for StreamId {
 
 pub(super) fn number(text: &[u8]) -> Result<u64> {
     const LONGEST: usize = 127;
+    // So few digits cannot overflow.
+    if (1..=u64::MAX.ilog10() as usize).contains(&text.len()) && text.iter().all(u8::is_ascii_digit) {
+        return Ok(text.iter().fold(0, |number, digit| number * 10 + u64::from(digit - b'0')));
+    }
     (text.len() <= LONGEST).then(|| str::from_utf8(text).ok()?.parse().ok()).flatten().ok_or(INVALID)
 }

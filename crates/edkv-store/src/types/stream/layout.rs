@@ -13,8 +13,8 @@
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use super::id::StreamId;
 use crate::buffer::Buffer;
@@ -42,7 +42,10 @@ pub(super) enum Tag {
 
 /// A name in the map, or the beginning of several.
 #[derive(Clone)]
-pub(super) struct Name(SmallVec<[u8; 64]>);
+pub(super) enum Name {
+    Short(ArrayVec<u8, 88>),
+    Long(Vec<u8>),
+}
 
 /// Adding an entry does not write this, so it may be behind the entries.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -79,22 +82,29 @@ pub(super) struct Pending<'a> {
 }
 
 impl Name {
+    const EMPTY: Self = Self::Short(ArrayVec::new_const());
+
+    #[inline(always)]
     pub(super) fn new(tag: Tag) -> Self {
-        Self(SmallVec::from_slice(&[tag as u8]))
+        Self::EMPTY.end(&[tag as u8])
     }
 
-    pub(super) fn within(mut self, part: &[u8]) -> Self {
-        self.0.extend_from_slice(&(part.len() as u32).to_be_bytes());
-        self.end(part)
+    #[inline(always)]
+    pub(super) fn within(self, part: &[u8]) -> Self {
+        self.end(&(part.len() as u32).to_be_bytes()).end(part)
     }
 
+    #[inline(always)]
     pub(super) fn end(mut self, part: &[u8]) -> Self {
-        self.0.extend_from_slice(part);
+        match &mut self {
+            Self::Short(name) if part.len() <= name.remaining_capacity() => _ = name.try_extend_from_slice(part),
+            Self::Short(_) | Self::Long(_) => self = Self::Long([&self, part].concat()),
+        }
         self
     }
 
     pub(super) fn id(&self, id: StreamId) -> Self {
-        self.clone().end(&id.to_number().to_be_bytes())
+        Self::EMPTY.end(self).end(&id.to_number().to_be_bytes())
     }
 }
 
@@ -102,7 +112,10 @@ impl std::ops::Deref for Name {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.0
+        match self {
+            Self::Short(name) => name,
+            Self::Long(name) => name,
+        }
     }
 }
 

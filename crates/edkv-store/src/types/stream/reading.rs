@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use edkv_wire::resp::Protocol;
+use edkv_wire::resp::{Protocol, Writer};
 
 use super::batch::{Batch, cost_of_names};
 use super::groups::History;
@@ -33,8 +33,8 @@ struct Options<'a> {
 pub(super) fn keys(args: &[&[u8]]) -> Range<usize> {
     let mut at = 1;
     while let Some(option) = args.get(at) {
-        match keyword(option).as_str() {
-            "streams" => return at + 1..at + 1 + (args.len() - at - 1) / 2,
+        match keyword(option).as_bytes() {
+            b"streams" => return at + 1..at + 1 + (args.len() - at - 1) / 2,
             name => at += 1 + values_of(name),
         }
     }
@@ -42,12 +42,12 @@ pub(super) fn keys(args: &[&[u8]]) -> Range<usize> {
 }
 
 /// How many arguments belong to an option.
-fn values_of(option: &str) -> usize {
+fn values_of(option: &[u8]) -> usize {
     match option {
-        "group" => 2,
+        b"group" => 2,
         // An option of the change feed.
-        "prefix" => 1,
-        "count" | "block" => 1,
+        b"prefix" => 1,
+        b"count" | b"block" => 1,
         _ => 0,
     }
 }
@@ -64,20 +64,20 @@ impl<'a> Options<'a> {
         while options.keys.is_empty() {
             let Some((option, rest)) = args.split_first() else { return Err(Error::SYNTAX) };
             let name = keyword(option);
-            match (name.as_str(), rest) {
-                ("block", [ms, ..]) => options.block = Some(timeout_ms(ms, call)?),
-                ("count", [count, ..]) => {
+            match (name.as_bytes(), rest) {
+                (b"block", [ms, ..]) => options.block = Some(timeout_ms(ms, call)?),
+                (b"count", [count, ..]) => {
                     options.count = usize::try_from(integer(count)?).ok().filter(|&it| it > 0).unwrap_or(usize::MAX);
                 }
-                ("streams", [_, ..]) if rest.len() % 2 == 1 => return Err(unbalanced(call.name, has_group)),
-                ("streams", [_, ..]) => (options.keys, options.ids) = rest.split_at(rest.len() / 2),
-                ("group", [_, _, ..]) if !has_group => return Err(only_with_group("GROUP")),
-                ("group", [group, consumer, ..]) => options.reader = Some((GroupNames(group), consumer)),
-                ("noack", _) if !has_group => return Err(only_with_group("NOACK")),
-                ("noack", _) => options.no_ack = true,
+                (b"streams", [_, ..]) if rest.len() % 2 == 1 => return Err(unbalanced(call.name, has_group)),
+                (b"streams", [_, ..]) => (options.keys, options.ids) = rest.split_at(rest.len() / 2),
+                (b"group", [_, _, ..]) if !has_group => return Err(only_with_group("GROUP")),
+                (b"group", [group, consumer, ..]) => options.reader = Some((GroupNames(group), consumer)),
+                (b"noack", _) if !has_group => return Err(only_with_group("NOACK")),
+                (b"noack", _) => options.no_ack = true,
                 _ => return Err(Error::SYNTAX),
             }
-            args = &rest[values_of(name.as_str())..];
+            args = &rest[values_of(name.as_bytes())..];
         }
         Ok(options)
     }
@@ -98,6 +98,10 @@ fn write_streams(
     mut write: impl FnMut(&mut Call, usize) -> Result<bool>,
 ) -> Result<bool> {
     let (start, is_map, mut count) = (call.out.len(), call.out.protocol() == Protocol::Resp3, 0);
+    let write_count = if is_map { Writer::map } else { Writer::array };
+    // Usually every stream has entries, and the reply then need not be moved.
+    write_count(call.out, keys.len());
+    let body_start = call.out.len();
     for (place, key) in keys.iter().enumerate() {
         let before = call.out.len();
         if !is_map {
@@ -107,13 +111,16 @@ fn write_streams(
         if write(call, place)? { count += 1 } else { call.out.truncate(before) }
     }
     call.transaction.check_reply(call.out)?;
-    let streams = call.out.split_off(start);
-    match (count, is_map) {
-        (0, _) => call.out.nil_array(),
-        (_, true) => call.out.map(count),
-        (_, false) => call.out.array(count),
+    if count < keys.len() {
+        let streams = call.out.split_off(body_start);
+        call.out.truncate(start);
+        if count == 0 {
+            call.out.nil_array()
+        } else {
+            write_count(call.out, count)
+        }
+        call.out.append(&streams);
     }
-    call.out.append(&streams);
     Ok(count > 0)
 }
 

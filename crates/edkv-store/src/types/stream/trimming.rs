@@ -38,27 +38,27 @@ impl TrimOptions {
         let natural = |text, error| usize::try_from(integer(text)?).map_err(|_| Error::reply(error));
         let mut options = Self::default();
         while let [option, rest @ ..] = args {
-            args = match (keyword(option).as_str(), rest) {
-                ("maxlen" | "minid", [_, ..]) if options.threshold.is_some() => {
+            args = match (keyword(option).as_bytes(), rest) {
+                (b"maxlen" | b"minid", [_, ..]) if options.threshold.is_some() => {
                     return Err(Error::reply(
                         "ERR syntax error, MAXLEN and MINID options at the same time are not compatible",
                     ));
                 }
-                (name @ ("maxlen" | "minid"), [_, ..]) => {
+                (name @ (b"maxlen" | b"minid"), [_, ..]) => {
                     let has_sign = matches!(rest, [b"~" | b"=", _, ..]);
                     let value = rest[usize::from(has_sign)];
                     options.is_approximate = has_sign && rest[0] == b"~";
                     options.threshold = Some(match name {
-                        "maxlen" => Threshold::MaxLen(natural(value, "ERR The MAXLEN argument must be >= 0.")?),
+                        b"maxlen" => Threshold::MaxLen(natural(value, "ERR The MAXLEN argument must be >= 0.")?),
                         _ => Threshold::MinId(StreamId::parse(value)?),
                     });
                     &rest[1 + usize::from(has_sign)..]
                 }
-                ("limit", [limit, rest @ ..]) => {
+                (b"limit", [limit, rest @ ..]) => {
                     options.limit = Some(natural(limit, "ERR The LIMIT argument must be >= 0.")?);
                     rest
                 }
-                ("nomkstream", _) if is_xadd => {
+                (b"nomkstream", _) if is_xadd => {
                     options.must_exist = true;
                     rest
                 }

@@ -95,28 +95,28 @@ impl<'a> Decode<'a> for Edit<'a> {
     }
 }
 
-/// The name of the first member of a packed `set`, and the length of its encoding. Shows any expiry, and reads no score.
+/// The name and the expiry of the first member of a packed `set`, and the length of its encoding. This reads no score.
 #[inline(always)]
-pub(super) fn skim(set: &[u8], mut see_expiry: impl FnMut(u64)) -> (&[u8], usize) {
+pub(super) fn skim(set: &[u8]) -> (&[u8], u64, usize) {
     #[cold]
-    fn decoded(set: &[u8]) -> (Edit<'_>, usize) {
-        Edit::first_of(set).expect("a packed set has been validated")
+    fn decoded(set: &[u8]) -> (&[u8], u64, usize) {
+        let (Edit { name, state }, len) = Edit::first_of(set).expect("a packed set has been validated");
+        (name, state.and_then(|(_, at)| at).unwrap_or(NEVER), len)
     }
     if let [len @ ..0x80, ref rest @ ..] = *set
         && let Some((string, &[form, ref after @ ..])) = rest.split_at_checked(len.into())
     {
-        let name = &string[..string.len() - usize::from((form - LONG) % EXPIRING)];
-        let mut after = if form == LONG { &after[FLOAT_BYTES + 1..] } else { after };
+        let (name, len) = (&string[..string.len() - usize::from((form - LONG) % EXPIRING)], 2 + string.len());
         if branches::likely(form > LONG && form < EXPIRING) {
-            return (name, 2 + string.len());
-        } else if form > EXPIRING || set[set.len() - after.len() - 1] != 0 {
-            see_expiry(varint::take_time(&mut after).unwrap_or(NEVER));
+            return (name, NEVER, len);
+        } else if form == LONG && after[FLOAT_BYTES] == 0 {
+            return (name, NEVER, len + FLOAT_BYTES + 1);
+        } else if form > EXPIRING {
+            let rest = &mut { after };
+            return (name, varint::take_time(rest).unwrap_or(NEVER), set.len() - rest.len());
         }
-        return (name, set.len() - after.len());
     }
-    let (Edit { name, state }, len) = decoded(set);
-    state.and_then(|(_, at)| at).into_iter().for_each(see_expiry);
-    (name, len)
+    decoded(set)
 }
 
 /// The name in `string`, and the score in its last `width` bytes.

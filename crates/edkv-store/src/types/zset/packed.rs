@@ -23,7 +23,7 @@ pub(super) fn entries(set: &[u8]) -> impl Iterator<Item = Entry<'_>> {
 #[inline]
 pub(super) fn find<'a>(mut set: &'a [u8], name: &[u8]) -> Option<Entry<'a>> {
     while !set.is_empty()
-        && let (other, len) = skim(set, |_| ())
+        && let (other, _, len) = skim(set)
         && !is_same_name(other, name)
     {
         set = &set[len..];
@@ -52,11 +52,11 @@ pub(super) fn edit(set: &mut Vec<u8>, edit: Edit, encoded: &[u8]) -> Edited {
     let (mut starts, mut others, mut old_bytes, mut end) = ([0; MAX_MEMBERS], 0, 0..0, 0);
     let mut earliest = edit.state.and_then(|(_, at)| at).unwrap_or(NEVER);
     while end < set.len() {
-        let (name, len) = skim(&set[end..], |at| earliest = earliest.min(at));
+        let (name, expires_at, len) = skim(&set[end..]);
         if is_same_name(name, edit.name) {
             old_bytes = end..end + len;
         } else {
-            (starts[others], others) = (end as u16, others + 1);
+            (starts[others], others, earliest) = (end as u16, others + 1, earliest.min(expires_at));
         }
         end += len;
     }
