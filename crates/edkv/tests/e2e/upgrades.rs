@@ -135,7 +135,7 @@ fn data_of_a_later_version_than_the_placement_does_not_invite_a_rollback() -> Re
 
     fs::write(&placement_file, earlier)?;
     node.start()?;
-    wait_until("the node to read its keys", || Ok(node.status()?.data_version == Some(Version(2))))?;
+    wait_until("the node to read its keys", || Ok(node.status()?.data_version == Some(Version(3))))?;
     let shown = edkv(&cluster, &["upgrade"], "", 0)?;
     assert!(shown.contains("Roll no node back") && !shown.contains("can still be rolled back"), "{shown}");
     Ok(())
@@ -150,9 +150,9 @@ fn a_backup_with_sorted_sets_is_kept_out_of_a_cluster_at_version_1() -> Result<(
 
     let cluster = Cluster::start_uninitialized(single())?;
     let refusal = cluster.init(&[&from, "--cluster-version=1"]).unwrap_err();
-    assert!(refusal.to_string().contains("need cluster version 2"), "{refusal}");
+    assert!(refusal.to_string().contains("need cluster version 3"), "{refusal}");
     cluster.init(&["--cluster-version=1"])?;
-    assert!(edkv(&cluster, &["recover", "--yes", "--shards=0-5", &from], "", 1)?.contains("needs cluster version 2"));
+    assert!(edkv(&cluster, &["recover", "--yes", "--shards=0-5", &from], "", 1)?.contains("needs cluster version 3"));
     Ok(())
 }
 
@@ -255,7 +255,7 @@ fn a_new_cluster_starts_at_the_newest_version_that_all_its_nodes_have() -> Resul
 #[test]
 #[ignore = "cargo xtask slow"]
 fn the_previous_build_stops_at_a_finalized_cluster_with_sorted_sets() -> Result<()> {
-    check_previous_build_stops_after(save_a_sorted_set, "a change of kind 6")
+    check_previous_build_stops_after(save_a_sorted_set, "a change of kind 34")
 }
 
 #[test]
@@ -334,9 +334,9 @@ fn the_previous_build_restores_only_a_backup_that_it_can_read() -> Result<()> {
 
     let cluster = Cluster::start_uninitialized(Options { previous: Some(Previous::Pretended), ..single() })?;
     let said = complaint(old_tool().args(["init", &sorted, "--cluster"]).arg(cluster.file_path()))?;
-    assert!(said.contains("cluster version 2") && !said.contains("damaged"), "{said}");
+    assert!(said.contains("cluster version 3") && !said.contains("damaged"), "{said}");
     let refusal = cluster.init(&[&sorted]).unwrap_err();
-    assert!(refusal.to_string().contains("a0 runs a build without cluster version 2"), "{refusal}");
+    assert!(refusal.to_string().contains("a0 runs a build without cluster version 3"), "{refusal}");
     assert!(!cluster.node("a0").data_dir().exists());
     cluster.init(&[&plain])?;
     Router::new(&cluster).check(&records)
