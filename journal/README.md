@@ -254,6 +254,7 @@ Each page begins where the one before fell short.
 - 077 [Simulating a cluster's life](077-simulating-a-clusters-life.md): the real `init` and `recover` among lost disks and killed commands, and a seeded bug for each rule.
 - 015 [Checking ed-raft exhaustively](015-checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
 - 016 [Checking a store that may lose puts](016-checking-a-store-that-may-lose-puts.md): losses are inferred from reads, and not taken from the store.
+- 1011 [Collections in torture](1011-collections-in-torture.md): an element is a key that is written once.
 - 096 [Tiers of tests](096-tiers-of-tests.md): `cargo test` needs only Rust, and every other test names the task that runs it.
 - 404 [Mutants are hooks](404-mutants-are-hooks.md): one build for all of them, and moving code breaks none.
 - 490 [Speed and CI's time after the safety work](490-where-things-stand-after-the-safety-work.md): in budget on a quiet host, and 18 minutes is missed.
@@ -261,6 +262,7 @@ Each page begins where the one before fell short.
 - 980 [A second reading, after the features](980-a-second-reading-after-the-features.md): a verdict on each changed test, and on seven limits.
 - 990 [A second reading, after the work on speed](990-a-second-reading-after-the-speed-work.md): two bugs, and a verdict on each changed test.
 - 1000 [Six limits and two trades](1000-six-limits-and-two-trades.md): a last search for fixes of the faults that lose a put or answer wrongly.
+- 1020 [Splitting a shard](1020-splitting-a-shard.md): every voter bears the child from its own log, and the child serves only once the placement lists it.
 - 1025 [What clients see of a split](1025-what-clients-see-of-a-split.md): a receipt that counts cuts, streams that end with an error, and asking the leader for its slots.
 - 038 [Why `slow` failed, and why faults did not bite](038-why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - 094 [Earlier names](094-earlier-names.md): we took the field's word wherever it has one. A table translates the older pages.

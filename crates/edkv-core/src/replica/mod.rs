@@ -60,7 +60,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::task::Waker;
 
-use ed_raft::{Body, Config, Entries, HistoryId, Message, NodeId, Refusal, Replica, Time, WriteId};
+use ed_raft::{Body, Config, Entries, HistoryId, Message, NodeId, Refusal, Replica, Run, Time, WriteId};
 use edkv_store::{Decision, DecodeError, Store, Work, validate};
 use edkv_wire::Version;
 use edkv_wire::status::ReplicaStatus;
@@ -602,5 +602,6 @@ impl Shard {
 
 /// Returns whether any entry holds a decision about a split.
 fn validate_entries(entries: &Entries) -> Result<bool, DecodeError> {
-    entries.writes().try_fold(false, |has_decision, it| validate(it).map(|()| has_decision | Decision::is_in(it)))
+    let check = |has_decision, effect| validate(effect).map(|()| has_decision | Decision::is_in(effect));
+    entries.runs().iter().filter_map(Run::data).try_fold(false, |so_far, data| data.iter().try_fold(so_far, check))
 }
