@@ -110,3 +110,45 @@ impl Splits {
         decisions.flat_map(Decision::to_effect).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::Store;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn a_snapshot_keeps_the_decisions_and_the_slots_of_either_half(steps in any::<[(u16, bool, bool); 6]>()) {
+            let (mut store, mut parent) = (Store::new(1), 0);
+            for (child, (choice, is_declined, follows_child)) in (1..).zip(steps) {
+                let ((first, last), order) = (store.splits().slots().into_inner(), u64::from(child));
+                let at = first + 1 + choice % (last - first).max(1);
+                let split = Split { parent, child, first, at, last, order, epoch: order, index: order };
+                let decision = if is_declined || first == last { Decision::Decline(order) } else { Decision::Split(split) };
+                prop_assert_eq!(Decision::in_effect(&decision.to_effect()), Some(decision));
+                prop_assert_eq!(store.splits().decision_of(order), None);
+                if let Some(half) = store.decide(decision).filter(|_| follows_child) {
+                    (store, parent) = (half, child);
+                    prop_assert_eq!(store.splits().slots(), at..=last);
+                }
+                let (mut copy, mut chunk) = (Store::new(2), Vec::new());
+                store.snapshot().next_chunk(&mut chunk);
+                copy.load_chunk(&chunk).unwrap();
+                prop_assert_eq!((copy.splits(), copy.splits().decision_of(order)), (store.splits(), Some(decision)));
+                prop_assert!(!store.snapshot().keys_only().next_chunk(&mut chunk));
+            }
+        }
+
+        #[test]
+        fn any_decision_that_can_be_read_leaves_both_halves_a_slot(body in prop::collection::vec(0..4u8, 9)) {
+            let mut store = Store::new(1);
+            let child = Decision::from_body(&body).and_then(|decision| store.decide(decision));
+            prop_assert!(child.iter().chain([&store]).all(|half| !half.splits().slots().is_empty()));
+        }
+    }
+}
