@@ -11,6 +11,7 @@ use edkv_wire::resp::Reply;
 
 use crate::init::edkv;
 use crate::recovery::lose_majority;
+use crate::splits::{quarters, split};
 use crate::support::{
     EDKV, Process, ROOT, Router, address, bulk, is_lost, led_by_a0, losing, ok, single, small, start, wait_until,
 };
@@ -240,5 +241,20 @@ fn the_rides_example_on_redis_py_loses_no_trip_through_kills_pauses_and_partitio
     }
     println!("{} charges, {} retries", record.matches("charged").count(), record.matches("retrying").count());
     assert!(wrong.is_empty(), "these trips are gone: {wrong:?}");
+    Ok(())
+}
+
+#[test]
+fn both_halves_of_a_split_keep_the_rule() -> Result<()> {
+    let cluster = start_with_rule(patient())?;
+    let (a0, [low, .., high]) = (cluster.node("a0"), quarters());
+    split(&cluster, &["0"])?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    let sent = [&low, &high].map(|tag| send(a0, &format!("SET trip:{{{tag}}} x")));
+    assert_eq!(last_reply(send(a0, &format!("SET {high} x"))?)?, ok());
+    for write in sent {
+        let reply = last_reply(write?)?;
+        assert!(matches!(&reply, Reply::Error(error) if error.code() == "UNKNOWN"), "{reply:?}");
+    }
     Ok(())
 }

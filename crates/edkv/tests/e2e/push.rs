@@ -8,6 +8,7 @@ use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Connection, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 
+use crate::splits::{quarters, split};
 use crate::support::{Router, bulk, led_by_a0, losing, ok, single, small, start, wait_until};
 use crate::users;
 
@@ -274,4 +275,26 @@ fn a_subscriber_on_a_new_node_gets_the_messages_of_a_node_that_missed_its_joinin
         pushes_so_far(&mut subscriber)?.into_iter().next().context("none has come")
     });
     assert_eq!(first.unwrap(), bulk("early"), "known issue: a new node misses a message");
+}
+
+#[test]
+fn caches_sharded_subscriptions_and_events_follow_a_split() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..single() })?;
+    let (node, [low, .., high]) = (cluster.node("a0"), quarters());
+    want_events(&cluster, "E$")?;
+    let (mut writer, mut events) = (node.connect()?, subscriber(node, &["SUBSCRIBE", "__keyevent@0__:set"])?);
+    let mut cacher = subscriber(node, &["CLIENT", "TRACKING", "ON"])?;
+    let rooms = [&low, &high].map(|key| (key, subscriber(node, &["SSUBSCRIBE", key])));
+    cacher.call(&["GET", &high])?;
+    split(&cluster, &["0"])?;
+
+    assert_eq!(cacher.receive()?, Reply::Array(vec![bulk("invalidate"), Reply::Nil]));
+    for (key, room) in rooms {
+        pushes_so_far(&mut cacher)?;
+        assert_eq!(cacher.call(&["GET", key])?, Reply::Nil);
+        assert_eq!((writer.call(&["SET", key, "v"])?, writer.call(&["SPUBLISH", key, "hi"])?), (ok(), Reply::Int(1)));
+        assert_eq!(next_push(&mut cacher)?, Reply::Array(vec![bulk(key)]));
+        assert_eq!((next_push(&mut room?)?, next_push(&mut events)?), (bulk("hi"), bulk(key)));
+    }
+    Ok(())
 }

@@ -11,6 +11,7 @@ use edkv_lab::{Cluster, Connection, Node, Options, PATIENCE, wait_for};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
+use crate::splits::{quarters, split};
 use crate::support::{Process, ROOT, Router, address, bulk, is_refusal, losing, receipt, small, start, wait_until};
 
 const SEARCH: &str = "GEOSEARCH {k}drivers FROMLONLAT 4.9 52.3 BYRADIUS 50 km ASC COUNT 1";
@@ -202,4 +203,23 @@ fn the_python_client_reads_the_replica_in_its_zone() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn ioredis_reads_replicas_only_if_asked_to() -> Result<()> {
     through_a_partition("node", &["ioredis.js"])
+}
+
+#[test]
+fn a_replica_reads_either_half_after_a_receipt_from_before_or_after_a_split() -> Result<()> {
+    let cluster = start_with_addresses(Options { shards: 1, ..losing() })?;
+    let (mut router, [low, .., high]) = (Router::new(&cluster), quarters());
+    let replica = &mut open_replica(&cluster, cluster.node("b0"))?;
+    for value in ["before", "after"] {
+        let receipts = [&low, &high].map(|key| (key, router.call(&["ED.SET", key, value])));
+        split(&cluster, &["--to", "2"])?;
+        for (key, reply) in receipts {
+            let read = format!("ED.AFTER {}; GET {key}", receipt(&reply?)?);
+            let answer = wait_for(&read, || {
+                Some(call(replica, &read)?).filter(|it| !is_moved_to(it, cluster.node("a0"))).context("it lags")
+            })?;
+            assert_eq!(answer, bulk(value));
+        }
+    }
+    Ok(())
 }

@@ -19,13 +19,13 @@ fn one_shard(options: Options) -> Result<Cluster> {
     start(Options { shards: 1, ..with_feed(unhurried(options)) })
 }
 
-fn split(cluster: &Cluster, args: &[&str]) -> Result<String> {
+pub(crate) fn split(cluster: &Cluster, args: &[&str]) -> Result<String> {
     let printed = edkv(cluster, &[&["split"], args].concat(), "", 0)?;
     cluster.wait_ready().map(|()| printed)
 }
 
 /// A key in each quarter of the slots.
-fn quarters() -> [String; 4] {
+pub(crate) fn quarters() -> [String; 4] {
     [0, 1, 2, 3].map(|quarter| key_in(&(quarter * 4096..=quarter * 4096 + 4095)))
 }
 
