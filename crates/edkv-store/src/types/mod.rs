@@ -25,11 +25,10 @@ use either::Either;
 
 use self::fields::{FieldTable, Fields};
 use self::opened::{Opened, of_type};
-use self::ordered::{Element, Ordered};
-use self::packing::{is_same_name, splice};
+use self::ordered::{Elements, Ordered};
+use self::packing::{is_same_name, pack_spliced, reversed_if, splice};
 pub use self::prefetch::ElementPrefetch;
 pub(crate) use self::prefetch::{Wanted, prefetch_edits};
-use self::tree::Tree;
 use crate::buffer::Buffer;
 use crate::effect::{Change, Kind};
 use crate::feed::{self, EMPTY, FeedChange};
@@ -58,8 +57,8 @@ pub(crate) enum Collection {
     Hash(FieldTable),
     Set(FieldTable),
     SortedSet(zset::SortedSet),
-    List(Tree<Element>),
-    Stream(Tree<Element>),
+    List(Elements),
+    Stream(Elements),
 }
 
 /// Appends a collection's next element to the body of a change. Returns false if none is left.
@@ -75,7 +74,7 @@ impl<'a> Value<'a> {
             Kind::Set => Self::Set(Fields::Packed(change.body)),
             Kind::List => Self::List(Ordered::Packed(change.body)),
             Kind::Stream => Self::Stream(Ordered::Packed(change.body)),
-            Kind::Members => Self::SortedSet(zset::Members::Packed(change.body)),
+            Kind::Members | Kind::ShortMembers => Self::SortedSet(zset::Members::Packed(change.body)),
             Kind::Patch
             | Kind::Ceiling
             | Kind::Watched
@@ -157,7 +156,7 @@ impl Collection {
     pub(crate) fn memory(&self) -> usize {
         match self {
             Self::Hash(table) | Self::Set(table) => table.memory(),
-            Self::List(tree) | Self::Stream(tree) => tree.total_memory(),
+            Self::List(tree) | Self::Stream(tree) => tree.memory(),
             Self::SortedSet(set) => set.memory(),
         }
     }
@@ -167,7 +166,7 @@ impl Collection {
         match self {
             Self::Hash(table) | Self::Set(table) => table.records().slack(),
             Self::SortedSet(set) => set.records().slack(),
-            Self::List(_) | Self::Stream(_) => 0,
+            Self::List(tree) | Self::Stream(tree) => tree.slack(),
         }
     }
 
@@ -175,7 +174,7 @@ impl Collection {
     pub(crate) fn data_size(&self) -> usize {
         match self {
             Self::Hash(table) | Self::Set(table) => table.data_size(),
-            Self::List(_) | Self::Stream(_) => self.memory(),
+            Self::List(tree) | Self::Stream(tree) => tree.data_size(),
             Self::SortedSet(set) => set.data_size(),
         }
     }
@@ -208,25 +207,34 @@ impl Collection {
                 of_table(table.records().clone().into_reader(), fields::effect::encode_field)
             }
             Self::SortedSet(set) => of_table(set.records().clone().into_reader(), zset::effect::encode_member),
-            Self::List(tree) | Self::Stream(tree) => {
-                let mut elements = tree.clone().into_members();
-                Box::new(move |body| elements.next().map(|it| body.extend_from_slice(it.encoded())).is_some())
-            }
+            Self::List(tree) | Self::Stream(tree) => tree.writer(),
         }
     }
 }
 
 impl Kind {
-    /// The kind that stands for this kind's data type. Only hashes have two.
+    /// The kind that stands for this kind's data type. Hashes and sorted sets have two.
     #[inline]
     pub(crate) fn of_type(self) -> Self {
-        if self == Self::ExpiringFields { Self::Fields } else { self }
+        if self == Self::ExpiringFields {
+            Self::Fields
+        } else if self == Self::ShortMembers {
+            Self::Members
+        } else {
+            self
+        }
     }
 
     /// Whether a change of this kind edits some elements of a collection.
     pub(crate) fn edits_elements(self) -> bool {
         match self {
-            Self::Fields | Self::ExpiringFields | Self::Set | Self::Members | Self::List | Self::Stream => true,
+            Self::Fields
+            | Self::ExpiringFields
+            | Self::Set
+            | Self::Members
+            | Self::ShortMembers
+            | Self::List
+            | Self::Stream => true,
             Self::String
             | Self::Patch
             | Self::Expiry
@@ -259,7 +267,7 @@ impl<'a> Change<'a> {
             Kind::String => unreachable!("it needs no old value"),
             Kind::Fields | Kind::ExpiringFields | Kind::Set => fields::effect::apply(self, target, encoded),
             Kind::List | Kind::Stream => ordered::effect::apply(self, target),
-            Kind::Members => zset::effect::apply(self, target),
+            Kind::Members | Kind::ShortMembers => zset::effect::apply(self, target),
             Kind::Patch => string::patch::apply(self, target),
             Kind::Expiry => self.set_expiry(target),
             Kind::Copy => self.copy_from(target.table.key(self.body), target),
@@ -286,10 +294,10 @@ impl<'a> Change<'a> {
     #[inline(always)]
     pub(crate) fn expiries(&self) -> (u64, u64) {
         let key = self.expires_at.unwrap_or(NEVER);
-        if !matches!(self.kind, Kind::Members | Kind::ExpiringFields) {
+        if !matches!(self.kind, Kind::Members | Kind::ShortMembers | Kind::ExpiringFields) {
             return (key, key);
         }
-        let (first, last) = match self.kind == Kind::Members {
+        let (first, last) = match self.kind.of_type() == Kind::Members {
             true => zset::Members::Packed(self.body).expiries(),
             false => fields::effect::expiries(self.body),
         };
@@ -298,7 +306,7 @@ impl<'a> Change<'a> {
 
     /// The length of a packed record's body, without the expiries of a sorted set's members.
     pub(crate) fn body_size(&self) -> usize {
-        if self.kind == Kind::Members { zset::packed::size(self.body).1 } else { self.body.len() }
+        if self.kind.of_type() == Kind::Members { zset::packed::size(self.body).1 } else { self.body.len() }
     }
 
     /// The [work] of applying the change to `key` in `table`, on the leader or on a follower.
@@ -325,19 +333,24 @@ impl<'a> Change<'a> {
             // A field also leaves one place in the index of expiries, and enters another.
             Kind::ExpiringFields => 2 * fields::effect::cost(self.body, table.get(key)),
             Kind::List | Kind::Stream => ordered::effect::cost(self.body, table.get(key)),
-            Kind::Members => zset::effect::cost(self.body, table.get(key)),
+            Kind::Members | Kind::ShortMembers => zset::effect::cost(self.body, table.get(key)),
         }
     }
 
     /// Whether the body can be decoded to its end.
+    #[inline(always)]
     pub(crate) fn has_valid_body(&self) -> bool {
+        self.kind == Kind::String || self.has_valid_structure()
+    }
+
+    fn has_valid_structure(&self) -> bool {
         match self.kind {
             Kind::Fields | Kind::ExpiringFields | Kind::Set => fields::effect::is_valid(self),
             Kind::Patch => string::patch::is_valid(self.body),
             Kind::List => list::is_valid(self.body),
             Kind::Stream => stream::is_valid(self.body),
             Kind::Ceiling => self.body.len() == size_of::<u64>(),
-            Kind::Members => zset::effect::is_valid(self.body),
+            Kind::Members | Kind::ShortMembers => zset::effect::is_valid(self),
             Kind::Feed => feed::is_valid(self.body),
             Kind::DurableRule => crate::DurableRule::from_body(self.body).is_some(),
             Kind::Split => crate::Decision::from_body(self.body).is_some(),
@@ -352,7 +365,7 @@ impl<'a> Change<'a> {
             Kind::String | Kind::Patch | Kind::Copy => true,
             Kind::Fields | Kind::ExpiringFields | Kind::Set => fields::effect::sets_a_field(self.body),
             Kind::List | Kind::Stream => ordered::effect::sets_an_element(self.body),
-            Kind::Members => zset::effect::sets_a_member(self.body),
+            Kind::Members | Kind::ShortMembers => zset::effect::sets_a_member(self.body),
             Kind::Expiry
             | Kind::Delete
             | Kind::Clear
@@ -382,7 +395,7 @@ impl<'a> Change<'a> {
             Kind::Patch | Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule | Kind::Split => one(None),
             Kind::Fields | Kind::ExpiringFields => many(Box::new(hash::feed_changes(key, body))),
             Kind::Set => many(Box::new(set::feed_changes(key, body))),
-            Kind::Members => many(Box::new(zset::effect::feed_changes(key, body))),
+            Kind::Members | Kind::ShortMembers => many(Box::new(zset::effect::feed_changes(key, body))),
             Kind::List => many(Box::new(list::feed_changes(key, body))),
             Kind::Stream => many(Box::new(stream::feed_changes(key, body))),
         }
