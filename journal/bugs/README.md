@@ -275,3 +275,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 910 [Old losses in planned work, run again](910-old-losses-run-again.md)
 - 995 [A returning zone's catching up filled a link](995-catching-up-filled-a-link.md)
 - 996 [Followers remembered a restarted home's old failures](996-followers-remembered-old-failures.md)
+- 1002 [A short log took long to replay](1002-a-short-log-took-long-to-replay.md)

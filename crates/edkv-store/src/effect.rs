@@ -63,6 +63,8 @@ pub(crate) enum Kind {
     ExpiringFields = 14,
     /// Gives a string a new length, and overwrites some parts of it.
     Patch = 15,
+    /// Changes nothing. Follows a change that copies a long value, so that the log's size bounds the time of a replay.
+    Padding = 16,
     /// Like [`Self::Members`], and a score may take fewer bytes.
     ShortMembers = 34,
 }
@@ -94,6 +96,7 @@ impl Kind {
             13 => Self::DurableRule,
             14 => Self::ExpiringFields,
             15 => Self::Patch,
+            16 => Self::Padding,
             34 => Self::ShortMembers,
             _ => return None,
         })
@@ -119,6 +122,7 @@ impl Kind {
             | Self::Ceiling
             | Self::DurableRule
             | Self::ExpiringFields
+            | Self::Padding
             | Self::ShortMembers
             | Self::Patch => Version::THIRD,
             // It is in no backup, and a build that lacks it opens no directory of a build that has it.
@@ -327,7 +331,7 @@ mod tests {
 
         #[test]
         fn a_change_has_postcards_bytes_even_when_damaged(
-            kind in (0..16u64).prop_filter_map("a kind", |code| Kind::of_code(code).inspect(|it| assert_eq!(*it as u64, code))),
+            kind in (0..17u64).prop_filter_map("a kind", |code| Kind::of_code(code).inspect(|it| assert_eq!(*it as u64, code))),
             key in vec(any::<u8>(), 0..200),
             expiry in any::<Option<(u64, u8)>>(),
             body_len in prop_oneof![0..300usize, 16_380..16_390usize],

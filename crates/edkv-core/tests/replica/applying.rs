@@ -57,7 +57,8 @@ fn a_home_that_has_yet_to_apply_its_log_is_not_handed_the_lead() {
     group.set(0, b"blob", &vec![0; 4 << 20]).unwrap();
     group.wait();
     group.cut_off.insert(1);
-    // Each of these small entries copies the value.
+    // Each of these small entries copies the value. A later version would pad them.
+    group.shards[0].set_cluster_version(edkv_wire::Version::SECOND);
     for _ in 0..1000 {
         group.shards[0].execute(group.now, &mut Writer::default(), |keys, out| keys.run(expire, &args, out)).unwrap();
         group.tick();

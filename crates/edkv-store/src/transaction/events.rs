@@ -111,7 +111,7 @@ impl Transaction<'_> {
 
         let find = |fates: &[Fate], key: &[u8]| fates.binary_search_by(|fate| fate.key.cmp(key)).ok();
         let super::Scratch { effect, events, .. } = &mut *self.scratch;
-        for (change, _) in decode::<Change>(&effect[start..]) {
+        for (change, _) in decode::<Change>(&effect[start..]).filter(|(it, _)| it.kind != Kind::Padding) {
             let Some(fate) = find(&fates, change.key).map(|at| &mut fates[at]).filter(|_| result.is_ok()) else {
                 events.add_expiry(&change);
                 continue;

@@ -29,6 +29,12 @@ use crate::record::{Kept, Record};
 use crate::table::{Hasher, Key, Table};
 use crate::work::{self, Work};
 
+/// Some changes copy a value that they do not log, and so does each replay. One byte is logged for so many copied.
+/// Checkpoints are paced by the log's size, so a start could otherwise take minutes.
+pub(crate) const COPIED_PER_LOGGED: usize = 128;
+/// For a shorter value, the entry's own bytes are about enough.
+const LEAST_PADDED_COPY: usize = 8 << 10;
+
 /// The capacity that the buffers keep between transactions. Small, because a node may have a thousand stores.
 const KEPT_EFFECT_BYTES: usize = 4 << 10;
 /// The bytes by which a write may exceed [`Growth::UpTo`]. Even an overwrite may add a page to the table.
@@ -546,7 +552,7 @@ impl<'a> Transaction<'a> {
         }
         self.append(key, &change);
         if matches!(change.kind, Kind::Expiry | Kind::Copy) {
-            self.copied += self.keyspace.table.get(key).map_or(0, Record::packed_len);
+            self.count_copy_to(key);
         }
         let unlogged = self.copied + self.old_versions + self.shared_nodes.unwrap_or(0);
         match self.scratch.effect.len() {
@@ -554,6 +560,17 @@ impl<'a> Transaction<'a> {
             size if size > self.context.room => Err(Abort::Wait(MustWait::Window)),
             size if size + unlogged > memory_room => Err(Abort::Wait(MustWait::Window)),
             _ => Ok(()),
+        }
+    }
+
+    /// Counts the value that the last change has copied to `key`, and pads the effect in proportion.
+    #[inline(never)]
+    fn count_copy_to(&mut self, key: Key) {
+        let copied = self.keyspace.table.get(key).map_or(0, Record::packed_len);
+        self.copied += copied;
+        if copied >= LEAST_PADDED_COPY && self.check_version(Kind::Padding).is_ok() {
+            let body = &vec![0; copied / COPIED_PER_LOGGED];
+            self.append(key, &Change { kind: Kind::Padding, key: key.bytes, expires_at: None, body });
         }
     }
 

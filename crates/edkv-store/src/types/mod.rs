@@ -76,6 +76,7 @@ impl<'a> Value<'a> {
             Kind::Stream => Self::Stream(Ordered::Packed(change.body)),
             Kind::Members | Kind::ShortMembers => Self::SortedSet(zset::Members::Packed(change.body)),
             Kind::Patch
+            | Kind::Padding
             | Kind::Ceiling
             | Kind::Watched
             | Kind::DurableRule
@@ -243,7 +244,8 @@ impl Kind {
             | Self::Feed
             | Self::Ceiling
             | Self::Watched
-            | Self::DurableRule => false,
+            | Self::DurableRule
+            | Self::Padding => false,
         }
     }
 
@@ -271,7 +273,7 @@ impl<'a> Change<'a> {
             Kind::Copy => self.copy_from(target.table.key(self.body), target),
             Kind::Delete => target.replace(None),
             Kind::Clear => target.clear(),
-            Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule => Undo::Nothing,
+            Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule | Kind::Padding => Undo::Nothing,
         }
     }
 
@@ -322,7 +324,8 @@ impl<'a> Change<'a> {
             | Kind::Feed
             | Kind::Ceiling
             | Kind::Watched
-            | Kind::DurableRule => 0,
+            | Kind::DurableRule
+            | Kind::Padding => 0,
             Kind::Patch => string::patch::cost(self, table.get(key)),
             Kind::Expiry => work::repack(table.get(key)),
             Kind::Copy => work::repack(table.get(table.key(self.body))) + work::lookup(self.body),
@@ -351,7 +354,7 @@ impl<'a> Change<'a> {
             Kind::Feed => feed::is_valid(self.body),
             Kind::DurableRule => crate::DurableRule::from_body(self.body).is_some(),
             Kind::Watched => crate::Watched::from_body(self.body).is_some(),
-            Kind::String | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear => true,
+            Kind::String | Kind::Expiry | Kind::Copy | Kind::Delete | Kind::Clear | Kind::Padding => true,
         }
     }
 
@@ -368,7 +371,8 @@ impl<'a> Change<'a> {
             | Kind::Feed
             | Kind::Ceiling
             | Kind::Watched
-            | Kind::DurableRule => false,
+            | Kind::DurableRule
+            | Kind::Padding => false,
         }
     }
 
@@ -387,7 +391,7 @@ impl<'a> Change<'a> {
             // Only the feed itself holds such a change, where `feed_keys` has changed.
             Kind::Feed if body.is_empty() => one(Some(feed::SKIP)),
             // No patch is logged while the feed is on.
-            Kind::Patch | Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule => one(None),
+            Kind::Patch | Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule | Kind::Padding => one(None),
             Kind::Fields | Kind::ExpiringFields => many(Box::new(hash::feed_changes(key, body))),
             Kind::Set => many(Box::new(set::feed_changes(key, body))),
             Kind::Members | Kind::ShortMembers => many(Box::new(zset::effect::feed_changes(key, body))),

@@ -176,8 +176,15 @@ fn a_string_that_grows_in_place_has_zeros_where_an_undone_append_was() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a short log takes long to replay")]
 fn new_expiries_of_a_long_string_log_enough_to_bound_their_replay() {
     let copied = copied_for_a_logged_byte(&["EXPIRE long 100", "PERSIST long"]);
-    assert!(copied < 200, "known issue: a short log takes long to replay");
+    assert!(copied < 200, "a short log takes long to replay");
+}
+
+#[test]
+fn copies_and_renames_of_a_long_string_log_enough_to_bound_their_replay() {
+    for lines in [&["COPY long other REPLACE"][..], &["RENAME long other", "RENAME other long"]] {
+        let copied = lines.len() * copied_for_a_logged_byte(lines);
+        assert!((100..200).contains(&copied), "{copied}");
+    }
 }

@@ -7,17 +7,13 @@ use crate::commands::Result;
 use crate::effect::{Change, Kind, decode};
 use crate::record::{New, Record};
 use crate::table::MAX_PAGED_BYTES;
-use crate::transaction::{Transaction, check_sizes};
+use crate::transaction::{COPIED_PER_LOGGED, Transaction, check_sizes};
 use crate::types::{Value, of_type};
 use crate::undo::{Target, Undo};
 use crate::{varint, work};
 
 /// An offset, and the new bytes from there on.
 pub(super) type Part<'a> = (usize, &'a [u8]);
-
-/// A patch that outgrows its string's block copies it, and so does each replay. One byte is logged for so many copied, as
-/// a whole string now and then. Checkpoints are paced by the log's size, so a start could otherwise take minutes.
-const COPIED_PER_LOGGED: usize = 128;
 
 /// Writes `parts` into the string at `key`, padding with zeros up to them. Returns the new length.
 pub(super) fn overwrite(transaction: &mut Transaction, key: &[u8], parts: &[Part]) -> Result<usize> {
@@ -27,6 +23,7 @@ pub(super) fn overwrite(transaction: &mut Transaction, key: &[u8], parts: &[Part
     let (len, mut body) = (parts.iter().map(|(at, bytes)| at + bytes.len()).fold(old.len(), usize::max), Buffer::new());
     check_sizes(key, len)?;
     let copied = if len == old.len() || len_in_place(record, len, expires_at).is_some() { 0 } else { len };
+    // A patch that outgrows its string's block copies it. Logging the whole string now and then makes up for that.
     let is_due_whole = copied > 0 && unlogged >= COPIED_PER_LOGGED * len;
     let (kind, unlogged) = if may_patch && old.len() > MAX_PAGED_BYTES && !is_due_whole {
         encode_body(len, parts.iter().copied(), &mut body);
