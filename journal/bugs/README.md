@@ -276,3 +276,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 995 [A returning zone's catching up filled a link](995-catching-up-filled-a-link.md)
 - 996 [Followers remembered a restarted home's old failures](996-followers-remembered-old-failures.md)
 - 1002 [A short log took long to replay](1002-a-short-log-took-long-to-replay.md)
+- 1004 [An unused turn held other shards](1004-an-unused-turn-held-other-shards.md)

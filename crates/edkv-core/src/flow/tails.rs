@@ -16,7 +16,7 @@ use std::time::Duration;
 use ed_raft::{Config, Index, Time};
 use parking_lot::Mutex;
 
-/// A shard loses its place once no write has waited there for this many leases.
+/// A shard loses its place once no write has waited there for this many leases, or for one while memory is short.
 const LEASES_TO_KEEP_A_PLACE: u32 = 2;
 /// For this many leases after a tail has stalled, no other leader of that time takes a large write before it is told.
 const LEASES_TO_SHARE_A_STALL: u32 = 8;
@@ -57,6 +57,8 @@ struct Place {
     kept_until: Time,
     /// The highest limit while this place was the first. Room must not lapse while the client is between two tries.
     limit: u64,
+    /// Whether the shard's write has been let in, and is not yet counted.
+    is_writing: bool,
     /// The blocked writes, each with its deadline.
     waiters: Vec<(Time, Waker)>,
 }
@@ -104,7 +106,8 @@ impl Tails {
         }
         self.queue.retain(|place| now < place.kept_until || !place.waiters.is_empty());
         if now < self.short_until {
-            return (0, config.in_flight_bytes);
+            let is_any_writing = self.queue.iter().any(|place| place.is_writing);
+            return if is_any_writing { (0, 0) } else { (config.in_flight_bytes.div_ceil(2), config.in_flight_bytes) };
         }
         let mut for_first = self.delivered + config.in_flight_bytes;
         if let Some(first) = self.queue.front_mut() {
@@ -158,15 +161,19 @@ impl TailShare {
     /// Whether a large write may run now. If not, the shard has a place in the queue.
     pub(crate) fn ask(&mut self, now: Time, config: &Config) -> bool {
         let (tails, shard) = (&mut *self.budget.0.tails.lock(), self.shard);
+        tails.place_of(shard).into_iter().for_each(|place| place.is_writing = false);
         let has_room =
             tails.has_room_for(shard, now, config) && !tails.has_stalled_since(self.stalls_known, now, config);
-        let kept_until = now + config.lease * LEASES_TO_KEEP_A_PLACE;
+        let is_short = now < tails.short_until;
+        let kept_until = now + config.lease * if is_short { 1 } else { LEASES_TO_KEEP_A_PLACE };
         // The write is counted only once it has run. Until then, its place keeps other threads' writes out.
-        let needs_place = !has_room || now < tails.short_until;
+        let needs_place = !has_room || is_short;
         match tails.place_of(shard) {
-            Some(place) => place.kept_until = kept_until,
+            Some(place) => (place.kept_until, place.is_writing) = (kept_until, has_room),
             None if !needs_place => {}
-            None => tails.queue.push_back(Place { shard, kept_until, limit: 0, waiters: Vec::new() }),
+            None => {
+                tails.queue.push_back(Place { shard, kept_until, limit: 0, is_writing: has_room, waiters: Vec::new() })
+            }
         }
         self.is_queued |= needs_place;
         has_room
@@ -361,7 +368,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the unused turn holds the write")]
     fn a_client_that_gives_up_holds_no_other_shard_while_memory_is_short() {
         let budget = TailBudget::default();
         let [mut busy, mut gone] = [0, 1].map(|shard| TailShare::new(&budget, shard));
@@ -369,7 +375,18 @@ mod tests {
         assert!(write(&mut busy, 1) && write(&mut busy, 1));
         assert!(!write(&mut gone, 2));
         deliver(&mut busy, 3, 1);
-        assert!(write(&mut busy, 300), "known issue: the unused turn holds the write");
+        assert!(write(&mut busy, 300), "the unused turn holds the write");
+    }
+
+    #[test]
+    fn while_memory_is_short_other_shards_write_between_the_tries_of_the_first() {
+        let budget = TailBudget::default();
+        let [mut busy, mut away] = [0, 1].map(|shard| TailShare::new(&budget, shard));
+        budget.note_short_memory(at(0), &Config::default());
+        assert!(write(&mut busy, 1) && write(&mut busy, 1) && !write(&mut away, 2));
+        deliver(&mut busy, 3, 1);
+        assert_eq!([4, 5].map(|now| write(&mut busy, now)), [true, false]);
+        assert!(write(&mut away, 100), "the first has lost its room");
     }
 
     #[test]
