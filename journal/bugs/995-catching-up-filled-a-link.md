@@ -52,7 +52,7 @@ A larger step gains little, and lengthens the queue. With the chosen option no w
 | Median sync | 31 ms (32) | 85 ms (109) |
 | Shards served at home, 15 s after the return | 63 (63) | 47 (30) |
 
-After 30 s, four of those seeds had 51 to 55 shards at home, and had seen no further handover. We did not trace why. Letting homes keep the old share cured only one seed of two. This is a new known issue.
+After 30 s, four of those seeds had 51 to 55 shards at home, and had seen no further handover. We did not trace why. Letting homes keep the old share cured only one seed of two. This is a new known issue. [1001](../1001-long-round-trips-kept-shards-away.md) traced and fixed it.
 
 ## What is left
 

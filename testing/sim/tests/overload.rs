@@ -120,14 +120,18 @@ fn a_zone_is_lost_and_returns_beside_a_machine_that_is_short_of_packets() {
 
 #[test]
 #[ignore = "cargo xtask slow"]
-#[should_panic(expected = "known issue: shards stay away while packets are short")]
 fn a_zone_regains_all_its_shards_beside_a_machine_that_is_short_of_packets() {
     for outcome in run_each(Scenario::ZoneLoss, 0..3) {
-        assert_eq!(
-            outcome.at_home as u64,
-            3 * SHARDS_OF_A_ZONE,
-            "known issue: shards stay away while packets are short"
-        );
+        assert_eq!(outcome.at_home as u64, 3 * SHARDS_OF_A_ZONE, "shards stay away while packets are short");
+    }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_home_regains_all_its_shards_although_every_round_trip_takes_half_a_lease() {
+    for outcome in run_each(Scenario::DistantReturn, 0..3) {
+        assert_eq!(outcome.at_home, 16);
+        assert!(outcome.elections <= 2 * 16);
     }
 }
 

@@ -148,14 +148,14 @@ impl Leader {
 
     /// Whether a follower is alive, and either has the whole log or responds to appends within half a lease of a quorum.
     /// Behind full links every response to an append is late, and a handover or a move must not have to wait until the
-    /// overload ends.
+    /// overload ends. Its sign of life may be as late as the quorum's, too, since a long route delays every answer.
     fn is_responsive(&self, core: &RaftCore, now: Time, progress: &Progress) -> bool {
         let half_lease = core.config.lease / 2;
         let quorum = self.quorum_value(core, now, |it| Some(it.answered_append.sent)).unwrap_or(now);
         let sent = progress.answered_append.sent;
         let keeps_up = now - sent < core.config.grace_period() / 2 && quorum - sent < half_lease;
         progress.is_connected(core, now)
-            && progress.heard().is_some_and(|round| now - round.sent < half_lease)
+            && progress.heard().is_some_and(|round| now - round.sent < half_lease + (now - quorum).min(half_lease))
             && (keeps_up || progress.flushed == core.log.last().index)
     }
 

@@ -16,7 +16,7 @@ pub(super) struct Limit {
     pub(super) bytes: Option<u64>,
     /// The time spent in queues, averaged over the samples of the last adjustment.
     pub(super) queue: Duration,
-    round_trip: Duration,
+    pub(super) round_trip: Duration,
     /// The bytes in flight, summed over those samples.
     pub(super) in_flight: u64,
     /// Since when every sample has queued for over twice the target.

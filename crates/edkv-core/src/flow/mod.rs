@@ -132,6 +132,11 @@ impl Limits {
         limit.or((traffic == Traffic::CatchUp).then_some(PACKET_BYTES))
     }
 
+    /// The mean of the latest round trips of entries with which `peer` catches up.
+    pub(crate) fn catch_up_round_trip(&self, peer: NodeId) -> Duration {
+        self.limits.get(&(peer, Traffic::CatchUp)).map_or(Duration::ZERO, |limit| limit.round_trip)
+    }
+
     /// The latest estimate of how long live entries queue on the way to `peer`.
     pub(crate) fn queue(&self, peer: NodeId) -> Duration {
         self.limits.get(&(peer, Traffic::Live)).map_or(Duration::ZERO, |limit| limit.queue)

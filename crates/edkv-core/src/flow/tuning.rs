@@ -38,6 +38,9 @@ pub const HOME_STEP_BYTES: u64 = 16 * FAIR_STEP_BYTES;
 /// queue is, since that queue may be another's.
 pub const LEASES_OF_YIELDING: u32 = 50;
 
+/// Followers that yield keep their round trips near 50 ms. A much longer one has another cause than their bytes.
+pub const LONGEST_TRIP_OF_YIELDING: Duration = Duration::from_millis(75);
+
 /// The time that a flush of up to this size takes is the disk's latency, which flow control cannot shorten. The time
 /// for further bytes counts as a queue. The size is 100 ms of the load that a node is sized for.
 pub const FLUSH_BYTES: u64 = 4 << 20;

@@ -46,6 +46,8 @@ pub enum Scenario {
     LongerRoutes,
     /// Like `longer-routes`, but TCP's window is 1 MiB. With the usual 256 KiB, the routes carry only 93% of the load.
     LongerWideRoutes,
+    /// Every round trip takes 100 ms, and the home of 16 shards is cut off for two seconds
+    DistantReturn,
     /// Links are too narrow for the load for 6 s, beside a follower whose own link stays far too narrow.
     OverloadEnds,
     /// Like `overload-ends`, but the quorum's link recovers to only a little more than the load.
@@ -291,6 +293,12 @@ impl Plan {
         Self { shards: 2, ..Self::one_leader(2000, measured, changes) }
     }
 
+    fn distant_return() -> Self {
+        let detours = (0..3).map(|zone| (1000, zone, Change::Detour(Duration::from_millis(50))));
+        let changes = detours.chain([(2000, 0, Change::Isolate), (4000, 0, Change::Return)]);
+        Self { shards: 16, ..Self::one_leader(2000, (4000, 14_000), changes.collect()) }
+    }
+
     fn calm() -> Self {
         let clients = [vec![loud(37_500); 4], quiet(200, 3_000)].concat();
         Self { home_zones: 3, value_bytes: 250, clients, ..Self::one_leader(0, (1000, 2000), Vec::new()) }
@@ -378,6 +386,7 @@ impl Scenario {
             Self::CatchUpBySnapshot => catch_up(48, Wipe),
             Self::LongerRoute | Self::LongerRoutes => Plan::detoured(self == Self::LongerRoutes),
             Self::LongerWideRoutes => Plan { window_bytes: 1 << 20, ..Plan::detoured(true) },
+            Self::DistantReturn => Plan::distant_return(),
             Self::OverloadEnds => overload_ends(2, 24, (10_000, 16_000)),
             Self::OverloadBarelyEnds => overload_ends(2, 12, (50_000, 56_000)),
             Self::SlowerVoter => overload_ends(8, 13, (32_000, 38_000)),

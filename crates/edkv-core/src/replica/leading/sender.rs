@@ -6,7 +6,7 @@ use std::time::Duration;
 use ed_raft::{Config, FollowerState, Index, Message, NodeId, Replica, Time};
 use smallvec::SmallVec;
 
-use crate::flow::tuning::{IN_FLIGHT_FOR, LEASES_OF_YIELDING, PACKET_BYTES};
+use crate::flow::tuning::{IN_FLIGHT_FOR, LEASES_OF_YIELDING, LONGEST_TRIP_OF_YIELDING, PACKET_BYTES};
 use crate::flow::{Limits, Load, Packets, Sample, Traffic};
 use crate::replica::gate::Throttle;
 
@@ -104,7 +104,7 @@ impl Sender {
         let tail = replica.tail(now).unwrap_or_default().bytes;
         for (&(recipient, traffic), stream) in before.iter().zip(&mut self.streams) {
             // A follower may have more in flight than writers may add, so that a lagging follower catches up.
-            let yields = traffic == Traffic::CatchUp && stream.yields(now, replica, &recipient.state, limits);
+            let yields = traffic == Traffic::CatchUp && stream.yields(now, replica, recipient, limits);
             let share = recipient.paced_share(throttle.limit(), limits).max(if yields { 0 } else { tail * 3 / 2 });
             let limit = stream.begin_round(now, replica, (&recipient.state, traffic), share, limits);
             replica.limit_in_flight(recipient.state.id, limit.into_iter().chain(recipient.room).min(), raised);
@@ -231,10 +231,13 @@ impl Sender {
 impl Stream {
     /// Whether `follower` catches up only with what live entries leave of the link. A whole zone may have returned with
     /// it, and the link may have no room for all of those to gain at once. Yielding ends if writers wait anyway, or if the
-    /// follower would soon need a snapshot.
-    fn yields(&self, now: Time, replica: &Replica, follower: &FollowerState, limits: &Limits) -> bool {
+    /// follower would soon need a snapshot. Nor does a home yield to a queue that yielding does not shorten, such as one of
+    /// packets: only the shard's going home will.
+    fn yields(&self, now: Time, replica: &Replica, recipient: &Recipient, limits: &Limits) -> bool {
+        let follower = &recipient.state;
         now < self.returned_at + replica.config().lease * LEASES_OF_YIELDING
             && !limits.pacing.is_overloaded(now)
+            && !(recipient.is_home && limits.catch_up_round_trip(follower.id) > LONGEST_TRIP_OF_YIELDING)
             && follower.unsent_bytes.is_some_and(|unsent| unsent < replica.buffer_bytes() / 8 * 7)
     }
 
