@@ -71,5 +71,5 @@ At a third of the size, on cores that other work had filled, the old and the new
 | Huge pages for the generators | 1.56 and 1.65 µs a request, against 1.68 and 1.39 |
 | A client that paces its backlog | By arithmetic, a pace that spares the other shards keeps the struck ones late for a second. It is the next thing to try. |
 | A cheaper relay | It takes 0.3 to 0.6 cores in the megacity, and up to 1.5 with nine nodes: about 45 µs a packet, with two wake-ups. A coarser timer would distort the delay. |
-| A watchdog that resets a frozen node's client connections | It needs the right to trace the node, the frozen listener goes on accepting, and several libraries then send their writes again. |
+| A watchdog that resets a frozen node's client connections | It needs the right to trace the node, the frozen listener goes on accepting, and several libraries then send their writes again. [Built later](1003-a-frozen-nodes-clients.md). |
 | A watchdog that kills a frozen node | That would free every library, as a crash does. But it turns each pause into a restart, and like the last idea, it does nothing for a dead machine. Only a [reply timeout](../docs/guide/redis-clients.md) covers both. |

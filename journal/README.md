@@ -262,6 +262,8 @@ Each page begins where the one before fell short.
 - 980 [A second reading, after the features](980-a-second-reading-after-the-features.md): a verdict on each changed test, and on seven limits.
 - 990 [A second reading, after the work on speed](990-a-second-reading-after-the-speed-work.md): two bugs, and a verdict on each changed test.
 - 1000 [Six limits and two trades](1000-six-limits-and-two-trades.md): a last search for fixes of the faults that lose a put or answer wrongly.
+- 1001 [Long round trips kept shards away](1001-long-round-trips-kept-shards-away.md): homes yielded to a queue of packets, and no late follower was fit.
+- 1003 [A frozen node's clients](1003-a-frozen-nodes-clients.md): the watchdog resets their connections.
 - 038 [Why `slow` failed, and why faults did not bite](038-why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - 094 [Earlier names](094-earlier-names.md): we took the field's word wherever it has one. A table translates the older pages.
 - 108 [A stranger's trial](108-a-strangers-trial.md): what a new reader tripped on in an election, a new command and the README.

@@ -3,15 +3,14 @@
 use edkv_cluster::NodeEntry;
 use edkv_secure::names::resolve;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use tokio::net::TcpListener;
 
 use super::error::Error;
 use super::options::Options;
+use crate::net::accept::BACKLOG;
 use crate::net::security::Port;
-
-/// How many connections may wait to be accepted.
-const BACKLOG: i32 = 4096;
 
 /// The listening sockets. A node binds them before it joins a cluster and keeps them, so that no caller finds a port
 /// closed in between.
@@ -24,6 +23,11 @@ pub(crate) struct Listeners {
 }
 
 impl Listeners {
+    /// The local addresses of the client port and the replica port.
+    pub(crate) fn for_clients(&self) -> Vec<SocketAddr> {
+        self.client.iter().chain(&self.replica).filter_map(|it| it.local_addr().ok()).collect()
+    }
+
     /// Binds each port that is not bound yet, if a flag or `entry` gives its address.
     pub(crate) async fn bind(&mut self, options: &Options, entry: Option<&NodeEntry>) -> Result<(), Error> {
         let ports = [

@@ -109,7 +109,7 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
             return Ok(());
         };
         let Running { host, clients, log, standing, directory, reconciler, mut disk_failure } = running;
-        let watchdog = watchdog.and_then(|command| Watchdog::spawn(host, command));
+        let watchdog = watchdog.and_then(|command| Watchdog::spawn(host, listeners.for_clients(), command));
         let (cluster, me) = (host.cluster, &host.cluster.me);
         tracing::info!(node = me.id, client = me.client, cluster = %cluster.placement().cluster_id, "started");
 

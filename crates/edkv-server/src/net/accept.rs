@@ -1,6 +1,8 @@
 //! The accept loop of every port.
 
 use rustix::process::{Resource, getrlimit};
+use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
@@ -9,6 +11,8 @@ use tokio::sync::Semaphore;
 use super::limiter::{HandshakeLimiter, Place};
 use super::security::Port;
 
+/// How many connections may wait to be accepted.
+pub(crate) const BACKLOG: i32 = 4096;
 /// The pause after `accept` fails, usually for lack of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -18,7 +22,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// takes no descriptors.
 pub(crate) async fn accept_each<Task>(
     port: Port,
-    listener: Arc<TcpListener>,
+    mut listener: Arc<TcpListener>,
     mut handle: impl FnMut(TcpStream, Place) -> Task,
 ) where
     Task: Future<Output: Send> + Send + 'static,
@@ -28,11 +32,25 @@ pub(crate) async fn accept_each<Task>(
         match listener.accept().await {
             Ok((tcp, _)) => drop(tokio::spawn(handle(tcp, limiter.enter().await))),
             Err(error) => {
+                if error.kind() == io::ErrorKind::InvalidInput
+                    && let Ok(listening) = listen_again(&listener)
+                {
+                    tracing::warn!("this node was frozen, so its watchdog had closed the {} port", port.name());
+                    listener = Arc::new(listening);
+                    continue;
+                }
                 tracing::warn!("cannot accept a connection: {error}");
                 tokio::time::sleep(ACCEPT_PAUSE).await;
             }
         }
     }
+}
+
+/// Reopens a port that the watchdog has shut down. The event loop takes the old descriptor for closed from then on.
+fn listen_again(listener: &TcpListener) -> io::Result<TcpListener> {
+    let duplicate = listener.as_fd().try_clone_to_owned()?;
+    rustix::net::listen(&duplicate, BACKLOG)?;
+    TcpListener::from_std(duplicate.into())
 }
 
 /// Half of the process's file descriptors. If clients took them all, the log could not open a file and the node would

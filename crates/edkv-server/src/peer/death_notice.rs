@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -15,10 +16,12 @@ use std::time::Duration;
 use ed_raft::NodeId;
 use edkv_core::Frame;
 use edkv_core::replica::{PeerMessage, Shard};
+use rustix::process::{PTracer, Pid, set_ptracer};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 
+use super::frozen::FreezeOrder;
 use super::handshake::details;
 use crate::state::LocalHost;
 
@@ -34,6 +37,8 @@ pub(super) struct DeathNotice {
     /// After this long the leases have expired anyway, and the watchdog gives up.
     pub(super) lease: Duration,
     pub(super) peers: Vec<PeerNotice>,
+    #[serde(default)]
+    pub(super) if_frozen: FreezeOrder,
 }
 
 /// The messages for one peer.
@@ -45,7 +50,7 @@ pub(super) struct PeerNotice {
 }
 
 impl DeathNotice {
-    fn of(host: LocalHost) -> Self {
+    fn of(host: LocalHost, for_clients: &[SocketAddr]) -> Self {
         let mut frames = BTreeMap::<NodeId, Vec<Frame>>::new();
         for (shard, notice) in
             host.replicas.each_group(|shard: &mut Shard| (shard.number(), shard.replica().death_notice()))
@@ -61,11 +66,15 @@ impl DeathNotice {
         let peer_notice = |(to, frames): (NodeId, _)| {
             placement.node(to.0).map(|peer| PeerNotice { to: peer.id.clone(), address: peer.peer.clone(), frames })
         };
+        let lease = host.cluster.settings().timing.lease;
+        // With one copy, a frozen node's clients have nowhere else to go.
+        let for_clients = if placement.copies() > 1 { for_clients } else { &[] };
         Self {
             cluster: host.cluster.name.clone(),
             from: host.cluster.me.id.clone(),
             details: details(host.cluster, 0),
-            lease: host.cluster.settings().timing.lease,
+            lease,
+            if_frozen: FreezeOrder::new(lease, for_clients),
             peers: frames.into_iter().filter_map(peer_notice).collect(),
         }
     }
@@ -75,16 +84,19 @@ impl DeathNotice {
 pub(crate) struct Watchdog(Child);
 
 impl Watchdog {
-    /// Starts the watchdog, and a task that keeps the watchdog's copy of the death notice up to date.
-    pub(crate) fn spawn(host: LocalHost, mut command: Command) -> Option<Self> {
+    /// Starts the watchdog, and a task that keeps the watchdog's copy of the death notice up to date. The node listens
+    /// on the addresses `for_clients`.
+    pub(crate) fn spawn(host: LocalHost, for_clients: Vec<SocketAddr>, mut command: Command) -> Option<Self> {
         let warn =
             |error| tracing::warn!("no watchdog, so after a crash here, failover would wait for the lease: {error}");
         // A process group of its own keeps the watchdog from getting signals sent to the node's group.
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
         let mut child = command.spawn().map_err(warn).ok()?;
         tracing::info!(pid = child.id(), "started a watchdog");
+        // Under Yama, a child needs this leave to borrow its parent's sockets. Without Yama, the call fails.
+        _ = set_ptracer(PTracer::ProcessID(Pid::from_child(&child)));
         let pipe = child.stdin.take().expect("stdin is piped");
-        tokio::spawn(async move { update_for_ever(host, pipe.into()).await.map_err(warn) });
+        tokio::spawn(async move { update_for_ever(host, &for_clients, pipe.into()).await.map_err(warn) });
         Some(Self(child))
     }
 
@@ -94,11 +106,15 @@ impl Watchdog {
     }
 }
 
-async fn update_for_ever(host: LocalHost, pipe: std::os::fd::OwnedFd) -> io::Result<Infallible> {
+async fn update_for_ever(
+    host: LocalHost,
+    for_clients: &[SocketAddr],
+    pipe: std::os::fd::OwnedFd,
+) -> io::Result<Infallible> {
     let (mut pipe, mut leader_changes, mut written) =
         (pipe::Sender::from_owned_fd(pipe)?, host.cluster.leader_changes.subscribe(), String::new());
     loop {
-        let line = serde_json::to_string(&DeathNotice::of(host))? + "\n";
+        let line = serde_json::to_string(&DeathNotice::of(host, for_clients))? + "\n";
         if line != written {
             pipe.write_all(line.as_bytes()).await?;
             written = line;

@@ -14,6 +14,7 @@ mod backup_points;
 mod charters;
 mod death_notice;
 mod errands;
+mod frozen;
 mod gossip;
 mod handshake;
 mod introduction;

@@ -1,5 +1,5 @@
 //! The *watchdog*: a small child process that sends the node's [death notice](super::death_notice) once the node is
-//! dead.
+//! dead. The watchdog also frees the clients of a node that is [frozen](super::frozen).
 //!
 //! A death notice lets another leader serve at once, so it must never be sent while the node can still answer a client.
 //! The network cannot prove that: a proxy or a firewall may refuse connections to a healthy node. The proof is a change
@@ -21,8 +21,9 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::death_notice::{DeathNotice, PeerNotice};
+use super::frozen::{self, FreezeOrder};
 use super::preamble::{connect, read_line, send};
-use crate::threads;
+use crate::threads::{self, Slice};
 
 /// How often the parent id is checked, once the pipe has closed.
 const PARENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -31,6 +32,10 @@ const PARENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// closes.
 pub fn run_watchdog(tls: Option<PeerTls>) -> io::Result<()> {
     let node = parent_id();
+    let (order, orders) = tokio::sync::watch::channel(FreezeOrder::default());
+    if let Some(node) = rustix::process::getppid() {
+        threads::spawn("frozen".into(), Slice::BACKGROUND, move || _ = frozen::watch_for_ever(node, &orders))?;
+    }
     let runtime = threads::runtime()?;
     runtime.block_on(async {
         // Ignore SIGTERM. A service manager sends it to a dead service's remaining processes, just when the notice is
@@ -38,7 +43,8 @@ pub fn run_watchdog(tls: Option<PeerTls>) -> io::Result<()> {
         let _ignored = signal(SignalKind::terminate())?;
         // Use the last complete line: the node may have died in the middle of one.
         let notices = io::stdin().lock().split(b'\n').map_while(Result::ok);
-        let Some(notice) = notices.filter_map(|line| serde_json::from_slice::<DeathNotice>(&line).ok()).last() else {
+        let notices = notices.filter_map(|line| serde_json::from_slice::<DeathNotice>(&line).ok());
+        let Some(notice) = notices.inspect(|it| _ = order.send_replace(it.if_frozen.clone())).last() else {
             return Ok(());
         };
         let lease = notice.lease;

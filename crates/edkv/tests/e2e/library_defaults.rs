@@ -139,13 +139,15 @@ fn measure_gaps() -> Result<()> {
     let workload = Workload { puts: 15_000, charges: 300, ..Workload::FULL };
     println!("{LIBRARIES:?}");
     for (layout, options) in [("a0 leads all", led_by_a0()), ("a0 leads a third", small())] {
-        for fault in ["partition", "kill"] {
+        for fault in ["freeze", "partition", "kill"] {
             with_writers(Options { timing: Timing::default(), ..options.clone() }, workload, |cluster, writers| {
                 for (phase, seconds) in [(fault, 20), ("return", 15)] {
                     let began = Instant::now();
                     match (fault, phase) {
                         (_, "partition") => cluster.change_network(|network| network.isolate(&["a0"])),
                         (_, "kill") => cluster.node("a0").kill(),
+                        (_, "freeze") => cluster.node("a0").pause_sparing_watchdog(),
+                        ("freeze", _) => cluster.node("a0").resume(),
                         ("partition", _) => cluster.heal(),
                         _ => cluster.node("a0").start()?,
                     }

@@ -1,16 +1,17 @@
-//! The watchdog sends a node's death notice only after the node has died, and is never left running.
+//! The watchdog sends a node's death notice only after the node has died, and is never left running. It frees the
+//! clients of a frozen node.
 
-use std::io::{ErrorKind, Write};
-use std::net::TcpListener;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result};
 use edkv_cluster::Timing;
-use edkv_lab::{Node, Options};
+use edkv_lab::{Node, Options, PATIENCE};
 use serde_json::json;
 
-use crate::support::{EDKV, Process, Records, Router, small, start, wait_until};
+use crate::support::{EDKV, Process, Records, Router, address, small, start, wait_until};
 
 /// Long enough to tell a failover that waited for the lease from one that did not, however busy the machine is.
 const LEASE: Duration = Duration::from_secs(8);
@@ -110,4 +111,37 @@ fn the_end_of_its_pipe_is_not_taken_for_a_death() -> Result<()> {
     peer.set_nonblocking(true)?;
     assert_eq!(peer.accept().map(drop).map_err(|error| error.kind()), Err(ErrorKind::WouldBlock));
     Ok(())
+}
+
+#[test]
+fn a_frozen_nodes_clients_are_reset_and_their_requests_never_run() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..small() })?;
+    let (node, records) = (cluster.home_node(0), Records::small(0..10));
+    let connect = || TcpStream::connect(address(&cluster, node.id()));
+    let call = |mut stream: &TcpStream, request: &str| {
+        stream.set_read_timeout(Some(PATIENCE))?;
+        stream.write_all(request.as_bytes())?;
+        stream.read(&mut [0; 64])
+    };
+    let is_reset = |outcome: std::io::Result<usize>| {
+        outcome.is_err_and(|error| {
+            matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::ConnectionRefused | ErrorKind::BrokenPipe)
+        })
+    };
+    Router::new(&cluster).save(&records)?;
+    let pid = node.pid();
+    for _ in 0..2 {
+        let old = connect()?;
+        assert!(call(&old, "PING\r\n")? > 0);
+        node.pause_sparing_watchdog();
+        assert!(is_reset(call(&old, "SET trip booked\r\n")), "an old connection is left waiting");
+        assert!(is_reset(connect().and_then(|new| call(&new, "SET trip booked\r\n"))), "a new one is left waiting");
+        assert!(connect().is_err(), "the port is still open");
+        node.resume();
+        wait_until("the port to open", || Ok(connect().is_ok()))?;
+        cluster.wait_ready()?;
+    }
+    assert_eq!(node.pid(), pid);
+    assert_eq!(Router::new(&cluster).call(&["GET", "trip"])?, Router::new(&cluster).call(&["GET", "missing"])?);
+    Router::new(&cluster).check(&records)
 }

@@ -106,8 +106,11 @@ impl Process {
     /// Sends a signal, which also ends any earlier pause or slowness.
     fn signal(&mut self, signal: Signal) {
         self.throttle = None;
-        self.is_paused = signal == Signal::STOP;
+        let was_paused = std::mem::replace(&mut self.is_paused, signal == Signal::STOP);
         if let Some(pid) = self.pid() {
+            if was_paused && !self.is_paused {
+                signal_children(self.child.id(), Signal::CONT);
+            }
             kill_process(pid, signal).expect("a child can be signalled until it is reaped");
             if self.is_paused {
                 // Wait until all threads have stopped. They stop one by one, and the last could answer a request sent
@@ -116,6 +119,15 @@ impl Process {
                 retry_on_intr(|| waitid(WaitId::Pid(pid), frozen)).expect("a child can be awaited until it is reaped");
             }
         }
+    }
+}
+
+/// Signals a node's watchdog and its memory holder.
+fn signal_children(pid: u32, signal: Signal) {
+    let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
+    for child in children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)) {
+        // This fails only if the node has just ended the child itself.
+        let _ = kill_process(child, signal);
     }
 }
 
@@ -241,8 +253,14 @@ impl Node {
         })
     }
 
-    /// Freezes the node with SIGSTOP. Its sockets stay open, and the clocks keep running.
+    /// Freezes the node and its watchdog with SIGSTOP. Its sockets stay open, and the clocks keep running.
     pub fn pause(&self) {
+        self.pause_sparing_watchdog();
+        self.pid().into_iter().for_each(|pid| signal_children(pid, Signal::STOP));
+    }
+
+    /// Freezes the node alone, so that the watchdog resets its clients' connections after a while.
+    pub fn pause_sparing_watchdog(&self) {
         self.signal(Signal::STOP);
     }
 
@@ -277,11 +295,7 @@ impl Node {
     /// The node's children are its watchdog and its memory holder.
     pub(crate) fn kill_watchdog(&self) {
         let Some(pid) = self.pid() else { return };
-        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
-        for child in children.split_whitespace().filter_map(|child| Pid::from_raw(child.parse().ok()?)) {
-            // This fails only if the node has just ended the child itself.
-            let _ = kill_process(child, Signal::KILL);
-        }
+        signal_children(pid, Signal::KILL);
     }
 
     pub(crate) fn signal(&self, signal: Signal) {
