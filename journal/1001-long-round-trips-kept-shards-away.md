@@ -42,4 +42,4 @@ Half of 64 shards had once stayed away at 80 ms, with real processes on a busy m
 We guessed that the simulator's connections of 256 KiB were the cause. With 2 MiB, three seeds still throttled 2,700 to 3,000 writes. With homes that never yield, two seeds throttled 1,300 and 5,600.
 With the chosen rule, seed 0 throttled 1,647, and five shards were not yet home after 15 s.
 
-In `distant-return`, up to eight shards had not finished their failover after 2 s. We guess at split votes, but did not trace it.
+In `distant-return`, the 10 s after the return had up to three elections beyond the 16 handovers, and eight at 140 ms. The old rule had as many. We guess at split votes, but did not trace it.
