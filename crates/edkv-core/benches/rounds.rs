@@ -11,7 +11,7 @@ use ed_raft::{Boot, Config, HistoryId, NodeId, Time};
 use edkv_core::node::{Conditions, Resources, Round};
 use edkv_core::replica::{Budget, FirstReplica, Now, Shard, Start, Target, Urgency, create_replicas};
 use edkv_core::{Frame, FrameReader, Packet};
-use edkv_log::{FreshnessMarker, MemDisk, Options, Owner};
+use edkv_log::{FreshnessMarker, MemDisk, Options, Owner, Pieces};
 use edkv_store::FeedSetting;
 use edkv_wire::resp::Writer;
 
@@ -29,6 +29,7 @@ struct Node {
 struct Cluster {
     nodes: [Node; 3],
     packets: [Packet; 3],
+    sent: Pieces,
     arrived: Vec<u8>,
     now: Now,
     sent_bytes: usize,
@@ -79,7 +80,9 @@ impl Cluster {
             });
         }
         for (node, packet) in self.nodes.iter_mut().zip(&mut self.packets) {
-            packet.swap(&mut self.arrived);
+            packet.swap(&mut self.sent);
+            self.sent.iter().for_each(|part| self.arrived.extend_from_slice(part));
+            self.sent.clear();
             let (mut frames, mut unread) = (FrameReader::default(), &self.arrived[..]);
             while let Some((Frame::PeerMessage { shard, peer_message }, size)) = frames.decode(unread).unwrap() {
                 node.shards[shard as usize].0.prefetch();
@@ -118,7 +121,14 @@ fn main() {
     let [shards, puts, rounds, keep] = [64, 1, 5000, 0].map(|default: u32| numbers.next().unwrap_or(default));
     let now = Now { time: Time(1 << 50), unix_ms: 1 << 40 };
     let nodes = [0, 1, 2].map(|id| Node::start(id, shards, keep.into(), now));
-    let mut cluster = Cluster { nodes, packets: Default::default(), arrived: Vec::new(), now, sent_bytes: 0 };
+    let mut cluster = Cluster {
+        nodes,
+        packets: Default::default(),
+        sent: Pieces::default(),
+        arrived: Vec::new(),
+        now,
+        sent_bytes: 0,
+    };
     while !cluster.nodes[0].shards.iter().all(|(shard, _)| shard.is_serving(cluster.now)) {
         (0..20).for_each(|_| cluster.beat());
     }

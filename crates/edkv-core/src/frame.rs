@@ -1,7 +1,7 @@
 //! What peers send each other after the handshake. [`framing`] delimits each [`Frame`], or several in a [`Packet`].
 
 use edkv_cluster::NodeEntry;
-use edkv_log::Sighting;
+use edkv_log::{Pieces, Sighting};
 use edkv_wire::Version;
 use serde::{Deserialize, Serialize};
 
@@ -65,12 +65,12 @@ impl Frame {
 /// The frames that wait to be sent to one peer. A round's messages share a checksum, and describe their node once.
 ///
 /// A Raft message with a report may be followed by others under its header. Each of those is only a shard, a message, and
-/// how its report differs from the one before.
+/// how its report differs from the one before. Long runs of entries are not copied.
 #[derive(Default)]
 pub struct Packet {
-    bytes: Vec<u8>,
-    /// Where the header that has yet to be filled in begins.
-    open_at: Option<usize>,
+    bytes: Pieces,
+    /// Where the body starts whose header has yet to be filled in: among the copied bytes, and among all.
+    open_at: Option<(usize, usize)>,
     last_report: Option<Report>,
 }
 
@@ -89,28 +89,28 @@ impl Packet {
     pub fn push(&mut self, frame: &Frame) {
         let Frame::PeerMessage { shard, peer_message: PeerMessage::Raft(message, Some(report)) } = frame else {
             self.close();
-            return frame.encode(&mut self.bytes);
+            return frame.encode(self.bytes.copied());
         };
-        let size = message.body.entries().map_or(0, |entries| entries.size() as usize);
-        if self.open_at.is_some_and(|start| self.len() - start + size > SHARED_BYTES) {
+        let (size, runs) = message.body.entries().map(|it| (it.size() as usize, it.runs())).unwrap_or_default();
+        if self.open_at.is_some_and(|(_, start)| self.len() - start + size > SHARED_BYTES) {
             self.close();
         }
         match self.last_report.replace(*report) {
-            Some(last) => framing::append(&(shard, message, report.change_from(&last)), &mut self.bytes),
+            Some(last) => framing::append_sharing(&(shard, message, report.change_from(&last)), runs, &mut self.bytes),
             None => {
-                self.open_at = Some(framing::begin(&mut self.bytes));
-                framing::append(frame, &mut self.bytes);
+                self.open_at = Some((framing::begin(self.bytes.copied()), self.len()));
+                framing::append_sharing(frame, runs, &mut self.bytes);
             }
         }
     }
 
     fn close(&mut self) {
         self.last_report = None;
-        self.open_at.take().inspect(|&start| framing::finish(&mut self.bytes[start..]));
+        self.open_at.take().inspect(|&(start, _)| framing::finish(&mut self.bytes, start));
     }
 
     /// Swaps the frames' bytes for an `empty` buffer.
-    pub fn swap(&mut self, empty: &mut Vec<u8>) {
+    pub fn swap(&mut self, empty: &mut Pieces) {
         self.close();
         std::mem::swap(&mut self.bytes, empty);
     }

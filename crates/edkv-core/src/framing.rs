@@ -1,6 +1,9 @@
 //! The framing of peer connections and backup files: a length and a CRC-32, each four bytes and little-endian, and then
 //! the value in postcard. TCP's checksum is too weak for data that will be stored.
 
+use ed_raft::Run;
+use edkv_log::Pieces;
+use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -41,9 +44,9 @@ pub(crate) fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
 }
 
 /// Postcard's own writers call `memcpy` for every number, and most numbers are one byte long.
-pub(crate) struct Appender<'a>(pub(crate) &'a mut Vec<u8>);
+struct Appender<'a>(&'a mut Vec<u8>);
 
-impl postcard::ser_flavors::Flavor for Appender<'_> {
+impl Flavor for Appender<'_> {
     type Output = ();
 
     #[inline(always)]
@@ -66,24 +69,71 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
     }
 }
 
+/// Like [`append`], for a `value` that holds `runs`. Their long stretches are shared, and not copied.
+pub(crate) fn append_sharing(value: &impl Serialize, runs: &[Run], pieces: &mut Pieces) {
+    postcard::serialize_with_flavor(value, Sharer { pieces, runs }).expect("a value can always be written to memory");
+}
+
+struct Sharer<'a> {
+    pieces: &'a mut Pieces,
+    /// The value's runs, from the last that was shared.
+    runs: &'a [Run],
+}
+
+impl Sharer<'_> {
+    fn share(&mut self, bytes: &[u8]) -> Option<()> {
+        let (place, shared) = (0..).zip(self.runs).find_map(|(place, run)| Some((place, run.data()?.share(bytes)?)))?;
+        self.runs = &self.runs[place..];
+        self.pieces.share(shared);
+        Some(())
+    }
+}
+
+impl Flavor for Sharer<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        Appender(self.pieces.copied()).try_push(byte)
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() >= Pieces::WORTH_SHARING && self.share(bytes).is_some() {
+            return Ok(());
+        }
+        Appender(self.pieces.copied()).try_extend(bytes)
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 /// Appends `value` to `bytes`, as one frame.
 pub fn encode(value: &impl Serialize, bytes: &mut Vec<u8>) {
     let start = begin(bytes);
     append(value, bytes);
-    finish(&mut bytes[start..]);
+    let header = header_of([&bytes[start..]]);
+    bytes[start - HEADER_BYTES..start].copy_from_slice(&header);
 }
 
-/// Leaves room for a header, and returns its place.
+/// Leaves room for a header, and returns where the body will start.
 pub(crate) fn begin(bytes: &mut Vec<u8>) -> usize {
     bytes.extend([0; HEADER_BYTES]);
-    bytes.len() - HEADER_BYTES
+    bytes.len()
 }
 
-/// Fills in the header at the start of `frame`.
-pub(crate) fn finish(frame: &mut [u8]) {
-    let (header, body) = frame.split_at_mut(HEADER_BYTES);
-    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+/// Fills in the header of the last frame, given what [`begin`] returned.
+pub(crate) fn finish(pieces: &mut Pieces, start: usize) {
+    let header = header_of(pieces.after(start));
+    pieces.copied()[start - HEADER_BYTES..start].copy_from_slice(&header);
+}
+
+fn header_of<'a>(body: impl IntoIterator<Item = &'a [u8]>) -> [u8; HEADER_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    let length: usize = body.into_iter().inspect(|part| hasher.update(part)).map(<[u8]>::len).sum();
+    (u64::from(length as u32) | u64::from(hasher.finalize()) << 32).to_le_bytes()
 }
 
 /// The length and the checksum at the start of a frame.

@@ -1,5 +1,5 @@
-//! The bytes of a [`Batch`](crate::Batch). Long stretches stay in their owners' buffers, so their only copy is the one
-//! that the log makes for the device.
+//! The bytes of a [`Batch`](crate::Batch), or of a packet. Long stretches stay in their owners' buffers, so their only copy
+//! is the one for the device.
 
 use bytes::Bytes;
 
@@ -31,17 +31,35 @@ impl Pieces {
         self.shared.push((self.copied.len(), bytes));
     }
 
-    pub(crate) fn len(&self) -> usize {
+    /// The number of bytes.
+    #[inline]
+    pub fn len(&self) -> usize {
         self.copied.len() + self.shared_bytes
     }
 
+    /// Whether there are no bytes.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
     /// All the bytes, in order.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        let pairs = self
-            .shared
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.after(0)
+    }
+
+    /// All the bytes that were added once the [`copied`](Self::copied) buffer had reached `length`.
+    pub fn after(&self, length: usize) -> impl Iterator<Item = &[u8]> {
+        let shared = &self.shared[self.shared.partition_point(|(before, _)| *before < length)..];
+        let pairs = shared
             .iter()
-            .scan(0, |start, (end, shared)| Some([&self.copied[std::mem::replace(start, *end)..*end], shared]));
-        pairs.flatten().chain([&self.copied[self.shared.last().map_or(0, |(end, _)| *end)..]])
+            .scan(length, |start, (end, shared)| Some([&self.copied[std::mem::replace(start, *end)..*end], shared]));
+        pairs.flatten().chain([&self.copied[shared.last().map_or(length, |(end, _)| *end)..]])
+    }
+
+    /// A copy of all the bytes.
+    pub fn to_vec(&self) -> Vec<u8> {
+        Vec::from_iter(self.iter()).concat()
     }
 
     /// Moves all of `other`'s bytes to the end.
@@ -53,7 +71,7 @@ impl Pieces {
     }
 
     /// The buffer is kept, unless it is both large and much larger than its contents were.
-    pub(crate) fn clear(&mut self) {
+    pub fn clear(&mut self) {
         if self.copied.capacity() > KEPT_BYTES.max(8 * self.copied.len()) {
             self.copied = Vec::new();
         }
@@ -86,7 +104,7 @@ mod tests {
                 all.clear();
                 in_all.clear();
             }
-            assert_eq!((&Vec::from_iter(all.iter()).concat(), all.len()), (&in_all, in_all.len()));
+            assert_eq!((&all.to_vec(), all.len()), (&in_all, in_all.len()));
         }
     }
 }

@@ -28,6 +28,11 @@ pub enum Stream {
 }
 
 impl Stream {
+    #[inline]
+    fn check_cutoff(&self) -> io::Result<()> {
+        if let Self::Tls(_, Some(cutoff)) = self { cutoff.check() } else { Ok(()) }
+    }
+
     /// The socket, for setting options.
     pub fn socket(&self) -> &TcpStream {
         match self {
@@ -83,10 +88,17 @@ impl AsyncRead for Stream {
 impl AsyncWrite for Stream {
     #[inline]
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        if let Self::Tls(_, Some(cutoff)) = &*self {
-            cutoff.check()?;
-        }
+        self.check_cutoff()?;
         either!(self.poll_write(cx, bytes))
+    }
+
+    fn poll_write_vectored(self: Pin<&mut Self>, cx: &mut Context, parts: &[io::IoSlice]) -> Poll<io::Result<usize>> {
+        self.check_cutoff()?;
+        either!(self.poll_write_vectored(cx, parts))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
     #[inline]

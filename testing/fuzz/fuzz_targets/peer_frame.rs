@@ -105,8 +105,9 @@ fuzz_target!(|body: &[u8]| {
         expected.push(encoded(&next));
         unread = &unread[size..];
     }
-    let (mut frames, mut packed) = (FrameReader::default(), Vec::new());
-    packet.swap(&mut packed);
+    let (mut frames, mut pieces) = (FrameReader::default(), edkv_log::Pieces::default());
+    packet.swap(&mut pieces);
+    let mut packed = pieces.to_vec();
     for expected in expected {
         let (twin, size) = frames.decode(&packed).expect("what was packed is valid").expect("and whole");
         assert_eq!(encoded(&twin), expected);

@@ -6,14 +6,13 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use ed_raft::{Boot, Config, Entries, Gap, HistoryId, Index, NodeId, Run, Stored, Term, Write};
-use edkv_log::{Batch, Chunks, Log, Pieces, Preloaded, Recovered};
+use ed_raft::{Boot, Config, Entries, Gap, HistoryId, Index, NodeId, Stored, Term, Write};
+use edkv_log::{Batch, Chunks, Log, Preloaded, Recovered};
 use edkv_store::{DecodeError, Store, Work};
-use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 use super::{Mandate, validate_entries};
-use crate::framing::{Appender, Undecodable, decode};
+use crate::framing::{Undecodable, append_sharing, decode};
 
 /// The variants' order is the format on disk: add new variants at the end, and never change an old one.
 #[derive(Serialize, Deserialize)]
@@ -57,53 +56,15 @@ impl Record<'_> {
     pub(super) fn add_to(self, batch: &mut Batch, shard: u32) {
         match self {
             _ if self.is_minor() => batch.minor_record(shard, |bytes| self.encode(bytes)),
-            Self::Write(ref write) => batch.sharing_record(shard, |pieces| {
-                postcard::serialize_with_flavor(&self, Sharer { pieces, runs: write.entries.runs() })
-                    .expect("a record can always be written to memory")
-            }),
+            Self::Write(ref write) => {
+                batch.sharing_record(shard, |pieces| append_sharing(&self, write.entries.runs(), pieces))
+            }
             Self::Keys(Cow::Owned(chunk)) => batch.sharing_record(shard, |pieces| {
                 pieces.copied().extend(Self::start_of_keys(chunk.len()));
                 pieces.share(chunk.into());
             }),
             _ => batch.record(shard, |bytes| self.encode(bytes)),
         }
-    }
-}
-
-/// Encodes a write, and shares each long stretch with the run that holds it.
-struct Sharer<'a> {
-    pieces: &'a mut Pieces,
-    /// The write's runs, from the last that was shared.
-    runs: &'a [Run],
-}
-
-impl Sharer<'_> {
-    fn share(&mut self, bytes: &[u8]) -> Option<()> {
-        let (place, shared) = (0..).zip(self.runs).find_map(|(place, run)| Some((place, run.data()?.share(bytes)?)))?;
-        self.runs = &self.runs[place..];
-        self.pieces.share(shared);
-        Some(())
-    }
-}
-
-impl Flavor for Sharer<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        Appender(self.pieces.copied()).try_push(byte)
-    }
-
-    #[inline(always)]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if bytes.len() >= Pieces::WORTH_SHARING && self.share(bytes).is_some() {
-            return Ok(());
-        }
-        Appender(self.pieces.copied()).try_extend(bytes)
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
     }
 }
 

@@ -26,10 +26,10 @@ fn frames(rng: &mut fastrand::Rng) -> Vec<Frame> {
 }
 
 fn packed(frames: &[Frame]) -> Vec<u8> {
-    let (mut packet, mut bytes) = (Packet::default(), Vec::new());
+    let (mut packet, mut bytes) = (Packet::default(), edkv_log::Pieces::default());
     frames.iter().for_each(|frame| packet.push(frame));
     packet.swap(&mut bytes);
-    bytes
+    bytes.to_vec()
 }
 
 #[test]

@@ -9,7 +9,8 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, IoSlice};
+use std::iter::Peekable;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,14 +22,14 @@ use edkv_core::leases::LeaseMessage;
 use edkv_core::replica::PeerMessage;
 use edkv_core::witnesses::Reporter;
 use edkv_core::{Frame, Packet};
+use edkv_log::Pieces;
 use edkv_secure::Stream;
 use edkv_wire::META_GROUP;
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 
 use super::handshake::{CONTROL_THREAD, dial};
 use super::liveness::{self, Connected, SILENT_AFTER};
-use super::preamble::send;
 use crate::clock;
 use crate::observe::metrics::Metrics;
 use crate::state::Cluster;
@@ -38,7 +39,6 @@ use crate::threads::count_as_replication;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// A link that has begun no packet and had no answer for this long queues at most `KEPT_BYTES`.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
-/// A send buffer is shrunk to this after use.
 const KEPT_BYTES: usize = 512 << 10;
 /// How often the links are compared with the placement, and the idle ones are pinged.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -220,7 +220,7 @@ impl Link {
         metrics: &Metrics,
         mut stream: Stream,
     ) -> io::Result<Connected> {
-        self.send_paced(&mut stream, &liveness::encoded(&Frame::Ping)).await?;
+        self.send_frame(&mut stream, &Frame::Ping).await?;
         let (answers, writer) = tokio::io::split(stream);
         let answered = |read| {
             let (now, lease) = (clock::now().time, ends.0.settings().timing.lease);
@@ -255,15 +255,23 @@ impl Link {
         }
     }
 
-    async fn send_paced(&self, stream: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
-            let room = self.pacer.borrow().as_ref().map_or(u64::MAX, Pacer::room).min(bytes.len() as u64);
+    async fn send_frame(&self, stream: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {
+        let mut pieces = Pieces::default();
+        frame.encode(pieces.copied());
+        self.send_paced(stream, &pieces).await
+    }
+
+    async fn send_paced(&self, stream: &mut (impl AsyncWrite + Unpin), bytes: &Pieces) -> io::Result<()> {
+        let (mut parts, mut left) = (bytes.iter().peekable(), bytes.len() as u64);
+        while left > 0 {
+            let room = self.pacer.borrow().as_ref().map_or(u64::MAX, Pacer::room).min(left);
             if room == 0 {
                 self.confirmed.notified().await;
                 continue;
             }
             self.pacer.borrow_mut().iter_mut().for_each(|pacer| pacer.note_sent(clock::now().time, room));
-            send(stream, bytes.split_off(..room as usize).unwrap_or_default()).await?;
+            send_all(stream, &mut take_first(&mut parts, room as usize)).await?;
+            left -= room;
         }
         Ok(())
     }
@@ -274,13 +282,15 @@ impl Link {
         metrics: &Metrics,
         mut stream: impl AsyncWrite + Unpin,
     ) -> io::Result<Infallible> {
-        let (mut packet, mut reporter) = (Vec::new(), Reporter::default());
+        let (mut packet, mut reporter) = (Pieces::default(), Reporter::default());
         loop {
             self.queued.borrow_mut().swap(&mut packet);
             if !packet.is_empty() {
                 self.taken_at.set(clock::now().time);
                 if worker == CONTROL_THREAD {
-                    reporter.next(&cluster.witnesses, peer, self.taken_at.get()).inspect(|it| it.encode(&mut packet));
+                    reporter
+                        .next(&cluster.witnesses, peer, self.taken_at.get())
+                        .inspect(|it| it.encode(packet.copied()));
                 }
                 let (has_large_value, lease) = (self.has_large_value.take(), cluster.settings().timing.lease);
                 let change = self
@@ -289,21 +299,60 @@ impl Link {
                     .as_mut()
                     .and_then(|it| it.review(self.taken_at.get(), has_large_value, lease));
                 if let Some(is_paced) = change {
-                    self.send_paced(&mut stream, &liveness::encoded(&Frame::Paced(is_paced))).await?;
+                    self.send_frame(&mut stream, &Frame::Paced(is_paced)).await?;
                 }
                 self.send_paced(&mut stream, &packet).await?;
                 metrics.peer_packets.inc();
                 packet.clear();
-                packet.shrink_to(KEPT_BYTES);
             }
             self.wakeup.notified().await;
         }
     }
 }
 
+/// Removes the first `bytes` from `parts`.
+fn take_first<'a>(parts: &mut Peekable<impl Iterator<Item = &'a [u8]>>, mut bytes: usize) -> Vec<IoSlice<'a>> {
+    let mut first = Vec::new();
+    while let Some(part) = parts.next_if(|part| part.len() <= bytes) {
+        first.push(IoSlice::new(part));
+        bytes -= part.len();
+    }
+    first.extend(parts.peek_mut().and_then(|part| part.split_off(..bytes)).map(IoSlice::new));
+    first
+}
+
+/// Writes all of `parts`, and flushes the TLS buffer.
+async fn send_all(stream: &mut (impl AsyncWrite + Unpin), mut parts: &mut [IoSlice<'_>]) -> io::Result<()> {
+    while !parts.is_empty() {
+        match stream.write_vectored(parts).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written => IoSlice::advance_slices(&mut parts, written),
+        }
+    }
+    stream.flush().await
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn parts_arrive_whole_however_the_pacer_and_the_socket_divide_them() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let parts = Vec::from_iter((0..=u8::MAX).map(|byte| vec![byte; rng.usize(..9)]));
+        let (all, (mut writer, mut reader)) = (parts.concat(), tokio::io::duplex(7));
+        let (mut parts, mut left, mut arrived) = (parts.iter().map(Vec::as_slice).peekable(), all.len(), Vec::new());
+        let writing = async move {
+            while let Some(room) = rng.choice(1..left.min(30) + 1) {
+                let mut first = take_first(&mut parts, room);
+                assert_eq!(first.iter().map(|part| part.len()).sum::<usize>(), room);
+                send_all(&mut writer, &mut first).await.unwrap();
+                left -= room;
+            }
+        };
+        tokio::join!(writing, tokio::io::copy(&mut reader, &mut arrived)).1.unwrap();
+        assert_eq!(arrived, all);
+    }
 
     #[test]
     fn a_dead_peers_last_heartbeat_does_not_make_its_link_broken() {
