@@ -63,6 +63,8 @@ pub(crate) enum Kind {
     ExpiringFields = 14,
     /// Gives a string a new length, and overwrites some parts of it.
     Patch = 15,
+    /// Changes nothing. Follows a change that copies a long value, so that the log's size bounds the time of a replay.
+    Padding = 16,
     /// Changes no key by itself. Holds a [`Decision`](crate::Decision) about a split.
     Split = 30,
     /// Like [`Self::Members`], and a score may take fewer bytes.
@@ -96,6 +98,7 @@ impl Kind {
             13 => Self::DurableRule,
             14 => Self::ExpiringFields,
             15 => Self::Patch,
+            16 => Self::Padding,
             30 => Self::Split,
             34 => Self::ShortMembers,
             _ => return None,
@@ -122,6 +125,7 @@ impl Kind {
             | Self::Ceiling
             | Self::DurableRule
             | Self::ExpiringFields
+            | Self::Padding
             | Self::ShortMembers
             | Self::Patch
             | Self::Split => Version::THIRD,
@@ -331,7 +335,7 @@ mod tests {
 
         #[test]
         fn a_change_has_postcards_bytes_even_when_damaged(
-            kind in (0..16u64).prop_filter_map("a kind", |code| Kind::of_code(code).inspect(|it| assert_eq!(*it as u64, code))),
+            kind in (0..17u64).prop_filter_map("a kind", |code| Kind::of_code(code).inspect(|it| assert_eq!(*it as u64, code))),
             key in vec(any::<u8>(), 0..200),
             expiry in any::<Option<(u64, u8)>>(),
             body_len in prop_oneof![0..300usize, 16_380..16_390usize],

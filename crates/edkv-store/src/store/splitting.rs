@@ -13,7 +13,7 @@ impl Store {
 
     /// Carries out a decision, whose entry is the last to have committed. After a split, returns the child's store.
     ///
-    /// Only one segment's records are copied, so this takes about a millisecond for each million keys.
+    /// Only one segment's records are copied, so this takes about a millisecond for each million small keys.
     pub fn decide(&mut self, decision: Decision) -> Option<Self> {
         self.version = self.version.max(Kind::Split.version());
         self.splits.note(decision);

@@ -122,10 +122,16 @@ impl Blocks {
     pub(super) fn count(&self, tally: &mut Tally) {
         tally.pages += self.page_memory();
         tally.unpaged += self.list_memory();
+        // A large record may not fill its block, so its header must be read.
+        for (block, note) in self.all.iter().zip(self.notes.iter()) {
+            if let (Block::Bytes(bytes), 0) = (block, note.cell_bytes) {
+                fetch(bytes.as_ptr(), super::prefetch::LINE_BYTES);
+            }
+        }
         for (block, note) in self.all.iter().zip(self.notes.iter()) {
             match block {
                 Block::Bytes(_) if note.cell_bytes > 0 => tally.add_cells(note.cell_bytes.into()),
-                Block::Bytes(record) => tally.add_large(record.len()),
+                Block::Bytes(bytes) => tally.add_large(Packed::at(bytes, 0).bytes().len()),
                 Block::Indexed(record) => record.iter().for_each(|it| tally.add_collection(Record::Indexed(it))),
             }
         }
