@@ -246,6 +246,7 @@ impl Kind {
             | Self::Ceiling
             | Self::Watched
             | Self::DurableRule
+            | Self::Split
             | Self::Padding => false,
         }
     }
@@ -328,6 +329,7 @@ impl<'a> Change<'a> {
             | Kind::Ceiling
             | Kind::Watched
             | Kind::DurableRule
+            | Kind::Split
             | Kind::Padding => 0,
             Kind::Patch => string::patch::cost(self, table.get(key)),
             Kind::Expiry => work::repack(table.get(key)),
@@ -376,6 +378,7 @@ impl<'a> Change<'a> {
             | Kind::Ceiling
             | Kind::Watched
             | Kind::DurableRule
+            | Kind::Split
             | Kind::Padding => false,
         }
     }

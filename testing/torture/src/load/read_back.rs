@@ -102,7 +102,7 @@ impl UnreadKeys {
                 (key, log_position, answer)
             {
                 let receipt = Receipt { epoch, index, ..ours };
-                ask_fate(recorder, client, Caller::ReadBack, ours.shard, Answered { id, receipt }).await;
+                ask_fate(recorder, client, Caller::ReadBack, self.shard, Answered { id, receipt }).await;
             }
         }
     }

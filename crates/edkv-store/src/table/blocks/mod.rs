@@ -125,7 +125,7 @@ impl Blocks {
         // A large record may not fill its block, so its header must be read.
         for (block, note) in self.all.iter().zip(self.notes.iter()) {
             if let (Block::Bytes(bytes), 0) = (block, note.cell_bytes) {
-                fetch(bytes.as_ptr(), super::prefetch::LINE_BYTES);
+                fetch(bytes[..].as_ptr(), super::prefetch::LINE_BYTES);
             }
         }
         for (block, note) in self.all.iter().zip(self.notes.iter()) {
