@@ -12,7 +12,8 @@ EXCUSED = "TRYAGAIN a recovery has replaced that history"
 
 
 def history_of(receipt):
-    return receipt.rsplit(b"-", 2)[0]
+    """A split changes a receipt's shard, but not its history."""
+    return receipt.partition(b"-")[0]
 
 
 def first_replies(batches):

@@ -6,15 +6,20 @@ from collections.abc import Iterator
 from typing import Any
 
 import harness
+import load
 from marked import Finding
 
 TITLES = {"D23": "a SCAN of all masters misses no shard"}
 
 
 @contextlib.contextmanager
-def scanning(lab: Any) -> Iterator[None]:
-    """Each shard has one synced key that every scan must list. A scan that gets an error is given up."""
+def scanning(lab: Any, every_shard: bool = False) -> Iterator[None]:
+    """Each shard has one synced key that every scan must list. A scan that gets an error is given up.
+
+    With `every_shard`, there are keys for the shards that splits will make, and `ED.SCAN` visits every shard too.
+    """
     keys = [lab.key(shard, "sentinel") for shard in range(lab.shards)]
+    keys += [f"{{town{number}}}sentinel" for number in range(100 * every_shard)]
     for key in keys:
         lab.write("SET", key, "here")
 
@@ -41,7 +46,26 @@ def scanning(lab: Any) -> Iterator[None]:
                 found.update(listed_by(port))
             lab.note("scan", since=since, ports=ports, missed=sorted(set(keys) - found))
 
-    with harness.repeating(scan, scan):
+    def visit() -> None:
+        """As docs/operations/splitting.md says, for the slots that have a key to find."""
+        since, found = time.monotonic(), set[str]()
+        left = {load.slot_of(key.removesuffix("sentinel").encode()): key for key in keys}
+        with contextlib.closing(harness.Router(lab, 1)) as router:
+            while left:
+                key, cursor = next(iter(left.values())), None
+                while cursor != "0":
+                    reply = router.call("ED.SCAN", key, cursor or 0, "MATCH", "*sentinel", "COUNT", 1000, patience=1)
+                    if harness.refused(reply) and not harness.refused(reply, "SPLIT"):
+                        return
+                    cursor, more = (None, []) if harness.refused(reply) else reply
+                    found.update(more)
+                    time.sleep(0.005)
+                if harness.refused(slots := router.call("ED.SLOTS", key, patience=1)):
+                    return
+                left = {slot: key for slot, key in left.items() if not slots[1] <= slot <= slots[2]}
+        lab.note("scan", promise="V4", since=since, missed=sorted(set(keys) - found))
+
+    with harness.repeating(scan, scan, *[visit, visit] * every_shard):
         yield
 
 
@@ -49,4 +73,4 @@ def findings(notes: list[dict[str, Any]]) -> Iterator[Finding]:
     for note in notes:
         if note["kind"] == "scan":
             began = note["since"] - notes[0]["at"]
-            yield "D23", f"the scan from {began:.3f} missed {note['missed']}" if note["missed"] else None
+            yield note.get("promise", "D23"), f"the scan from {began:.3f} missed {note['missed']}" if note["missed"] else None

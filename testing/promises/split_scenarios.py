@@ -1,0 +1,141 @@
+"""Scenarios in which shards are split while they serve. Most are other scenarios, with splits beside their faults."""
+
+import contextlib
+import random
+import subprocess
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import harness
+import replica_scenarios  # noqa: F401 (it adds to SCENARIOS)
+import scans
+from feature_scenarios import backing_up, change_leaders, lose_tail
+from paired_scenarios import fail_and_rebuild
+from scenarios import DOWN, SCENARIOS, scenario, survive
+from splits import SplitLoad
+
+Lab = Any
+MOST_SHARDS = 160
+WITH_SPLITS: dict[str, Any] = {"shards": 4, "most_shards": MOST_SHARDS, "more_clients": (SplitLoad,)}
+CROSSED = """kill pause partition divergent-tail rolling bad-disk stale-majority kill-all power-cut staged-start rolling-wipe
+sick-disk large mix mix-moves racing-moves there-and-back replaced-machines full-start recover recover-twice
+recover-interrupted queues durable-mix scripts push replica-reads patches clocks""".split()
+
+
+def split_one(lab: Lab, luck: random.Random) -> None:
+    """Halves a shard that has clients. That may fail, or take effect later."""
+    tag = luck.choice(luck.choice([lab.plan.tags, lab.plan.idle_tags]))
+    with contextlib.suppress(IndexError, subprocess.TimeoutExpired), contextlib.closing(harness.Router(lab, 0.3)) as router:
+        found, shards = router.call("ED.SLOTS", tag, patience=0.2), router.once("ED.SHARDS")
+        if not harness.refused(found) and not harness.refused(shards) and len(shards) < lab.most_shards - 4:
+            lab.cli("split", str(found[0]), "--wait", "300ms", "--timeout", "500ms")
+
+
+@contextlib.contextmanager
+def splitting(lab: Lab, rest: float) -> Iterator[None]:
+    luck = random.Random(lab.random.random())
+
+    def step() -> None:
+        time.sleep(luck.uniform(0, rest))
+        split_one(lab, luck)
+
+    with harness.repeating(step):
+        yield
+
+
+def isolate(lab: Lab) -> None:
+    """On a healthy cluster, a split must succeed."""
+    lab.must_heal()
+    lab.admin("split", "--isolate", tag := lab.random.choice(lab.plan.tags).decode())
+    lab.admin("home", "--key", tag, "b")
+    lab.must_serve(*DOWN)
+    lab.note("splits", count=len(lab.layout()) - lab.shards)
+
+
+def cross(name: str) -> None:
+    faults, _, lossless, settings = SCENARIOS[name]
+
+    def crossed(lab: Lab) -> None:
+        lab.wait(0.5, 0.5)
+        with splitting(lab, rest=0.3):
+            faults(lab)
+        isolate(lab)
+
+    clients = {"more_clients": (*settings.get("more_clients", ()), SplitLoad)}
+    SCENARIOS[f"split-{name}"] = crossed, name == "mix-3", lossless, settings | WITH_SPLITS | clients
+
+
+for other in CROSSED:
+    cross(f"{other}-3")
+    cross(f"{other}-5")
+
+
+@scenario(default=[3], lossless="D5", **WITH_SPLITS)
+def split(lab: Lab) -> None:
+    """With no fault, a split loses no put and fails no sync."""
+    with scans.scanning(lab, every_shard=True), splitting(lab, rest=0.1):
+        lab.must_serve(*DOWN, seconds=lab.seconds)
+    isolate(lab)
+
+
+@scenario(default=[3], **WITH_SPLITS)
+def split_apart(lab: Lab) -> None:
+    """The parts of a shard are led from different zones, so that one loses its tail while the others lose nothing."""
+    with scans.scanning(lab, every_shard=True):
+        for shards in 8, 24:
+            lab.admin("split", "--to", str(shards))
+            for shard in range(shards):
+                lab.admin("home", lab.random.choice(lab.nodes)[0], "--shards", str(shard), "--no-wait")
+            with splitting(lab, rest=1):
+                change_leaders(lab)
+    isolate(lab)
+
+
+@scenario(default=[3, 5], **WITH_SPLITS)
+def split_aimed(lab: Lab) -> None:
+    """Each fault comes amid a run of splits, whose steps are drawn out by slow flushes."""
+    of_one = [lab.crashed, lab.dead, lab.paused, lab.isolated, lab.emptied, lab.restored, lab.damaged, lab.stopped]
+    of_all = [lab.crashed, lab.rebooted, lab.rebooted]
+    for fault, is_of_all in lab.rounds(*((it, False) for it in of_one), *((it, True) for it in of_all)):
+        node = lab.random.choice([lab.leader(), *lab.nodes])
+        with contextlib.ExitStack() as down:
+            with splitting(lab, rest=0), lab.knob(lab.nodes, "flush_ms", lab.random.choice([0, 10, 30])):
+                lab.wait(0.15, 0.5)
+                if fault == lab.restored:
+                    lab.copy_disk(node)
+                    lab.wait(0, 1)
+                down.enter_context(fault(*lab.nodes) if is_of_all else fault(node))
+            if is_of_all:
+                down.close()
+            lab.must_serve(*DOWN)
+        lab.must_heal()
+    isolate(lab)
+
+
+@scenario(default=[3], **WITH_SPLITS | {"shards": 64, "most_shards": 260})
+def split_fourfold(lab: Lab) -> None:
+    """64 shards become 256 while nodes fail and the command is interrupted. Then a hot slot gets a shard and a home."""
+    addresses = ",".join(f"{harness.HOST}:{ports.client}" for ports in lab.ports.values())
+    command = [str(harness.EDKV), "split", "--to", "256", "--addr", addresses]
+
+    def go_on() -> None:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run(command, env=lab.env, timeout=2, capture_output=True)
+            time.sleep(0.5)
+
+    with harness.repeating(go_on):
+        fail_and_rebuild(lab)
+        change_leaders(lab)
+    lab.admin("split", "--to", "256")
+    isolate(lab)
+
+
+@scenario(default=[3], allows_feed=False, **WITH_SPLITS)
+def split_backups(lab: Lab) -> None:
+    """A backup that a split crosses may fail. One that succeeds is one moment, and restores with its own shards."""
+    with backing_up(lab, restores=4, must_succeed=False), splitting(lab, rest=1.2):
+        for fault in lab.rounds(lab.crashed, lab.dead, lab.isolated):
+            lab.wait(1, 2)
+            lose_tail(lab, fault)
+    isolate(lab)
