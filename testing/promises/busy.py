@@ -14,6 +14,8 @@ import load
 from marked import OWN, Finding, MarkedLoad, Op, Record, Words
 
 NAME = OWN + b"busy"
+SERVING_S = 0.3
+"""A slot that has kept a write so lately is in no gap."""
 
 
 def whole(key: bytes) -> Words:
@@ -87,10 +89,14 @@ def findings(record: Record, notes: list[dict[str, Any]]) -> Iterator[Finding]:
             continue
         yield from fates(ops, lists[0])
         yield "D18", f"the replicas of {key!r} differ" if any(it != lists[0] for it in lists) else None
-        kept = sorted(op.replied for op in ops if op.is_durable)
+        # Beside splits, scenarios also recover shards, which leaves no fates, and stop a majority just after a demand.
+        survivors = set(lists[0]) if notes and notes[0].get("has_splits") else set()
+        kept = sorted(op.replied for op in ops if op.is_durable or (op.is_ok and op.words[2] in survivors))
         for note in demands:
             since, until = note["since"] - record.origin, note["at"] - record.origin
             # The scenario waits for only a few shards, so a gap that is open when it goes on counts to its end.
             times = [since, *(it for it in kept if since < it < until), next((it for it in kept if it > until), until)]
+            if survivors and len(times) > 2 and times[-2] > until - SERVING_S:
+                times.pop()
             if (gap := max(later - earlier for earlier, later in itertools.pairwise(times))) > note["bound"]:
                 yield note["promise"], f"{key!r} kept no write for {gap:.2f} s, after {since:.2f}"

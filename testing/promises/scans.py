@@ -73,4 +73,7 @@ def findings(notes: list[dict[str, Any]]) -> Iterator[Finding]:
     for note in notes:
         if note["kind"] == "scan":
             began = note["since"] - notes[0]["at"]
-            yield note.get("promise", "D23"), f"the scan from {began:.3f} missed {note['missed']}" if note["missed"] else None
+            yield (
+                note.get("promise", "D23"),
+                f"the scan from {began:.3f} missed {note['missed']}" if note["missed"] else None,
+            )

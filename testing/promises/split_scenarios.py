@@ -2,7 +2,9 @@
 
 import contextlib
 import random
+import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from typing import Any
@@ -12,21 +14,26 @@ import replica_scenarios  # noqa: F401 (it adds to SCENARIOS)
 import scans
 from feature_scenarios import backing_up, change_leaders, lose_tail
 from paired_scenarios import fail_and_rebuild
-from scenarios import DOWN, SCENARIOS, scenario, survive
+from scenarios import DOWN, SCENARIOS, scenario
 from splits import SplitLoad
 
 Lab = Any
 MOST_SHARDS = 160
+SPLIT_S = 0.08
+"""About how long a split takes here, from its order."""
 WITH_SPLITS: dict[str, Any] = {"shards": 4, "most_shards": MOST_SHARDS, "more_clients": (SplitLoad,)}
 CROSSED = """kill pause partition divergent-tail rolling bad-disk stale-majority kill-all power-cut staged-start rolling-wipe
 sick-disk large mix mix-moves racing-moves there-and-back replaced-machines full-start recover recover-twice
-recover-interrupted queues durable-mix scripts push replica-reads patches clocks""".split()
+recover-interrupted queues durable-mix scripts push replica-reads patches clocks"""
 
 
 def split_one(lab: Lab, luck: random.Random) -> None:
     """Halves a shard that has clients. That may fail, or take effect later."""
     tag = luck.choice(luck.choice([lab.plan.tags, lab.plan.idle_tags]))
-    with contextlib.suppress(IndexError, subprocess.TimeoutExpired), contextlib.closing(harness.Router(lab, 0.3)) as router:
+    with (
+        contextlib.suppress(IndexError, subprocess.TimeoutExpired),
+        contextlib.closing(harness.Router(lab, 0.3)) as router,
+    ):
         found, shards = router.call("ED.SLOTS", tag, patience=0.2), router.once("ED.SHARDS")
         if not harness.refused(found) and not harness.refused(shards) and len(shards) < lab.most_shards - 4:
             lab.cli("split", str(found[0]), "--wait", "300ms", "--timeout", "500ms")
@@ -34,14 +41,28 @@ def split_one(lab: Lab, luck: random.Random) -> None:
 
 @contextlib.contextmanager
 def splitting(lab: Lab, rest: float) -> Iterator[None]:
-    luck = random.Random(lab.random.random())
+    """Splits come at random, and each round of faults begins just after a split has been ordered."""
+    luck, is_wanted = random.Random(lab.random.random()), threading.Event()
 
     def step() -> None:
-        time.sleep(luck.uniform(0, rest))
+        is_wanted.wait(luck.uniform(0, rest))
         split_one(lab, luck)
 
+    def orders() -> int:
+        return sum(lab.log(node).count('ran ED.PLACE: {"split"') for node in lab.nodes)
+
+    def aim(span: float = SPLIT_S) -> None:
+        before, deadline = orders(), time.monotonic() + 1.5
+        is_wanted.set()
+        while orders() == before and time.monotonic() < deadline:
+            time.sleep(0.003)
+        is_wanted.clear()
+        lab.wait(0, span)
+
+    idle, lab.aim = lab.aim, aim
     with harness.repeating(step):
         yield
+    lab.aim = idle
 
 
 def isolate(lab: Lab) -> None:
@@ -66,7 +87,7 @@ def cross(name: str) -> None:
     SCENARIOS[f"split-{name}"] = crossed, name == "mix-3", lossless, settings | WITH_SPLITS | clients
 
 
-for other in CROSSED:
+for other in CROSSED.split():
     cross(f"{other}-3")
     cross(f"{other}-5")
 
@@ -98,17 +119,39 @@ def split_aimed(lab: Lab) -> None:
     of_one = [lab.crashed, lab.dead, lab.paused, lab.isolated, lab.emptied, lab.restored, lab.damaged, lab.stopped]
     of_all = [lab.crashed, lab.rebooted, lab.rebooted]
     for fault, is_of_all in lab.rounds(*((it, False) for it in of_one), *((it, True) for it in of_all)):
-        node = lab.random.choice([lab.leader(), *lab.nodes])
+        node, flush_ms = lab.random.choice([lab.leader(), *lab.nodes]), lab.random.choice([0, 10, 30])
         with contextlib.ExitStack() as down:
-            with splitting(lab, rest=0), lab.knob(lab.nodes, "flush_ms", lab.random.choice([0, 10, 30])):
-                lab.wait(0.15, 0.5)
+            with splitting(lab, rest=0), lab.knob(lab.nodes, "flush_ms", flush_ms):
+                lab.aim(SPLIT_S + flush_ms / 200)
                 if fault == lab.restored:
                     lab.copy_disk(node)
-                    lab.wait(0, 1)
+                    lab.aim()
                 down.enter_context(fault(*lab.nodes) if is_of_all else fault(node))
             if is_of_all:
                 down.close()
             lab.must_serve(*DOWN)
+        lab.must_heal()
+    isolate(lab)
+
+
+@scenario(default=[3], allows_feed=False, **WITH_SPLITS)
+def split_recover_aimed(lab: Lab) -> None:
+    """Amid a split, every node dies but the one that leads. Most lose their disks, and the rest return after a recovery."""
+    for _ in lab.rounds(1, 2, 3, 4):
+        source, *others = lab.others()
+        absent = others[: lab.random.choice([0, lab.replicas // 2])]
+        lab.go_home(source[0])
+        with splitting(lab, rest=0):
+            lab.aim()
+            lab.end(others, signal.SIGKILL, with_watchdog=True)
+        for node in others[len(absent) :]:
+            lab.empty_disk(node)
+            lab.start(node)
+        lab.wait(1, 1.5)
+        with lab.recovering(source):
+            pass
+        lab.must_serve(*DOWN)
+        lab.start(*absent)
         lab.must_heal()
     isolate(lab)
 
@@ -121,7 +164,7 @@ def split_fourfold(lab: Lab) -> None:
 
     def go_on() -> None:
         with contextlib.suppress(subprocess.TimeoutExpired):
-            subprocess.run(command, env=lab.env, timeout=2, capture_output=True)
+            subprocess.run(command, env=lab.env, timeout=2, capture_output=True, check=False)
             time.sleep(0.5)
 
     with harness.repeating(go_on):
