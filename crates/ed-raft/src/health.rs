@@ -321,8 +321,8 @@ impl Health {
     }
 
     #[inline(always)]
-    pub(crate) fn prefetch_verdict(&self) {
-        crate::prefetch(&self.verdict);
+    pub(crate) fn prefetch_verdict(this: *const Self) {
+        crate::prefetch_at(crate::field!(this.verdict));
     }
 
     /// The links' clock, by which to date the followers' reports.

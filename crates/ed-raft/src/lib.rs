@@ -114,6 +114,6 @@ pub use message::{
     AppendEntries, AppendResponse, Body, Header, Message, Outcome, Phase, Release, RequestVote, RoundId, SnapshotMeta,
     StallReport,
 };
-pub use prefetch::{prefetch, prefetch_to_write};
+pub use prefetch::{prefetch, prefetch_at, prefetch_to_write};
 pub use replica::{Replica, RoleName};
 pub use storage::{Boot, Gap, HardState, Releases, Stored, Write, WriteId};

@@ -219,15 +219,20 @@ impl Log {
     }
 
     #[inline(always)]
-    pub(crate) fn prefetch_for_command(&self, writes: bool) {
+    pub(crate) fn prefetch_for_command(this: *const Self, writes: bool) {
         if writes {
-            crate::prefetch_to_write(&self.open);
-            crate::prefetch_to_write(&self.last);
-            crate::prefetch_to_write(&self.last_bytes);
-            self.open.prefetch_for_push();
+            crate::prefetch_to_write(crate::field!(this.open));
+            crate::prefetch_to_write(crate::field!(this.last));
+            crate::prefetch_to_write(crate::field!(this.last_bytes));
+            crate::prefetch_at(crate::field!(this.commit_bytes));
         }
-        prefetch(&self.last);
-        prefetch(&self.committed_meta);
+        crate::prefetch_at(crate::field!(this.last));
+        crate::prefetch_at(crate::field!(this.committed_meta));
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_end(&self) {
+        self.open.prefetch_for_push();
     }
 
     /// Ends the open run, so that [`Self::batch`] shares its entries instead of copying them.

@@ -267,15 +267,25 @@ impl Replica {
     }
 
     /// Starts to fetch what [`serving`](Self::serving) uses, and for a command that `writes`, [`propose`](Self::propose).
+    /// Reads no memory, and so needs no lock.
     #[inline(always)]
-    pub fn prefetch_for_command(&self, writes: bool) {
-        self.core.log.prefetch_for_command(writes);
-        crate::prefetch(&self.core.hard);
+    pub fn prefetch_for_command(this: *const Self, writes: bool) {
+        crate::log::Log::prefetch_for_command(crate::field!(this.core.log), writes);
+        crate::prefetch_at(crate::field!(this.core.hard.term));
         if writes {
-            crate::prefetch(&self.core.config);
+            crate::prefetch_at(crate::field!(this.core.config));
         }
+        let role = crate::field!(this.role);
+        crate::prefetch_at(role.cast::<u8>());
+        Leader::prefetch_for_command(role.wrapping_byte_add(align_of::<Leader>()).cast(), writes);
+    }
+
+    /// Starts to fetch the ends of the buffers to which [`propose`](Self::propose) adds.
+    #[inline(always)]
+    pub fn prefetch_for_write(&self) {
+        self.core.log.prefetch_end();
         if let Role::Leader(leader) = &self.role {
-            leader.prefetch_for_command(writes);
+            leader.prefetch_for_write();
         }
     }
 
@@ -290,6 +300,23 @@ impl Replica {
     #[inline]
     pub fn propose(&mut self, now: Time, data: std::borrow::Cow<[u8]>) -> Result<Receipt, Refusal> {
         let (leader, core) = self.as_leader_mut()?;
+        leader.check_write(core, now, &data)?;
+        Ok(leader.propose(core, now, data))
+    }
+
+    /// Like [`propose`](Self::propose), for a host that has just asked [`serving`](Self::serving) and [`room`](Self::room).
+    ///
+    /// # Panics
+    ///
+    /// Unless this is a settled leader. With debug assertions, also if those would refuse the write at `now`.
+    #[inline]
+    pub fn propose_admitted(&mut self, now: Time, data: std::borrow::Cow<[u8]>) -> Receipt {
+        let (leader, core) = self.as_leader_mut().expect("only a leader serves");
+        debug_assert_eq!(
+            leader.check_write(core, now, &data),
+            Ok(()),
+            "the lease and the window were checked at `now`"
+        );
         leader.propose(core, now, data)
     }
 

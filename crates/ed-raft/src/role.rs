@@ -20,7 +20,9 @@ use crate::{
     AppendResponse, Body, Header, Message, NodeId, Outcome, Refusal, Release, RequestVote, RoundId, SnapshotMeta, Time,
 };
 
+// The tag comes first, so that a leader can be prefetched without reading the tag.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[repr(u8)]
 pub(crate) enum Role {
     Follower(Follower),
     Candidate(Candidate),

@@ -13,7 +13,7 @@ use edkv_script::Scripts;
 use edkv_store::Lookups;
 use edkv_wire::ErrorReply;
 
-use crate::{Args, Denial, Flags, Permissions, Table};
+use crate::{Args, Denial, Flags, Lull, Permissions, Table};
 
 /// A node's clocks and shards, and what it knows of the other nodes. Other threads may change it between any two calls.
 ///
@@ -53,18 +53,25 @@ pub trait Node: Sized + 'static {
 
     /// Waits for the lock of this node's replica of `shard`, if the node has one.
     fn lock(&self, shard: u32) -> Option<Self::Locked<'_>>;
-    /// Like [`Self::lock`], for a holder that will only [serve](Shard::serve) requests at `now`.
-    fn lock_to_serve(&self, shard: u32, _now: Now, _may_write: bool) -> Option<Self::Locked<'_>> {
+    /// Like [`Self::lock`], for a holder that will only [serve](Shard::serve) requests at `now`. Ends the `lull` if
+    /// the lock is busy.
+    fn lock_to_serve(&self, shard: u32, _now: Now, _may_write: bool, _lull: &mut Lull) -> Option<Self::Locked<'_>> {
         self.lock(shard)
     }
     /// Whether the holder may serve another request before it frees the lock. Takes no lock.
     fn may_keep(_shard: &Self::Locked<'_>) -> bool {
         true
     }
+    /// Frees the lock. Returns whether the node's count of its memory has stayed as it was.
+    fn unlock(_shard: Self::Locked<'_>) -> bool {
+        true
+    }
     /// Runs `look` on the replica, only if its lock is free.
     fn peek<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T>;
     /// A hint that the lock of `shard` is about to be taken.
     fn prefetch_lock(&self, _shard: u32) {}
+    /// A hint that `shard` will soon serve a command. Takes no lock.
+    fn prefetch_shard(&self, _shard: u32, _writes: bool) {}
 
     /// Where to send a Redis library for `shard`, when the replica here names no leader. This may be a guess.
     fn redirection(&self, shard: u32, now: Now) -> Refusal;

@@ -4,9 +4,13 @@
 //! its undo to the [`UndoLog`]. A commit drops undos from the old end, and a rollback plays them from the new end. The
 //! committed state is the table with the whole undo log played back.
 
+use std::mem::offset_of;
+
 use crate::effect::Change;
 use crate::garbage::Garbage;
+use crate::lines::claim;
 use crate::record::{Kept, Record};
+use crate::table::prefetch::Sink;
 use crate::table::{Hasher, Key, Table};
 use crate::undo::{LastWrites, Saved, UndoLog};
 use crate::work::Work;
@@ -14,6 +18,8 @@ use crate::work::Work;
 /// A longer key is hashed each time that a command names it.
 const LONGEST_REMEMBERED_KEY: usize = 55;
 
+/// The table comes first, so that it begins a cache line.
+#[repr(C, align(64))]
 pub(crate) struct Keyspace {
     pub table: Table,
     /// See [`Store::name_order`](crate::Store::name_order).
@@ -91,9 +97,22 @@ impl Keyspace {
     }
 
     #[inline(always)]
-    pub(crate) fn prefetch_for_write(&self) {
-        crate::lines::claim(&self.unfinished, 1);
-        self.undo_log.prefetch_for_write();
+    pub(crate) fn claim(this: *const Self) {
+        claim(this, 1);
+        claim(this.wrapping_byte_add(offset_of!(Self, undo_log)), size_of::<UndoLog>() + size_of::<usize>());
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_heap(&self, writes: bool) {
+        if writes {
+            self.undo_log.prefetch_for_write();
+        }
+        self.last_writes.prefetch_backlog(&self.undo_log);
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_last_writes(&self, hashes: impl Iterator<Item = u64>, sink: &mut impl Sink) {
+        self.last_writes.prefetch(&self.undo_log, hashes, sink);
     }
 
     /// Ends the running transaction, and keeps its changes.

@@ -213,17 +213,22 @@ impl Leader {
     }
 
     #[inline(always)]
-    pub(crate) fn prefetch_for_command(&self, writes: bool) {
+    pub(crate) fn prefetch_for_command(this: *const Self, writes: bool) {
         if writes {
-            crate::prefetch_to_write(&self.speculation);
-            self.speculation.back().inspect(|&last| crate::prefetch_to_write(last));
-            self.speculation.front().inspect(|&first| crate::prefetch(first));
-            self.health.prefetch_verdict();
-            crate::prefetch(&self.draining);
+            crate::prefetch_to_write(crate::field!(this.speculation));
+            Health::prefetch_verdict(crate::field!(this.health));
+            crate::prefetch_at(crate::field!(this.draining));
         }
-        crate::prefetch(&self.handover);
-        crate::prefetch(&self.lease_end);
-        crate::prefetch(&self.next_turn);
+        crate::prefetch_at(crate::field!(this.handover));
+        crate::prefetch_at(crate::field!(this.lease_end));
+        crate::prefetch_at(crate::field!(this.own_answer));
+        crate::prefetch_at(crate::field!(this.next_turn));
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_for_write(&self) {
+        self.speculation.back().inspect(|&last| crate::prefetch_to_write(last));
+        self.speculation.front().inspect(|&first| crate::prefetch(first));
     }
 
     /// A response that arrives after its grant has ended gives no lease, even to a thread that read `now` earlier.
@@ -260,18 +265,22 @@ impl Leader {
     }
 
     #[inline]
-    pub(crate) fn propose(&mut self, core: &mut RaftCore, now: Time, data: Cow<[u8]>) -> Result<Receipt, Refusal> {
-        let receipt = self.serving(core, now)?;
-        if data.len().max(1) > self.room(core, now) {
-            return Err(Refusal::WindowFull);
-        }
+    pub(crate) fn check_write(&self, core: &RaftCore, now: Time, data: &[u8]) -> Result<(), Refusal> {
+        self.serving(core, now)?;
+        if data.len().max(1) > self.room(core, now) { Err(Refusal::WindowFull) } else { Ok(()) }
+    }
+
+    /// Appends a write that has been [checked](Self::check_write).
+    #[inline]
+    pub(crate) fn propose(&mut self, core: &mut RaftCore, now: Time, data: Cow<[u8]>) -> Receipt {
+        let receipt = self.settled(core).expect("the write was admitted");
         core.log.append_write(data);
         let index = core.log.last().index;
         match self.speculation.back_mut() {
             Some((last, acknowledged)) if *acknowledged == now => *last = index,
             _ => self.speculation.push_back((index, now)),
         }
-        Ok(Receipt { index, ..receipt })
+        Receipt { index, ..receipt }
     }
 
     pub(crate) fn barrier(&mut self, core: &RaftCore) -> Result<Barrier, Refusal> {

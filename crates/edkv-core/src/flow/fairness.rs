@@ -20,18 +20,19 @@ use super::tuning::{INTERVAL, PACKET_BYTES};
 pub struct WriteRate {
     bytes: f32,
     last_write_bytes: f32,
-    request_bytes: f32,
+    request_bytes: u32,
     at: Time,
 }
 
 impl WriteRate {
     /// Sets the size of the request that is about to run.
+    #[inline]
     pub fn set_request_bytes(&mut self, bytes: usize) {
-        self.request_bytes = bytes as f32;
+        self.request_bytes = bytes as u32;
     }
 
     pub(crate) fn request_bytes(&self) -> u64 {
-        self.request_bytes as u64
+        self.request_bytes.into()
     }
 
     /// Decays the count by the time that has passed.
@@ -44,14 +45,15 @@ impl WriteRate {
 
     /// Whether the request that is about to run, and the last write, each fit in a packet.
     pub(crate) fn is_small(&self) -> bool {
-        self.request_bytes.max(self.last_write_bytes) <= PACKET_BYTES as f32
+        (self.request_bytes as f32).max(self.last_write_bytes) <= PACKET_BYTES as f32
     }
 
     /// Counts a write.
     pub fn add(&mut self, bytes: u64) {
-        self.bytes += bytes as f32;
+        // A signed number is converted in one instruction.
+        self.bytes += bytes.cast_signed() as f32;
         if bytes > 0 {
-            self.last_write_bytes = bytes as f32;
+            self.last_write_bytes = bytes.cast_signed() as f32;
         }
     }
 }
@@ -73,12 +75,12 @@ impl Writers {
 
     /// Whether the request that is about to run would alone make its connection heavy.
     pub(crate) fn is_large_request(&self, writer: &WriteRate) -> bool {
-        writer.request_bytes >= self.typical / 2.0
+        writer.request_bytes as f32 >= self.typical / 2.0
     }
 
     /// Whether the request that is about to run may follow a larger write without waiting.
     pub(crate) fn has_allowance_for(&self, writer: &WriteRate) -> bool {
-        writer.request_bytes.max(writer.last_write_bytes) < self.allowance as f32
+        (writer.request_bytes as f32).max(writer.last_write_bytes) < self.allowance as f32
     }
 
     /// Records a write of `bytes`. The average covers about the last `span` bytes.

@@ -7,5 +7,5 @@
 mod round;
 mod shares;
 
-pub use self::round::{Conditions, Leftovers, Resources, Round};
+pub use self::round::{Calm, Conditions, Leftovers, Resources, Round};
 pub use self::shares::{Shares, Totals};

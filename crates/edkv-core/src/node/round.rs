@@ -58,6 +58,20 @@ pub struct Leftovers {
     pub unreadable: Option<DecodeError>,
 }
 
+/// All that a client's command needs of [`Resources`] that are short of nothing.
+#[derive(Clone, Copy)]
+pub struct Calm {
+    free_for_keys: u64,
+}
+
+impl Calm {
+    /// Returns false if the replica needs [all of its limits](Resources::give_for_command).
+    #[inline(always)]
+    pub fn give_to(self, shard: &mut Shard) -> bool {
+        shard.number() != META_GROUP && shard.stay_calm(self.free_for_keys)
+    }
+}
+
 impl Resources {
     /// Gives a replica its limits.
     #[inline]
@@ -70,14 +84,17 @@ impl Resources {
     }
 
     /// Gives a replica the limits that a client's command needs. A host whose clients write between rounds calls this before
-    /// each command.
+    /// each command. Returns the limits for [other replicas](Calm::give_to), if nothing is short.
     #[inline(always)]
-    pub fn give_for_command(self, shard: &mut Shard) {
-        let is_calm = self.disk.is_calm() && shard.number() != META_GROUP;
-        match self.memory {
-            Some(budget) if is_calm && budget.is_calm() && shard.stay_calm(budget.free_for_keys) => {}
-            _ => self.give_to(shard),
+    pub fn give_for_command(self, shard: &mut Shard) -> Option<Calm> {
+        let calm = self
+            .memory
+            .filter(|it| self.disk.is_calm() && it.is_calm())
+            .map(|it| Calm { free_for_keys: it.free_for_keys });
+        if !calm.is_some_and(|calm| calm.give_to(shard)) {
+            self.give_to(shard);
         }
+        calm
     }
 
     /// What a node with these limits on its memory reports.

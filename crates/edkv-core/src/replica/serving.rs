@@ -1,12 +1,14 @@
 //! Running a command on a shard: check the lease, change the keys, append the effect, and return a receipt.
 
-use ed_raft::{ENTRY_WEIGHT, HistoryId, Index, NodeId, Refusal, Term, Time, prefetch, prefetch_to_write};
+use ed_raft::{ENTRY_WEIGHT, HistoryId, Index, NodeId, Refusal, Replica, Term, Time};
+use ed_raft::{field, prefetch_at, prefetch_to_write};
 use edkv_store::{
     Context, Growth, HashedKey, MustWait, Rollback, Scan, Store, TooMuchWork, Transaction, Watch, Watched, Work,
 };
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, Receipt};
 
+use super::clock::Clock;
 use super::committed_copy::CommittedCopy;
 use super::freshness::has_applied;
 use super::gate::Allowance;
@@ -64,6 +66,9 @@ impl Shard {
     #[inline(always)]
     pub fn serve(&mut self, now: Now, request: Request, out: &mut Writer) -> Result<Outcome, Unserved> {
         let Request { program, work, writer, user, ran } = request;
+        if let Program::One(_, _, Some(key)) = program {
+            key.fetch_again();
+        }
         let admitted = match writer {
             Some(rate) => Some((self.begin_write(now, rate)?, rate)),
             None => None,
@@ -198,7 +203,7 @@ impl Shard {
         let (room, memory_room, version) = (context.room, context.memory_room, self.cluster_version);
         let window_before =
             (memory_room < usize::MAX && self.gate(now.time).keeps_too_much_alive()).then(|| self.usage().window);
-        let (reply_start, memory_before) = (out.len(), self.store.memory());
+        let (reply_start, memory_before) = (out.len(), if room > 0 { self.store.memory() } else { 0 });
         let outcome = self.store.execute_hashed(
             &context,
             key,
@@ -363,34 +368,50 @@ impl Shard {
 
     #[inline(always)]
     fn has_due_expiry(&self, now_ms: u64) -> bool {
-        self.store.next_expiry().is_some_and(|expiry| expiry <= now_ms)
+        self.store.has_expiry_by(now_ms)
     }
 
     /// Whether even a read at `now` may log something, and so needs the node's limits.
     #[inline(always)]
     pub fn may_log_for_a_read(&self, now: Now) -> bool {
-        self.store.next_expiry().is_some()
+        self.store.has_expiry_by(u64::MAX)
             && self.leading.is_some()
             && self.has_due_expiry(self.wall_time(now).earliest_ms)
     }
 
     /// Starts to fetch what [`Self::serve`] uses of the shard itself, so that those misses overlap. They are of lines
     /// that another core has written, or that thousands of other shards have pushed out of the cache.
+    ///
+    /// Reads no memory, so `this` needs no lock, and may be stale.
     #[inline(never)]
-    pub fn prefetch_for_command(&self, writes: bool) {
-        self.replica.prefetch_for_command(writes);
-        self.store.prefetch_for_command(writes);
-        self.clock.prefetch_for_command();
-        prefetch(&self.output.woken);
-        if let Some(leading) = self.leading.as_deref().filter(|_| writes) {
+    pub fn prefetch_for_command(this: *const Self, writes: bool) {
+        Replica::prefetch_for_command(field!(this.replica), writes);
+        Store::prefetch_for_command(field!(this.store), writes);
+        Clock::prefetch_for_command(field!(this.clock));
+        prefetch_at(field!(this.output.woken));
+        prefetch_at(field!(this.paused));
+        prefetch_at(field!(this.hash_seed));
+        prefetch_at(field!(this.number));
+        prefetch_at(field!(this.urgency));
+        if writes {
+            prefetch_to_write(field!(this.leader_transfer.last_write));
+            prefetch_at(field!(this.leading));
+            prefetch_at(field!(this.drift));
+            prefetch_at(field!(this.budget.free_for_keys));
+            prefetch_at(field!(this.key_queues));
+            prefetch_at(field!(this.audience));
+        }
+    }
+
+    /// Goes one pointer further than [`Self::prefetch_for_command`].
+    #[inline(never)]
+    pub fn prefetch_heap_for_command(&self, writes: bool) {
+        self.store.prefetch_heap_for_command(writes);
+        if writes && let Some(leading) = &self.leading {
+            self.replica.prefetch_for_write();
             leading.throttle.prefetch_for_write();
             prefetch_to_write(&leading.expiry);
-            prefetch_to_write(&self.leader_transfer.last_write);
-            prefetch(&self.drift);
-            prefetch(&leading.ledger);
-            prefetch(&self.budget.free_for_keys);
-            prefetch(&self.key_queues);
-            prefetch(&self.audience);
+            prefetch_at(&leading.ledger);
         }
     }
 
@@ -479,7 +500,7 @@ impl Shard {
         let bytes = effect.len();
         self.key_queues.note(&effect);
         self.audience.note_write(self.number, &effect);
-        let receipt = self.replica.propose(now.time, effect).expect("the lease and the window were checked at `now`");
+        let receipt = self.replica.propose_admitted(now.time, effect);
         self.leader_transfer.last_write = Some(receipt);
         self.store.take_events(|events| self.audience.keep_events(receipt, events));
         self.schedule_key_queues();

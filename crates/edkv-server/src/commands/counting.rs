@@ -5,7 +5,8 @@
 //! divided evenly among the run's commands.
 //!
 //! The slow log uses the same timing. A run ends as soon as it has taken a few milliseconds, so a slow command is always
-//! the last of its run. A command is timed alone only if it was blocked, or if the threshold has been lowered.
+//! the last of its run. Only a pause of the whole thread within a [lull](edkv_session::Lull) may be put down to a later
+//! command. A command is timed alone only if it was blocked, or if the threshold has been lowered.
 //!
 //! A few commands are [sampled](super::sampling), and so *observed*: timed alone, and reported by the session. A monitor or
 //! a lowered threshold has every command of a run observed.

@@ -8,7 +8,7 @@ use edkv_core::errand::{Answer, Errand};
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
-use edkv_session::{Node, Table};
+use edkv_session::{Lull, Node, Table};
 use edkv_wire::feed_name;
 
 use super::{Caller, Surveys, masters};
@@ -91,13 +91,18 @@ impl Node for Context {
     }
 
     #[inline(always)]
-    fn lock_to_serve(&self, shard: u32, now: Now, may_write: bool) -> Option<LockedShard<'_>> {
-        self.host.replicas.lock_to_serve(shard, now, may_write)
+    fn lock_to_serve(&self, shard: u32, now: Now, may_write: bool, lull: &mut Lull) -> Option<LockedShard<'_>> {
+        self.host.replicas.lock_to_serve(shard, now, may_write, lull)
     }
 
     #[inline(always)]
     fn may_keep(shard: &LockedShard) -> bool {
         shard.is_charged()
+    }
+
+    #[inline(always)]
+    fn unlock(shard: LockedShard) -> bool {
+        shard.unlock()
     }
 
     #[inline(always)]
@@ -108,6 +113,11 @@ impl Node for Context {
     #[inline(always)]
     fn prefetch_lock(&self, shard: u32) {
         self.host.replicas.prefetch_lock(shard);
+    }
+
+    #[inline(always)]
+    fn prefetch_shard(&self, shard: u32, writes: bool) {
+        self.host.replicas.prefetch_for_command(shard, writes);
     }
 
     fn redirection(&self, shard: u32, now: Now) -> Refusal {

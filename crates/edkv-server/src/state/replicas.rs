@@ -3,18 +3,20 @@
 //! No thread owns a replica: any thread with work for one takes its lock. Every access here gives the replica its
 //! current memory and disk limits, charges its memory afterwards, and schedules its worker if there is new output.
 
+use std::mem::ManuallyDrop;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
 use ed_raft::{NodeId, RoleName, Time};
 use edkv_core::GroupTable;
 use edkv_core::leases::{Duties, Leases};
-use edkv_core::node::Resources;
+use edkv_core::node::{Calm, Resources};
 use edkv_core::replica::{LeaseKeeper, Now, PeerMessage, Shard, Urgency, Usage};
 use edkv_push::Hub;
+use edkv_session::Lull;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::control_queue::ControlQueue;
@@ -54,13 +56,15 @@ pub(crate) struct Replicas {
 #[derive(Default)]
 #[repr(C, align(64))]
 struct ReplicaCell {
-    /// Held for little more than one command's [work](edkv_store::Work). No thread holds two of these locks.
-    shard: ShardLock<Option<Box<Shard>>, Job>,
+    /// Where the replica is, or last was. Only for prefetching.
+    address: AtomicPtr<Shard>,
     /// Set by whoever takes the lock, and cleared by [`Replicas::keep_lease`]. It changes only under the lock.
     is_in_use: AtomicBool,
     /// The time of the requests that were served last, whose lowest bit says whether they wrote. Each cohort has
     /// its own time, so any other holder may find the replica out of its cache. It changes only under the lock.
     served: AtomicU64,
+    /// Held for little more than one command's [work](edkv_store::Work). No thread holds two of these locks.
+    shard: ShardLock<Option<Box<Shard>>, Job>,
     /// How much of the node's memory totals is this replica's. It changes only under the lock.
     counted: UsageCell,
     /// Set while the replica leads. It is replaced only under the lock, and used while another thread has the lock.
@@ -68,13 +72,15 @@ struct ReplicaCell {
 }
 
 impl ReplicaCell {
-    /// Prefetches `shard` for a request at `now`, unless the last request has done that.
+    /// Prefetches `shard` for a request at `now`, and gives it the latest leases, unless the last request has done that.
     #[inline(always)]
-    fn warm_up(&self, shard: &Shard, now: Now, may_write: bool) {
+    fn warm_up(&self, shard: &mut Shard, now: Now, may_write: bool) {
         let (last, this) = (self.served.load(Ordering::Relaxed), now.time.0 << 1 | u64::from(may_write));
-        if last != this && last != this | 1 {
+        if last | u64::from(!may_write) != this | 1 {
             self.served.store(this, Ordering::Relaxed);
-            shard.prefetch_for_command(may_write);
+            Shard::prefetch_for_command(shard, may_write);
+            shard.prefetch_heap_for_command(may_write);
+            shard.catch_up_for_command(|| now.time);
         }
     }
 }
@@ -90,13 +96,22 @@ pub(crate) struct Busy;
 /// the worker that have new work.
 pub(crate) struct LockedShard<'a> {
     replicas: &'a Replicas,
-    counted: &'a UsageCell,
     /// The replica's urgency when the lock was taken.
     urgency: Urgency,
-    /// Whether the holder runs only a session's command, so that the usage is charged only once it has drifted.
-    is_for_command: bool,
+    holder: Holder,
     /// `None` only while this is dropped.
     shard: Option<MappedMutexGuard<'a, Shard>>,
+}
+
+/// Who holds a replica's lock, and so when the replica's usage is charged.
+#[derive(Clone, Copy)]
+enum Holder {
+    /// A session's command that can change nothing: never.
+    Reader,
+    /// Any other command of a session: once the usage has drifted.
+    Command,
+    /// Always.
+    Other,
 }
 
 impl Deref for LockedShard<'_> {
@@ -118,9 +133,7 @@ impl DerefMut for LockedShard<'_> {
 impl Drop for LockedShard<'_> {
     #[inline(always)]
     fn drop(&mut self) {
-        if !self.is_charged() || self.has_woken() || self.urgency() > self.urgency {
-            self.release_with_news();
-        }
+        self.release();
     }
 }
 
@@ -128,19 +141,28 @@ impl LockedShard<'_> {
     /// Whether the node's totals are near enough to what the replica holds.
     #[inline(always)]
     pub(crate) fn is_charged(&self) -> bool {
-        self.is_for_command && self.usage_drift() <= UNCOUNTED_BYTES
+        match self.holder {
+            Holder::Reader => true,
+            Holder::Command => self.usage_drift() <= UNCOUNTED_BYTES,
+            Holder::Other => false,
+        }
     }
 
-    #[inline(never)]
-    fn release_with_news(&mut self) {
-        let Some(mut shard) = self.shard.take() else { return };
-        let (number, woken, urgency) = (shard.number(), shard.take_woken(), shard.urgency());
-        self.replicas.memory.charge(self.counted, shard.take_usage());
-        drop(shard);
-        woken.into_iter().for_each(Waker::wake);
-        if urgency > self.urgency {
-            self.replicas.workers.schedule(number, urgency);
+    /// The same as dropping this. Returns whether there was nothing to charge, and nobody to wake.
+    #[inline(always)]
+    pub(crate) fn unlock(self) -> bool {
+        ManuallyDrop::new(self).release()
+    }
+
+    #[inline(always)]
+    fn release(&mut self) -> bool {
+        let is_quiet = self.is_charged() && !self.has_woken() && self.urgency() <= self.urgency;
+        match self.shard.take() {
+            Some(shard) if is_quiet => drop(shard),
+            Some(shard) => self.replicas.release_with_news(shard, self.urgency),
+            None => {}
         }
+        is_quiet
     }
 }
 
@@ -184,37 +206,61 @@ impl Replicas {
     }
 
     /// Like [`Self::lock`], for a session. The holder may not step or poll the replica, which gets only a command's limits.
-    #[inline(always)]
     pub(crate) fn lock_for_command(&self, number: u32) -> Option<LockedShard<'_>> {
-        self.lock_for_session(number, None)
+        self.lock_for_session(number, None, &mut Lull::default())
     }
 
     /// Like [`Self::lock_for_command`], for a holder that only serves requests at `now`. Reads seldom need any limits.
     #[inline(always)]
-    pub(crate) fn lock_to_serve(&self, number: u32, now: Now, may_write: bool) -> Option<LockedShard<'_>> {
-        self.lock_for_session(number, Some((now, may_write)))
+    pub(crate) fn lock_to_serve(
+        &self,
+        number: u32,
+        now: Now,
+        may_write: bool,
+        lull: &mut Lull,
+    ) -> Option<LockedShard<'_>> {
+        self.lock_for_session(number, Some((now, may_write)), lull)
     }
 
     #[inline(always)]
-    fn lock_for_session(&self, number: u32, to_serve: Option<(Now, bool)>) -> Option<LockedShard<'_>> {
-        let cell @ ReplicaCell { shard: lock, counted, .. } = self.cells.get(number)?;
-        let guard = lock.try_lock().filter(|_| !lock.is_wanted()).unwrap_or_else(|| self.wait_and_run_backlog(lock));
+    fn lock_for_session(&self, number: u32, to_serve: Option<(Now, bool)>, lull: &mut Lull) -> Option<LockedShard<'_>> {
+        let cell @ ReplicaCell { shard: lock, .. } = self.cells.get(number)?;
+        let guard = lock.try_lock().filter(|_| !lock.is_wanted()).unwrap_or_else(|| {
+            *lull = Lull::default();
+            self.wait_and_run_backlog(lock)
+        });
         let mut shard = MutexGuard::try_map(guard, |shard| shard.as_deref_mut()).ok()?;
-        if let Some((now, may_write)) = to_serve {
-            cell.warm_up(&shard, now, may_write);
-        }
         self.note_use(cell, &shard);
-        shard.catch_up_for_command(|| to_serve.map_or_else(clock::boot_time, |(now, _)| now.time));
-        if to_serve.is_none_or(|(now, may_write)| may_write || shard.may_log_for_a_read(now)) {
-            self.resources().give_for_command(&mut shard);
+        match to_serve {
+            Some((now, may_write)) => cell.warm_up(&mut shard, now, may_write),
+            None => shard.catch_up_for_command(clock::boot_time),
         }
-        Some(LockedShard {
-            replicas: self,
-            counted,
-            urgency: shard.urgency(),
-            is_for_command: true,
-            shard: Some(shard),
-        })
+        let holder = match to_serve {
+            Some((now, false)) if !shard.may_log_for_a_read(now) => Holder::Reader,
+            _ if lull.calm.is_some_and(|calm| calm.give_to(&mut shard)) => Holder::Command,
+            _ => {
+                lull.calm = self.give_limits_for_command(&mut shard);
+                Holder::Command
+            }
+        };
+        Some(LockedShard { replicas: self, urgency: shard.urgency(), holder, shard: Some(shard) })
+    }
+
+    #[inline(never)]
+    fn give_limits_for_command(&self, shard: &mut Shard) -> Option<Calm> {
+        self.resources().give_for_command(shard)
+    }
+
+    /// Frees the lock of a replica that had the `earlier` urgency when it was taken.
+    #[inline(never)]
+    fn release_with_news(&self, mut shard: MappedMutexGuard<Shard>, earlier: Urgency) {
+        let (number, woken, urgency) = (shard.number(), shard.take_woken(), shard.urgency());
+        self.memory.charge(&self.cells[number].counted, shard.take_usage());
+        drop(shard);
+        woken.into_iter().for_each(Waker::wake);
+        if urgency > earlier {
+            self.workers.schedule(number, urgency);
+        }
     }
 
     #[cold]
@@ -233,6 +279,12 @@ impl Replicas {
     #[inline(always)]
     pub(crate) fn prefetch_lock(&self, shard: u32) {
         self.cells.get(shard).inspect(|cell| cell.shard.prefetch());
+    }
+
+    /// Starts to fetch what a command uses of the replica itself. Takes no lock.
+    #[inline(always)]
+    pub(crate) fn prefetch_for_command(&self, shard: u32, writes: bool) {
+        self.cells.get(shard).inspect(|cell| Shard::prefetch_for_command(cell.address.load(Ordering::Relaxed), writes));
     }
 
     /// Starts to fetch the next replicas that a worker will visit: the first itself, and the way to the second.
@@ -343,13 +395,7 @@ impl Replicas {
         self.prepare(&mut shard, backlog);
         self.note_use(cell, &shard);
         shard.catch_up();
-        Some(LockedShard {
-            replicas: self,
-            counted: &cell.counted,
-            urgency: shard.urgency(),
-            is_for_command: false,
-            shard: Some(shard),
-        })
+        Some(LockedShard { replicas: self, urgency: shard.urgency(), holder: Holder::Other, shard: Some(shard) })
     }
 
     /// Runs `visit` on a replica, and charges its memory exactly. Schedules nothing.
@@ -460,8 +506,9 @@ impl Replicas {
     fn install(&self, mut shard: Shard) {
         shard.share_leases(self.leases.clone());
         shard.share_hub(self.hub.clone());
-        let number = shard.number();
-        let replaced = self.cells[number].shard.lock(self.spin).0.replace(Box::new(shard));
+        let (number, mut shard) = (shard.number(), Box::new(shard));
+        self.cells[number].address.store(&raw mut *shard, Ordering::Relaxed);
+        let replaced = self.cells[number].shard.lock(self.spin).0.replace(shard);
         self.memory.count_replicas(-i64::from(replaced.is_some()));
         self.visit(number, self.cells[number].shard.lock(self.spin), |_| ());
         self.workers.schedule(number, Urgency::Immediate);

@@ -25,6 +25,8 @@ const WORKER_PRIORITY_FOR: Duration = Duration::from_millis(2);
 /// Jobs that may be lost are dropped beyond this. Flow control keeps a shard's messages far below the limit.
 const MAX_BACKLOG: usize = 4096;
 
+/// What a command uses comes first.
+#[repr(C)]
 pub(crate) struct ShardLock<T, Job> {
     value: Mutex<T>,
     /// The time since which the worker has wanted the lock, or 0. Never 0 while the backlog has a job, unless the

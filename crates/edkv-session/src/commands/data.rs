@@ -21,9 +21,40 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
 /// A plain command, such as `SET` or `GET`.
 pub(crate) fn run<N: Node>(call: &mut Call<N>, command: DataCommand, args: Args, key: Option<&FirstKey>) -> Result {
     let (slot, start) = (slot_of(command, args, key)?, call.out().len());
-    let outcome =
-        route::serve(call, slot, command.spec.writes, Program::One(command, args, key.and_then(FirstKey::hashed)))?;
-    finish(call, slot, start, outcome)
+    let error = serve(call, slot, command, args, key)?;
+    conclude(call, slot, error.map_or(Answer::From(start), Answer::Error))
+}
+
+/// Runs a command on the shard of `slot`, and returns its error if it has failed.
+#[inline(always)]
+fn serve<N: Node>(
+    call: &mut Call<N>,
+    slot: u16,
+    command: DataCommand,
+    args: Args,
+    key: Option<&FirstKey>,
+) -> Result<Option<Box<ErrorReply>>> {
+    let place = (
+        slot,
+        key.filter(|key| key.slot == slot).and_then(|key| key.shard).unwrap_or_else(|| call.node.shard_of(slot)),
+    );
+    let program = || Program::One(command, args, key.and_then(FirstKey::hashed));
+    // The compiler makes a copy for each branch, which has none of the others' tests, and keeps its values in registers.
+    match (call.is_on_replica(), command.spec.writes) {
+        (false, true) => route::serve_at::<N, false>(call, place, true, program()).and_then(|it| error_of(call, it)),
+        (false, false) => route::serve_at::<N, false>(call, place, false, program()).and_then(|it| error_of(call, it)),
+        (true, writes) => serve_on_replica(call, place, writes, program()),
+    }
+}
+
+#[inline(never)]
+fn serve_on_replica<N: Node>(
+    call: &mut Call<N>,
+    place: (u16, u32),
+    writes: bool,
+    program: Program,
+) -> Result<Option<Box<ErrorReply>>> {
+    route::serve_at::<N, true>(call, place, writes, program).and_then(|it| error_of(call, it))
 }
 
 /// Ends a plain command that has run on `slot`, and whose reply begins at `start`.
@@ -57,9 +88,9 @@ pub(crate) fn run_with_receipt<N: Node>(
 ) -> Result {
     let (args, is_durable) = without_durable(command.spec, args)?;
     let (slot, writes, start) = (slot_of(command, args, key)?, command.spec.writes, call.out().len());
-    let outcome = route::serve(call, slot, writes, Program::One(command, args, key.and_then(FirstKey::hashed)))?;
+    let error = serve(call, slot, command, args, key)?;
     let receipt = call.ran.receipt;
-    let kind = match error_of(call, outcome)? {
+    let kind = match error {
         None => {
             call.out().receipt(receipt);
             if writes { Kind::DurableWrite } else { Kind::DurableRead }

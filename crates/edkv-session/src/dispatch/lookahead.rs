@@ -4,25 +4,41 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use edkv_store::{ElementPrefetch, Fetches, HashedKey, PREFETCH_KEYS, Prefetch, Store};
+use edkv_core::replica::Shard;
+use edkv_store::{ElementPrefetch, Fetches, HashedKey, Prefetch, Store};
 use edkv_wire::resp::RequestParser;
 use edkv_wire::slot;
 
 use super::Handler;
-use crate::{Args, Command, Flags, Node};
+use crate::{Args, Command, Flags, Node, Table};
 
 /// More requests share each lock, but their lines would no longer fit in the nearest caches.
 const MAX_REQUESTS: usize = 128;
 /// The most arguments of all the requests together. A request with more is parsed and run by itself.
 const MAX_ARGS: usize = 6 * MAX_REQUESTS;
-/// Keys are sorted by their shard's number, modulo this.
+/// A request finds its [`Group`] by its shard's number, modulo this.
 const SHARD_BINS: usize = 64;
 
 /// Whole requests from the front of some sessions' inputs.
 pub struct Lookahead<'a, N: Node> {
     args: ArrayVec<&'a [u8], MAX_ARGS>,
     requests: ArrayVec<Parsed<'a, N>, MAX_REQUESTS>,
+    groups: ArrayVec<Group, MAX_REQUESTS>,
+    /// The latest group of each bin. Anything, if there is none.
+    bins: [u8; SHARD_BINS],
 }
+
+/// Requests whose keys are in one shard, and so are prefetched under one hold of its lock.
+#[derive(Clone, Copy)]
+struct Group {
+    shard: u32,
+    /// Each request names the [one before](Parsed::earlier).
+    last: u8,
+    writes: bool,
+}
+
+/// The number of no request.
+const NONE: u8 = u8::MAX;
 
 /// Where one session's requests lie in a [`Lookahead`].
 #[derive(Default)]
@@ -42,80 +58,86 @@ pub(crate) struct Parsed<'a, N: Node> {
     /// The row that the first word names. The request may not fit its arity.
     pub(super) command: Option<&'static Command<N>>,
     pub(super) key: Option<FirstKey<'a>>,
-    /// The shard of a data command that never waits for a key, if the command has been prefetched.
-    pub(crate) shard: Option<u32>,
     /// Where the arguments are among those of a [`Lookahead`].
     args: Range<u32>,
     pub(crate) wire_bytes: usize,
+    /// The request before this one in its [`Group`].
+    earlier: u8,
+    /// Where a hashed key is in the list of those that are prefetched.
+    prefetch: u8,
 }
 
-/// The key at a command's [usual position](super::Keys::usual_position).
+/// The key at a command's usual position.
 pub(crate) struct FirstKey<'a> {
-    bytes: &'a [u8],
     pub(crate) slot: u16,
-    /// For a write, a guess at the length of the new value, and at whether it has an expiry.
-    value: Option<(u16, bool)>,
+    /// The shard that owned the slot a moment ago, if the lookahead has asked.
+    pub(crate) shard: Option<u32>,
     /// Set if the key has been prefetched.
-    hashed: Option<(HashedKey<'a>, Prefetch)>,
+    hashed: Option<HashedKey<'a>>,
 }
 
-/// A request whose key has steps of its prefetch left.
-#[derive(Clone, Copy)]
+/// The keys or the elements of one shard that have steps of their prefetch left.
 struct Underway {
     shard: u32,
-    request: u32,
+    items: Range<usize>,
 }
 
 impl<'a> FirstKey<'a> {
     #[inline(always)]
     pub(crate) fn hashed(&self) -> Option<&HashedKey<'a>> {
-        self.hashed.as_ref().map(|(hashed, _)| hashed)
-    }
-
-    /// Takes the next step. Returns whether more steps remain.
-    #[inline(always)]
-    fn prefetch(&mut self, store: &Store, fetches: &mut Fetches) -> bool {
-        let (_, progress) = match &mut self.hashed {
-            Some(underway) => underway,
-            unhashed => {
-                let hashed = store.hash_key(self.bytes, self.slot);
-                let first = hashed.to_prefetch();
-                let for_value = |(len, has_expiry)| first.for_value(usize::from(len), has_expiry);
-                unhashed.insert((hashed, self.value.map_or(first.for_read(), for_value)))
-            }
-        };
-        store.prefetch(progress, fetches)
+        self.hashed.as_ref()
     }
 }
 
 impl<'a, N: Node> Parsed<'a, N> {
     /// A request that has been parsed by itself.
     pub(crate) fn alone(args: &[&'a [u8]], wire_bytes: usize) -> Self {
-        let mut request = Self::unnamed(0..args.len(), wire_bytes);
-        request.identify(args, None);
-        request
+        Self::new(args, 0, wire_bytes, None)
     }
 
+    /// Finds the command and its key. `last` is the command of the request before.
     #[inline(always)]
-    fn unnamed(args: Range<usize>, wire_bytes: usize) -> Self {
-        Self { command: None, key: None, shard: None, args: args.start as u32..args.end as u32, wire_bytes }
-    }
-
-    /// Finds the command and its key. `last` is the command of the request before. This works in place, since copying
-    /// fields that have just been stored would stall the processor.
-    #[inline(always)]
-    fn identify(&mut self, args: &[&'a [u8]], last: Option<&'static Command<N>>) {
-        let Some(name) = args.first() else { return };
-        self.command = N::table().named_after(last, name);
-        if let Some(command) = self.command
-            && let Some(position) = command.keys.usual_position()
-            && let Some([bytes, rest @ ..]) = args.get(position..)
-        {
-            // The value of `SETEX` follows its time.
-            let longest = || rest.iter().take(2).fold(0, |len, arg| arg.len().max(len)) as u16;
-            let value = command.flags.has(Flags::WRITE).then(|| (longest(), rest.len() > 1));
-            self.key = Some(FirstKey { bytes, slot: slot(bytes), value, hashed: None });
+    fn new(args: &[&'a [u8]], first_arg: usize, wire_bytes: usize, last: Option<&'static Command<N>>) -> Self {
+        let (mut command, mut key) = (None, None);
+        if let Some(name) = args.first() {
+            command = Table::named_after(last, name);
         }
+        if let Some(position @ 1..) = command.map(|it| it.outlook.key_position)
+            && let Some(bytes) = args.get(usize::from(position))
+        {
+            key = Some(FirstKey { slot: slot(bytes), shard: None, hashed: None });
+        }
+        Self {
+            command,
+            key,
+            args: first_arg as u32..(first_arg + args.len()) as u32,
+            wire_bytes,
+            earlier: NONE,
+            prefetch: 0,
+        }
+    }
+
+    /// The shard of a data command that never waits for a key.
+    #[inline(always)]
+    fn shard_for_streak(&self) -> Option<u32> {
+        self.command.filter(|it| it.outlook.joins_streaks).and(self.key.as_ref())?.shard
+    }
+
+    /// Hashes the key, and returns the beginning of its prefetch.
+    #[inline(always)]
+    fn hash_key(&mut self, store: &Store, all_args: &[&'a [u8]]) -> Option<Prefetch> {
+        let (command, key) = (self.command?, self.key.as_mut()?);
+        let position = self.args.start as usize + usize::from(command.outlook.key_position);
+        let (bytes, rest) = all_args.get(position..self.args.end as usize)?.split_first()?;
+        let hashed = store.hash_key(bytes, key.slot);
+        key.hashed = Some(hashed);
+        Some(match rest {
+            _ if !command.has(Flags::WRITE) => hashed.to_prefetch().for_read(),
+            [] => hashed.to_prefetch().for_value(0, false),
+            [value] => hashed.to_prefetch().for_value(value.len(), false),
+            // The value of `SETEX` follows its time.
+            [first, second, ..] => hashed.to_prefetch().for_value(first.len().max(second.len()), true),
+        })
     }
 
     #[inline(always)]
@@ -137,7 +159,7 @@ impl Part {
 impl<N: Node> Default for Lookahead<'_, N> {
     #[inline(always)]
     fn default() -> Self {
-        Self { args: ArrayVec::new(), requests: ArrayVec::new() }
+        Self { args: ArrayVec::new(), requests: ArrayVec::new(), groups: ArrayVec::new(), bins: [0; _] }
     }
 }
 
@@ -145,6 +167,7 @@ impl<'a, N: Node> Lookahead<'a, N> {
     pub(crate) fn clear(&mut self) {
         self.args.clear();
         self.requests.clear();
+        self.groups.clear();
     }
 
     /// Adds the first requests of `input`, as far as there is room, and as [`RequestParser::parse_whole`] takes them.
@@ -154,10 +177,9 @@ impl<'a, N: Node> Lookahead<'a, N> {
         while !self.requests.is_full()
             && let Some(rest) = parser.parse_whole(input, MAX_ARGS - start, |arg| self.args.push(arg))
         {
-            self.requests.push(Parsed::unnamed(start..self.args.len(), input.len() - rest.len()));
-            let request = self.requests.last_mut().expect("it has just been added");
-            request.identify(&self.args[start..], last);
+            let request = Parsed::new(&self.args[start..], start, input.len() - rest.len(), last);
             (input, start, last) = (rest, self.args.len(), request.command);
+            self.requests.push(request);
         }
         self.args.truncate(start);
         Part { first_arg, requests: first..self.requests.len() }
@@ -175,47 +197,101 @@ impl<'a, N: Node> Lookahead<'a, N> {
         if self.requests.len() < 2 {
             return;
         }
-        let (mut elements, mut of_elements) = (ArrayVec::<_, MAX_REQUESTS>::new(), ArrayVec::new());
-        take_steps(
-            node,
-            self.keys_by_shard(node),
-            #[inline(always)]
-            |underway, store, fetches| {
-                let request = &mut self.requests[underway.request as usize];
-                if request.key.as_mut().is_some_and(|key| key.prefetch(store, fetches)) {
-                    return true;
-                }
-                if let Some(element) = request.element_to_prefetch(store, &self.args) {
-                    of_elements.push(Underway { request: elements.len() as u32, ..underway });
-                    elements.push(element);
-                }
-                false
-            },
-        );
-        take_steps(node, of_elements, |underway, store, fetches| {
-            store.prefetch_element(&mut elements[underway.request as usize], fetches)
+        self.group_by_shard(node);
+        self.groups.iter().for_each(|group| node.prefetch_shard(group.shard, group.writes));
+        let (mut keys, mut underway, fetches) = (ArrayVec::new(), ArrayVec::new(), &mut Fetches::default());
+        let (mut elements, mut of_elements) = (ArrayVec::new(), ArrayVec::new());
+        for number in 0..self.groups.len() {
+            let (Group { shard, last, writes }, start) = (self.groups[number], keys.len());
+            let begin = |shard: &Shard| {
+                shard.prefetch_heap_for_command(writes);
+                self.hash_keys(last, shard.store(), &mut keys, fetches)
+            };
+            if let Some(has_element) = node.peek(shard, begin) {
+                underway.push((Underway { shard, items: start..keys.len() }, if has_element { last } else { NONE }));
+            }
+            fetches.start_if_many();
+        }
+        take_steps(node, &mut underway, fetches, |Underway { shard, items }, &last, store, fetches| {
+            let goes_on = store.prefetch_each(&mut keys[items.clone()], fetches);
+            if !goes_on && last != NONE {
+                let items = self.find_elements(last, store, &mut elements);
+                of_elements.extend((!items.is_empty()).then_some((Underway { shard: *shard, items }, ())));
+            }
+            goes_on
+        });
+        for request in &mut self.requests {
+            if let Some(FirstKey { hashed: Some(hashed), .. }) = &mut request.key {
+                hashed.remember(&keys[usize::from(request.prefetch)]);
+            }
+        }
+        take_steps(node, &mut of_elements, fetches, |underway, (), store, fetches| {
+            let elements = &mut elements[underway.items.clone()];
+            elements.iter_mut().for_each(|element| _ = element.take_if(|it| !store.prefetch_element(it, fetches)));
+            elements.iter().any(Option::is_some)
         });
     }
 
-    /// A counting sort, since comparing would mispredict several branches for each key.
     #[inline(always)]
-    fn keys_by_shard(&mut self, node: &N) -> ArrayVec<Underway, MAX_REQUESTS> {
-        let (mut keys, mut places) = (ArrayVec::<_, MAX_REQUESTS>::new(), [0u8; SHARD_BINS]);
-        for (request, parsed) in (0..).zip(&mut self.requests) {
-            let Some((key, command)) = parsed.key.as_ref().zip(parsed.command) else { continue };
-            let shard = node.shard_of(key.slot);
-            parsed.shard = matches!(command.handler, Handler::Data(data) if !data.spec.blocks).then_some(shard);
-            keys.push(Underway { shard, request });
+    fn group_by_shard(&mut self, node: &N) {
+        for (number, request) in (0..).zip(&mut self.requests) {
+            let Some((key, command)) = request.key.as_mut().zip(request.command) else { continue };
+            let (shard, writes) = (*key.shard.insert(node.shard_of(key.slot)), command.has(Flags::WRITE));
+            let bin = &mut self.bins[shard as usize % SHARD_BINS];
+            match self.groups.get_mut(usize::from(*bin)) {
+                Some(group) if group.shard == shard => {
+                    request.earlier = std::mem::replace(&mut group.last, number);
+                    group.writes |= writes;
+                }
+                _ => {
+                    *bin = self.groups.len() as u8;
+                    self.groups.push(Group { shard, last: number, writes });
+                    node.prefetch_lock(shard);
+                }
+            }
         }
-        keys.iter().for_each(|key| places[key.shard as usize % SHARD_BINS] += 1);
-        places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
-        let mut sorted = keys.clone();
-        for &key in &keys {
-            let place = &mut places[key.shard as usize % SHARD_BINS];
-            sorted[usize::from(*place)] = key;
-            *place += 1;
+    }
+
+    /// Adds the keys of the group that ends with request `next` to `keys`, and takes the first step for each. Returns whether
+    /// any of the requests may name an element.
+    #[inline(never)]
+    fn hash_keys(
+        &mut self,
+        mut next: u8,
+        store: &Store,
+        keys: &mut ArrayVec<Prefetch, MAX_REQUESTS>,
+        fetches: &mut Fetches,
+    ) -> bool {
+        let (start, mut has_element) = (keys.len(), false);
+        while let Some(request) = self.requests.get_mut(usize::from(next)) {
+            if let Some(key) = request.hash_key(store, &self.args) {
+                request.prefetch = keys.len() as u8;
+                keys.push(key);
+            }
+            has_element |= request.command.is_some_and(|it| it.outlook.has_element);
+            next = request.earlier;
         }
-        sorted
+        store.prefetch_each(&mut keys[start..], fetches);
+        store.prefetch_last_writes(&keys[start..], fetches);
+        has_element
+    }
+
+    /// Adds what the group that ends with request `next` names in large collections. Returns where that is in `elements`.
+    #[inline(never)]
+    fn find_elements(
+        &self,
+        mut next: u8,
+        store: &Store,
+        elements: &mut ArrayVec<Option<ElementPrefetch<'a>>, MAX_REQUESTS>,
+    ) -> Range<usize> {
+        let start = elements.len();
+        while let Some(request) = self.requests.get(usize::from(next)) {
+            if let element @ Some(_) = request.element_to_prefetch(store, &self.args) {
+                elements.push(element);
+            }
+            next = request.earlier;
+        }
+        start..elements.len()
     }
 
     /// The requests that [`Session::look_ahead`](crate::Session::look_ahead) has added.
@@ -225,35 +301,24 @@ impl<'a, N: Node> Lookahead<'a, N> {
     }
 }
 
-/// Takes every key one step further in turn, so that no step waits for the memory that the last one asked for. `step` returns
-/// whether more remain. The keys of one shard share a lock. A key whose shard is busy is not prefetched.
+/// Takes every shard's items one step further in turn, so that no step waits for the memory that the last one asked for.
+/// `step` returns whether more remain. The items of a shard that is busy are not prefetched.
 #[inline(always)]
-fn take_steps<N: Node>(
+fn take_steps<N: Node, T>(
     node: &N,
-    mut keys: ArrayVec<Underway, MAX_REQUESTS>,
-    mut step: impl FnMut(Underway, &Store, &mut Fetches) -> bool,
+    underway: &mut ArrayVec<(Underway, T), MAX_REQUESTS>,
+    fetches: &mut Fetches,
+    mut step: impl FnMut(&Underway, &T, &Store, &mut Fetches) -> bool,
 ) {
-    let mut fetches = Fetches::default();
-    while !keys.is_empty() {
-        let mut unfinished = ArrayVec::new();
-        for some in keys.chunks(PREFETCH_KEYS) {
-            some.iter().for_each(|key| node.prefetch_lock(key.shard));
-            for neighbours in some.chunk_by(|one, next| one.shard == next.shard) {
-                node.peek(
-                    neighbours[0].shard,
-                    #[inline(always)]
-                    |shard| {
-                        for &underway in neighbours {
-                            if step(underway, shard.store(), &mut fetches) {
-                                unfinished.push(underway);
-                            }
-                        }
-                    },
-                );
-            }
-            fetches.start();
-        }
-        keys = unfinished;
+    fetches.start();
+    while !underway.is_empty() {
+        underway.retain(|(some, more)| {
+            let goes_on = node.peek(some.shard, |shard| step(some, more, shard.store(), fetches));
+            fetches.start_if_many();
+            goes_on == Some(true)
+        });
+        fetches.start();
+        underway.iter().for_each(|(some, _)| node.prefetch_lock(some.shard));
     }
 }
 
@@ -264,14 +329,19 @@ impl<N: Node> Default for Requests<'_, N> {
 }
 
 impl<'a, N: Node> Requests<'a, N> {
+    pub(crate) fn one(args: Args<'a>, request: &'a Parsed<'a, N>) -> Self {
+        Self { args, requests: std::slice::from_ref(request) }
+    }
+
+    /// The shard of the next request, if that may be part of a streak.
     #[inline(always)]
     pub(crate) fn next_shard(&self) -> Option<u32> {
-        self.requests.first()?.shard
+        self.requests.first()?.shard_for_streak()
     }
 
     #[inline(always)]
     pub(crate) fn take_next(&mut self) -> Option<(Args<'a>, &'a Parsed<'a, N>)> {
         let request = self.requests.split_off_first()?;
-        Some((self.args.split_off(..request.args.len())?, request))
+        Some((self.args.split_off(..(request.args.end - request.args.start) as usize)?, request))
     }
 }

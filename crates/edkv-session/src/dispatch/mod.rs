@@ -5,6 +5,7 @@ mod batch;
 mod dialect;
 mod lookahead;
 pub(crate) mod route;
+mod spelling;
 mod streak;
 mod table;
 
@@ -18,6 +19,7 @@ pub(crate) use self::dialect::Dialect;
 pub(crate) use self::lookahead::{FirstKey, Parsed};
 pub use self::lookahead::{Lookahead, Part, Requests};
 pub(crate) use self::route::Routing;
+pub use self::streak::Lull;
 pub(crate) use self::streak::Streak;
 pub use self::table::{Command, Flags, Function, Table};
 pub(crate) use self::table::{Handler, Keys};

@@ -11,7 +11,7 @@ use edkv_core::replica::{Awaited, Now, Outcome, Program, Request, Shard, Unserve
 use edkv_wire::{ErrorReply, Receipt};
 
 use super::batch::{Batch, Standing};
-use super::{BRIEF_HOLD, Dialect};
+use super::{BRIEF_HOLD, Dialect, Lull};
 use crate::commands::feed::Following;
 use crate::commands::replica::{self, Reader};
 use crate::{Call, Caller, Node, Result, Stop, Suspended};
@@ -47,11 +47,28 @@ impl Routing {
 /// Runs `program` on the shard of `slot`, within the running command's work limit.
 #[inline(always)]
 pub(crate) fn serve<N: Node>(call: &mut Call<N>, slot: u16, writes: bool, program: Program) -> Result<Outcome> {
+    let place = (slot, call.node.shard_of(slot));
+    match call.is_on_replica() {
+        true => serve_at::<N, true>(call, place, writes, program),
+        false => serve_at::<N, false>(call, place, writes, program),
+    }
+}
+
+/// Like [`serve`], where the slot's shard is known, and whether the client has connected to the `replica` address.
+#[inline(always)]
+pub(crate) fn serve_at<N: Node, const IS_ON_REPLICA: bool>(
+    call: &mut Call<N>,
+    (slot, number): (u16, u32),
+    writes: bool,
+    program: Program,
+) -> Result<Outcome> {
     // Not `enter`, which would copy the guard.
-    let number = approach(call, slot, writes)?;
+    approach(call, slot, number, writes)?;
     let mut shard = if let Some(shard) = call.streak.inherit(number) {
         shard
-    } else if let Some(shard) = call.node.lock_to_serve(number, call.now, writes || call.streak.goes_on) {
+    } else if let Some(shard) =
+        call.node.lock_to_serve(number, call.now, writes || call.streak.goes_on, &mut call.streak.lull)
+    {
         shard
     } else {
         return Err(refuse(call, slot, Refusal::NotLeader(None)));
@@ -59,8 +76,13 @@ pub(crate) fn serve<N: Node>(call: &mut Call<N>, slot: u16, writes: bool, progra
     if writes && let Some(why) = too_late(call.caller, &shard) {
         return Err(refuse_late(call, shard, slot, why));
     }
-    match run_on(call, &mut shard, writes, program) {
-        Ok(Outcome::Done) if call.streak.goes_on => {
+    let is_one = matches!(program, Program::One(..));
+    let outcome = match IS_ON_REPLICA {
+        true => replica::run_on(call, &mut shard, writes, program),
+        false => run_as_leader(call, &mut shard, writes, program),
+    };
+    match outcome {
+        Ok(Outcome::Done) if is_one => {
             call.streak.pass_on(shard, &call.ran);
             Ok(Outcome::Done)
         }
@@ -80,6 +102,16 @@ pub(crate) fn run_on<N: Node>(
     if call.routing.reader.is_some() {
         return replica::run_on(call, shard, writes, program);
     }
+    run_as_leader(call, shard, writes, program)
+}
+
+#[inline(always)]
+fn run_as_leader<N: Node>(
+    call: &mut Call<N>,
+    shard: &mut Shard,
+    writes: bool,
+    program: Program,
+) -> Result<Outcome, Unserved> {
     let (work, writer) = (call.work(), writes.then_some(&mut call.routing.write_rate));
     let request = Request { program, work, writer, user: call.user.grant.name(), ran: &mut call.ran };
     shard.serve(call.now, request, call.replies.tail())
@@ -101,8 +133,13 @@ pub(crate) fn read<N: Node, T>(
 /// Locks the shard of `slot`, unless the command must be refused whatever that shard would say.
 #[inline(always)]
 pub(crate) fn enter<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, writes: bool) -> Result<N::Locked<'a>> {
-    let number = approach(call, slot, writes)?;
-    let shard = if writes { call.node.lock_to_serve(number, call.now, true) } else { call.node.lock(number) };
+    let number = call.node.shard_of(slot);
+    approach(call, slot, number, writes)?;
+    let shard = if writes {
+        call.node.lock_to_serve(number, call.now, true, &mut Lull::default())
+    } else {
+        call.node.lock(number)
+    };
     let Some(shard) = shard else { return Err(refuse(call, slot, Refusal::NotLeader(None))) };
     if writes && let Some(why) = too_late(call.caller, &shard) {
         return Err(refuse_late(call, shard, slot, why));
@@ -110,16 +147,15 @@ pub(crate) fn enter<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, writes: bool
     Ok(shard)
 }
 
-/// The shard of `slot`, unless the command would overtake one that it has refused.
+/// Fails if the command would overtake one that shard `number` has refused.
 #[inline(always)]
-fn approach<N: Node>(call: &mut Call<N>, slot: u16, writes: bool) -> Result<u32> {
-    let number = call.node.shard_of(slot);
+fn approach<N: Node>(call: &mut Call<N>, slot: u16, number: u32, writes: bool) -> Result {
     call.routing.last_shard = Some(number);
     call.routing.has_written |= writes;
     if call.routing.batch.has_refusals() {
         check_order(call, slot, writes)?;
     }
-    Ok(number)
+    Ok(())
 }
 
 /// Why a write must not land any more.

@@ -8,11 +8,9 @@ use edkv_store::{Spec, fits_arity};
 use edkv_wire::ErrorReply;
 use hashbrown::HashTable;
 
+use super::spelling::{Spelling, Word};
 use crate::acl::Demands;
 use crate::{Args, Call, Node, Result, commands, quoted, unknown_subcommand, wrong_arity_of_subcommand};
-
-/// No command has a longer name. A client's word of any length is hashed only this far.
-const MAX_NAME_BYTES: usize = 32;
 
 /// A command's function. The number of arguments has been checked, and so have the client's rights.
 pub type Function<N> = fn(&mut Call<N>, Args) -> Result;
@@ -31,6 +29,19 @@ pub struct Command<N: Node> {
     pub(crate) handler: Handler<N>,
     subcommands: Vec<Self>,
     pub(crate) demands: Box<Demands>,
+    spelling: Spelling,
+    pub(super) outlook: Outlook,
+}
+
+/// What the [lookahead](super::Lookahead) asks of each request's row. The table works this out once.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Outlook {
+    /// Where most requests have their first key, or 0. Exact if the command always has exactly one.
+    pub(super) key_position: u16,
+    /// Whether this is a data command that never waits for a key.
+    pub(super) joins_streaks: bool,
+    /// Whether the command may name an element of a collection.
+    pub(super) has_element: bool,
 }
 
 /// What a command needs, and what it may do.
@@ -116,23 +127,26 @@ impl<N: Node> Table<N> {
             assert!(table.named(row.name.as_bytes()).is_none(), "{} has two rows", row.name);
             let Self { rows, positions } = &mut table;
             row.work_out_demands(rows.len());
-            positions.insert_unique(hash(row.name.as_bytes()), rows.len(), |&at| hash(rows[at].name.as_bytes()));
+            (row.spelling, row.outlook) = (Spelling::of(row.name), row.work_out_outlook());
+            let hash = |row: &Command<N>| Word::new(row.name.as_bytes()).hash();
+            positions.insert_unique(hash(&row), rows.len(), |&at| hash(&rows[at]));
             rows.push(row);
         }
         table
     }
 
     /// The command of this name, in any case.
-    #[inline]
+    #[inline(never)]
     pub fn named(&self, name: &[u8]) -> Option<&Command<N>> {
-        let position = self.positions.find(hash(name), |&at| is_named(self.rows[at].name, name));
+        let word = Word::new(name);
+        let position = self.positions.find(word.hash(), |&at| self.rows[at].spelling.matches(word));
         position.map(|&at| &self.rows[at])
     }
 
     /// Like [`Self::named`]. A pipeline often repeats its `last` command, which is quicker to compare than to find.
     #[inline(always)]
-    pub(super) fn named_after<'t>(&'t self, last: Option<&'t Command<N>>, name: &[u8]) -> Option<&'t Command<N>> {
-        last.filter(|last| is_named(last.name, name)).or_else(|| self.named(name))
+    pub(super) fn named_after(last: Option<&'static Command<N>>, name: &[u8]) -> Option<&'static Command<N>> {
+        last.filter(|last| last.spelling.matches(Word::new(name))).or_else(|| N::table().named(name))
     }
 
     /// The error for a request that has `named` no command, or does not fit its arity.
@@ -154,20 +168,6 @@ impl<N: Node> Table<N> {
     pub(crate) fn rows(&self) -> &[Command<N>] {
         &self.rows
     }
-}
-
-/// Whether a client's `word` is `name`, which is in lower case.
-#[inline(always)]
-fn is_named(name: &str, word: &[u8]) -> bool {
-    name.len() == word.len() && name.bytes().zip(word).all(|(letter, byte)| letter == byte.to_ascii_lowercase())
-}
-
-/// The same for both cases of a letter. Clients add no rows, so they cannot make names collide.
-#[inline]
-fn hash(name: &[u8]) -> u64 {
-    let folded = name.iter().take(MAX_NAME_BYTES).fold(0u64, |sum, byte| sum.rotate_left(5) ^ u64::from(byte | 0x20));
-    let mixed = folded.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    mixed ^ mixed >> 32
 }
 
 impl<N: Node> Command<N> {
@@ -194,6 +194,8 @@ impl<N: Node> Command<N> {
             handler,
             subcommands: Vec::new(),
             demands: Box::default(),
+            spelling: Spelling::of(name),
+            outlook: Outlook::default(),
         }
     }
 
@@ -238,6 +240,19 @@ impl<N: Node> Command<N> {
         }
     }
 
+    fn work_out_outlook(&self) -> Outlook {
+        let spec = if let Handler::Data(data) = self.handler { Some(data.spec) } else { None };
+        let key_position = match self.keys {
+            Keys::Declared => 3,
+            keys => keys.positions()[0] as u16,
+        };
+        Outlook {
+            key_position,
+            joins_streaks: spec.is_some_and(|spec| !spec.blocks),
+            has_element: spec.is_some_and(Spec::names_an_element),
+        }
+    }
+
     /// Whether the command may wait for a key.
     pub(crate) fn blocks(&self) -> bool {
         matches!(self.keys, Keys::Of(spec) if spec.blocks)
@@ -267,17 +282,6 @@ impl Keys {
             Self::All => args[1..].to_vec(),
             Self::Of(spec) => spec.keys(args).collect(),
             Self::Declared => Invocation::keys_of(args).to_vec(),
-        }
-    }
-
-    /// Where most requests of such a command have their first key. Exact if the command always has exactly one.
-    #[inline(always)]
-    pub(super) fn usual_position(self) -> Option<usize> {
-        match self {
-            Self::None => None,
-            Self::First | Self::All => Some(1),
-            Self::Of(spec) => (spec.first_key > 0).then_some(spec.first_key as usize),
-            Self::Declared => Some(3),
         }
     }
 

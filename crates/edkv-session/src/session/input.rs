@@ -81,7 +81,7 @@ impl Input {
         match self.parser.parse(&run.input[run.consumed..]) {
             Ok(Some(request)) => {
                 let args: SmallVec<[_; 8]> = request.args.iter().collect();
-                run.try_request(call, &args, &Parsed::alone(&args, request.wire.len()))?;
+                run.try_all(call, Requests::one(&args, &Parsed::alone(&args, request.wire.len())))?;
             }
             Ok(None) => return Ok(false),
             Err(error) => run.consumed += self.abandon(call, error),
@@ -141,12 +141,22 @@ impl Run<'_> {
     /// Runs `requests`, which are next in the input, while the session takes more.
     #[inline(never)]
     fn try_all<N: Node>(&mut self, call: &mut Call<N>, mut requests: Requests<N>) -> Result<(), Suspended> {
-        let mut outcome = Ok(());
-        while let Some((args, request)) = requests.take_next().filter(|_| outcome.is_ok() && call.replies.takes_more())
+        let (mut outcome, mut next_shard) = (Ok(()), requests.next_shard());
+        while call.replies.takes_more()
+            && let Some((args, request)) = requests.take_next()
         {
-            let next_shard = requests.next_shard().inspect(|&shard| call.node.prefetch_lock(shard));
-            call.streak.goes_on = next_shard.is_some() && next_shard == request.shard && call.allows_streaks();
-            outcome = self.try_request(call, args, request);
+            let shard = std::mem::replace(&mut next_shard, requests.next_shard());
+            call.streak.goes_on = false;
+            match next_shard {
+                Some(_) if next_shard == shard => call.streak.goes_on = call.allows_streaks(),
+                Some(other) => call.node.prefetch_lock(other),
+                None => {}
+            }
+            if let Err(suspended) = self.try_request(call, args, request) {
+                outcome = Err(suspended);
+                break;
+            }
+            call.streak.review_lull();
         }
         call.streak.end();
         outcome
@@ -155,7 +165,7 @@ impl Run<'_> {
     /// Runs the next request, and consumes it unless it is suspended.
     #[inline(always)]
     fn try_request<N: Node>(&mut self, call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result<(), Suspended> {
-        if request.wire_bytes < self.input.len() {
+        if !std::mem::replace(&mut call.streak.lull.has_read_clock, true) && request.wire_bytes < self.input.len() {
             let time = call.node.coarse_time();
             if time >= *self.ends_at.get_or_insert_with(|| time + LONGEST_RUN) {
                 return Err(Suspended::Yielding);

@@ -70,7 +70,7 @@ impl Replies {
     }
 
     /// Whether another request may run.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn takes_more(&self) -> bool {
         !self.is_closing && !self.is_full() && !self.has_overflowed()
     }
@@ -142,7 +142,7 @@ impl Replies {
     /// The bytes that have not been sent, in and behind the gaps too.
     #[inline]
     pub(crate) fn backlog(&self) -> usize {
-        self.unsent().len() + self.gap_bytes + self.waits.back().map_or(0, |gap| gap.behind.len())
+        self.ready.len() - self.sent + self.waits.back().map_or(0, |gap| self.gap_bytes + gap.behind.len())
     }
 
     /// The numbers of the gaps that have not closed.

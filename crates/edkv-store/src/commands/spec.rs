@@ -97,8 +97,8 @@ pub fn lookup(name: &[u8]) -> Option<&'static Spec> {
 /// Whether `count` arguments, the name included, suit a command of this [arity](Spec::arity).
 #[inline]
 pub fn fits_arity(arity: i32, count: usize) -> bool {
-    let least = arity.unsigned_abs() as usize;
-    count == least || (arity < 0 && count > least)
+    // A negative number becomes larger than any count.
+    count == arity as usize || count >= -arity as usize
 }
 
 /// A row for a read command whose only key is its first argument.
@@ -168,6 +168,11 @@ impl Spec {
         self.more_keys.is_some()
     }
 
+    /// Whether [`Store::element_to_prefetch`](crate::Store::element_to_prefetch) may find anything for this command.
+    pub fn names_an_element(&self) -> bool {
+        self.wants.is_some()
+    }
+
     /// Whether the first argument is the only key.
     #[inline]
     pub fn has_one_key(&self) -> bool {
@@ -193,13 +198,14 @@ impl Spec {
     }
 
     /// How many [keys](Self::keys) there are. `args` need not suit the arity.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn count_keys(&self, args: &[&[u8]]) -> usize {
-        match self.has_one_key() {
-            true => 1,
-            _ if fits_arity(self.arity, args.len()) => self.keys(args).count(),
-            _ => 0,
-        }
+        if self.has_one_key() { 1 } else { self.count_several_keys(args) }
+    }
+
+    #[inline(never)]
+    fn count_several_keys(&self, args: &[&[u8]]) -> usize {
+        if fits_arity(self.arity, args.len()) { self.keys(args).count() } else { 0 }
     }
 
     #[inline(always)]

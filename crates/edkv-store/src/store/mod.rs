@@ -3,6 +3,7 @@
 mod applying;
 
 use std::borrow::Cow;
+use std::mem::offset_of;
 use std::sync::Arc;
 
 use edkv_wire::Version;
@@ -118,7 +119,10 @@ impl Store {
     ) -> Result<Outcome, MustWait> {
         self.watches.note_time(context.now_ms);
         let key = key.and_then(|key| key.for_table(&self.keyspace.table));
-        self.scratch.feed = (self.feed.is_on(), self.last_setting);
+        // A read should write no line that other cores read.
+        if self.scratch.feed != (self.feed.is_on(), self.last_setting) {
+            self.scratch.feed = (self.feed.is_on(), self.last_setting);
+        }
         let Self { keyspace, scratch, ceiling, durable_keys, .. } = self;
         let mut transaction = Transaction::new(keyspace, scratch, ceiling, durable_keys.matcher(), context, key, out);
         commands(&mut transaction, out);
@@ -184,6 +188,12 @@ impl Store {
     /// The Unix millisecond from which [`Self::expire`] may have work. The time can be early, but is never late.
     pub fn next_expiry(&self) -> Option<u64> {
         [self.keyspace.table.next_expiry(), self.ceiling.next_renewal()].into_iter().flatten().min()
+    }
+
+    /// Whether [`Self::next_expiry`] is no later than `now_ms`.
+    #[inline(always)]
+    pub fn has_expiry_by(&self, now_ms: u64) -> bool {
+        self.keyspace.table.has_expiry_by(now_ms) || self.ceiling.next_renewal().is_some_and(|due| due <= now_ms)
     }
 
     /// Speculatively deletes up to `budget` expired keys, or twice as many members. A budget of 64 takes tens of microseconds. Call again until
@@ -274,6 +284,16 @@ impl Store {
         self.keyspace.table.prefetch(key, fetches)
     }
 
+    /// [`Self::prefetch`] for each of `keys`. Returns whether more steps remain for any.
+    #[inline(never)]
+    pub fn prefetch_each(&self, keys: &mut [Prefetch], fetches: &mut Fetches) -> bool {
+        let mut goes_on = false;
+        for key in keys {
+            goes_on |= self.prefetch(key, fetches);
+        }
+        goes_on
+    }
+
     /// What else to prefetch for a command, after the last step for its first `key`: an element of a large collection.
     #[inline(always)]
     pub fn element_to_prefetch<'a>(
@@ -294,14 +314,29 @@ impl Store {
         element.step_in(&self.keyspace.table, fetches)
     }
 
-    /// Starts to fetch what any command uses, whatever its keys.
+    /// Adds to `fetches` what says whether each of `keys` has a speculative write. This takes only one step.
+    #[inline]
+    pub fn prefetch_last_writes(&self, keys: &[Prefetch], fetches: &mut Fetches) {
+        self.keyspace.prefetch_last_writes(keys.iter().map(Prefetch::hash), fetches);
+    }
+
+    /// Starts to fetch what any command uses of the store at `this`, whatever its keys. Reads no memory.
     #[inline(always)]
-    pub fn prefetch_for_command(&self, writes: bool) {
+    pub fn prefetch_for_command(this: *const Self, writes: bool) {
         if writes {
-            self.keyspace.prefetch_for_write();
+            Keyspace::claim(this.wrapping_byte_add(offset_of!(Self, keyspace)).cast());
+            Scratch::claim(this.wrapping_byte_add(offset_of!(Self, scratch)).cast());
+        }
+        crate::table::prefetch::fetch(this, size_of::<Self>());
+    }
+
+    /// Goes one pointer further than [`Self::prefetch_for_command`].
+    #[inline(always)]
+    pub fn prefetch_heap_for_command(&self, writes: bool) {
+        self.keyspace.prefetch_heap(writes);
+        if writes {
             self.scratch.prefetch_for_write();
         }
-        crate::table::prefetch::fetch(self, size_of::<Self>());
     }
 
     /// Rolls back to the committed state, and breaks every watch. If a dropped entry commits later, [`Self::commit`]

@@ -211,8 +211,12 @@ impl Index {
     /// Prefetches the home of `hash`, and the next bucket, where about one entry in ten is.
     #[inline(always)]
     pub(super) fn prefetch(&self, hash: u64, sink: &mut impl Sink) {
-        let home = self.0.as_ptr().cast::<Bucket>().wrapping_add(home(&self.0, hash));
-        sink.want_lines(home, 2);
+        sink.want_two_lines(self.home_of(hash));
+    }
+
+    #[inline(always)]
+    pub(super) fn home_of(&self, hash: u64) -> *const u8 {
+        self.0.as_ptr().cast::<Bucket>().wrapping_add(home(&self.0, hash)).cast()
     }
 
     /// Prefetches the reference count, which a change to the index checks.

@@ -78,12 +78,14 @@ impl<'a> Key<'a> {
 }
 
 #[derive(Clone)]
+#[repr(C)]
 pub(crate) struct Table {
-    root: Node,
+    /// A write changes only this, and a lookup does not need it. So it shares no cache line with the rest.
+    tally: Tally,
     hasher: Hasher,
     /// The elements of a collection have no slots.
     has_slots: bool,
-    tally: Tally,
+    root: Node,
 }
 
 impl Table {
@@ -205,6 +207,12 @@ impl Table {
     #[inline]
     pub(crate) fn next_expiry(&self) -> Option<u64> {
         self.root.earliest.checked_add(1)
+    }
+
+    /// Whether [`Self::next_expiry`] is no later than `now_ms`.
+    #[inline(always)]
+    pub(crate) fn has_expiry_by(&self, now_ms: u64) -> bool {
+        self.root.earliest < now_ms
     }
 
     /// Finds up to `limit` records that have expired, or hold expired elements. Searches only the segment with the

@@ -16,6 +16,8 @@ pub(super) struct Node {
     pub contents: Contents,
 }
 
+const _: () = assert!(size_of::<Node>() <= 96);
+
 #[derive(Clone)]
 pub(super) enum Contents {
     Empty,

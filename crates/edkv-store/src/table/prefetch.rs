@@ -1,8 +1,8 @@
 //! Software prefetching. It affects only speed.
 //!
 //! When the keys outgrow the processor's caches, a lookup is a chain of cache misses: the segment, the bucket of its
-//! index, and the record. The misses of one key cannot overlap, but the misses of different keys can. So a caller that knows the next
-//! few keys prefetches one step for each key in turn. Most keys take three steps.
+//! index, its list of blocks, and the record. The misses of one key cannot overlap, but the misses of different keys can. So a caller that knows the next
+//! few keys prefetches one step for each key in turn. Most keys take four steps.
 
 use arrayvec::ArrayVec;
 
@@ -18,8 +18,10 @@ pub const PREFETCH_KEYS: usize = 32;
 /// The same, where the keys are all in one table, and so share more lines.
 pub(crate) const BATCH_KEYS: usize = 64;
 pub(super) const LINE_BYTES: usize = 64;
-/// Where each step takes a lock, a list of blocks up to this long is prefetched whole with the bucket, to save a step.
-const LIST_LINES: usize = 12;
+/// Where each step takes a lock, a list of blocks up to this long is prefetched whole with the bucket, to save a step. A
+/// step towards an element costs much more than one towards a key.
+const KEYS_LIST_LINES: u8 = 2;
+const ELEMENTS_LIST_LINES: u8 = 12;
 /// The length that is assumed of a new record, if nothing is known.
 const USUAL_LEN: u16 = 128;
 
@@ -28,6 +30,29 @@ const USUAL_LEN: u16 = 128;
 pub struct HashedKey<'a> {
     key: Key<'a>,
     hasher: Hasher,
+    trail: Trail,
+}
+
+/// The addresses on the way to a record: its segment, its bucket, its block in the list, and itself.
+///
+/// By the time that a key is used, the other keys of its batch have pushed these out of the nearest cache. A lookup would
+/// wait for each in turn.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Trail([usize; 4]);
+
+impl Trail {
+    #[inline(always)]
+    pub(crate) fn fetch(&self) {
+        let [segment, bucket, block, record] = self.0.map(std::ptr::without_provenance::<u8>);
+        // Prefetching an address that is not mapped would walk the page tables each time.
+        if segment.is_null() {
+            return;
+        }
+        AtOnce.want_two_lines(segment);
+        AtOnce.want_line(bucket);
+        AtOnce.want_line(block);
+        AtOnce.want_two_lines(record);
+    }
 }
 
 /// The progress of prefetching one key.
@@ -35,8 +60,13 @@ pub struct HashedKey<'a> {
 pub struct Prefetch {
     hash: u64,
     next: Step,
+    /// Which child of the root covers the key, after the first step.
+    child: u8,
+    list_lines: u8,
     key_len: u16,
     access: Access,
+    /// Known after the last step.
+    trail: Trail,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +78,7 @@ enum Step {
         has_list: bool,
     },
     Listed(Place),
+    Done,
 }
 
 /// What will be done with a key. The length of a new record says which hole it will go to.
@@ -64,6 +95,12 @@ pub(crate) trait Sink {
     #[inline(always)]
     fn want_line<T>(&mut self, line: *const T) {
         self.want_lines(line, 1);
+    }
+
+    #[inline(always)]
+    fn want_two_lines<T>(&mut self, first: *const T) {
+        self.want_line(first);
+        self.want_line(first.wrapping_byte_add(LINE_BYTES));
     }
 
     #[inline(always)]
@@ -93,24 +130,62 @@ impl Sink for AtOnce {
 /// A prefetch holds up the processor until its address has been translated, which is most of a miss, and taking or freeing a
 /// lock waits for that too. So the addresses are gathered first, and then one short loop has many translated at once.
 #[derive(Default)]
-pub struct Fetches(ArrayVec<(*const u8, usize), { 8 * PREFETCH_KEYS }>);
+pub struct Fetches(ArrayVec<*const u8, { 16 * PREFETCH_KEYS }>);
 
 impl Fetches {
     /// Starts to fetch what has been gathered, and forgets it.
     #[inline(never)]
     pub fn start(&mut self) {
-        self.0.iter().for_each(|&(first, count)| AtOnce.want_lines(first, count));
+        let (fours, rest) = self.0.as_chunks::<4>();
+        fours.iter().for_each(|four| four.iter().for_each(|&line| fetch(line, 1)));
+        rest.iter().for_each(|&line| fetch(line, 1));
         self.0.clear();
+    }
+
+    /// [Starts](Self::start), once there is enough for the processor to do at a time.
+    #[inline(always)]
+    pub fn start_if_many(&mut self) {
+        if self.0.len() >= 4 * PREFETCH_KEYS {
+            self.start();
+        }
+    }
+
+    #[cold]
+    fn start_with(&mut self, first: *const u8, count: usize) {
+        self.start();
+        AtOnce.want_lines(first, count);
     }
 }
 
 impl Sink for Fetches {
     #[inline(always)]
-    fn want_lines<T>(&mut self, first: *const T, count: usize) {
-        if self.0.is_full() {
-            self.start();
+    fn want_lines<T>(&mut self, first: *const T, mut count: usize) {
+        /// So many lines are added at a time, and some taken back, so that few branches depend on the count.
+        const ALWAYS: usize = 4;
+        let mut first = first.cast::<u8>();
+        loop {
+            let (len, lines) = (self.0.len(), [0, 1, 2, ALWAYS - 1].map(|line| first.wrapping_add(line * LINE_BYTES)));
+            if self.0.try_extend_from_slice(&lines).is_err() {
+                return self.start_with(first, count);
+            } else if count <= ALWAYS {
+                return self.0.truncate(len + count);
+            }
+            (first, count) = (first.wrapping_add(ALWAYS * LINE_BYTES), count - ALWAYS);
         }
-        self.0.push((first.cast(), count));
+    }
+
+    #[inline(always)]
+    fn want_line<T>(&mut self, line: *const T) {
+        if self.0.try_push(line.cast()).is_err() {
+            self.start_with(line.cast(), 1);
+        }
+    }
+
+    #[inline(always)]
+    fn want_two_lines<T>(&mut self, first: *const T) {
+        if self.0.try_extend_from_slice(&[first.cast(), first.cast::<u8>().wrapping_add(LINE_BYTES)]).is_err() {
+            self.start_with(first.cast(), 2);
+        }
     }
 }
 
@@ -118,7 +193,19 @@ impl<'a> HashedKey<'a> {
     #[inline]
     pub(crate) fn new(hasher: Hasher, key: &'a [u8], slot: u16) -> Self {
         debug_assert_eq!(slot, edkv_wire::slot(key));
-        Self { key: hasher.key_in_slot(key, slot), hasher }
+        Self { key: hasher.key_in_slot(key, slot), hasher, trail: Trail::default() }
+    }
+
+    /// Keeps what the key's `finished` prefetch has found, for [`Self::fetch_again`].
+    #[inline(always)]
+    pub fn remember(&mut self, finished: &Prefetch) {
+        self.trail = finished.trail;
+    }
+
+    /// Brings the way to the key back into the nearest cache. Call this shortly before its command, and after taking any lock.
+    #[inline(always)]
+    pub fn fetch_again(&self) {
+        self.trail.fetch();
     }
 
     /// The beginning, for [`Store::prefetch`](crate::Store::prefetch). The key is taken to be written, in no known way.
@@ -137,7 +224,15 @@ impl<'a> HashedKey<'a> {
 impl From<u64> for Prefetch {
     #[inline(always)]
     fn from(hash: u64) -> Self {
-        Self { hash, next: Step::Below(0), key_len: 0, access: Access::Write(USUAL_LEN) }
+        Self {
+            hash,
+            next: Step::Below(0),
+            child: 0,
+            list_lines: KEYS_LIST_LINES,
+            key_len: 0,
+            access: Access::Write(USUAL_LEN),
+            trail: Trail::default(),
+        }
     }
 }
 
@@ -145,7 +240,12 @@ impl Prefetch {
     /// The beginning, for an element of a collection.
     #[inline]
     pub(crate) fn of_element(hash: u64) -> Self {
-        Self::from(hash).for_record(LINE_BYTES / 2)
+        Self { list_lines: ELEMENTS_LIST_LINES, ..hash.into() }.for_record(LINE_BYTES / 2)
+    }
+
+    #[inline(always)]
+    pub(crate) fn hash(&self) -> u64 {
+        self.hash
     }
 
     /// For a command that only reads the key.
@@ -177,13 +277,20 @@ impl Segment {
             self.blocks.prefetch_holes(sink);
             return self.blocks.prefetch_list(usize::MAX, sink);
         }
-        self.blocks.prefetch_list(list_lines, sink)
+        let has_list = self.blocks.prefetch_list(list_lines, sink);
+        if !has_list && key.access != Access::Read {
+            self.blocks.prefetch_list_count(sink);
+        }
+        has_list
     }
 
     #[inline(always)]
-    fn prefetch_record(&self, key: &Prefetch, place: Option<Place>, sink: &mut impl Sink) {
+    fn prefetch_record(&self, key: &Prefetch, place: Option<Place>, sink: &mut impl Sink) -> Trail {
+        let (segment, bucket) = (std::ptr::from_ref(self).addr(), self.index.home_of(key.hash).addr());
+        let mut trail = Trail([segment, bucket, bucket, bucket]);
         if let Some(place) = place {
             self.blocks.prefetch_record(place, key.access != Access::Read, sink);
+            self.blocks.addresses_of(place).inspect(|&(block, record)| trail = Trail([segment, bucket, block, record]));
         }
         if let Access::Write(len) = key.access
             && (place.is_none() || self.blocks.expects_a_move())
@@ -191,6 +298,7 @@ impl Segment {
             self.index.prefetch_count(sink);
             self.blocks.prefetch_move(place, len.into(), sink);
         }
+        trail
     }
 }
 
@@ -205,12 +313,23 @@ impl Table {
     /// Prefetches the next step on the way to a key. Returns whether more steps remain.
     #[inline(always)]
     pub(crate) fn prefetch(&self, key: &mut Prefetch, sink: &mut impl Sink) -> bool {
-        self.take_step(key, sink).inspect(|&next| key.next = next).is_some()
+        let next = self.take_step(key, sink);
+        key.next = next.unwrap_or(Step::Done);
+        next.is_some()
     }
 
     #[inline(always)]
-    fn take_step(&self, key: &Prefetch, sink: &mut impl Sink) -> Option<Step> {
+    fn take_step(&self, key: &mut Prefetch, sink: &mut impl Sink) -> Option<Step> {
         let (mut node, mut depth) = (&self.root, 0);
+        if let Contents::Branch(branch) = &node.contents {
+            if let Step::Below(0) = key.next {
+                let child = branch.owner(key.hash)?;
+                key.child = child as u8;
+                sink.want_two_lines(branch.children.get(child)?);
+                return Some(Step::Below(1));
+            }
+            (node, depth) = (branch.children.get(usize::from(key.child))?, 1);
+        }
         let segment = loop {
             match &node.contents {
                 Contents::Branch(branch) => (node, depth) = (branch.child(key.hash)?, depth + 1),
@@ -218,22 +337,23 @@ impl Table {
                 Contents::Empty => return None,
             }
             if matches!(key.next, Step::Below(fetched) if fetched < depth) {
-                sink.want_bytes(node, size_of::<Node>());
+                sink.want_two_lines(node);
                 return Some(Step::Below(depth));
             }
         };
         let place = match key.next {
             Step::Below(_) => {
-                return Some(Step::Indexed { has_list: segment.prefetch_bucket(key, LIST_LINES, sink) });
+                return Some(Step::Indexed { has_list: segment.prefetch_bucket(key, key.list_lines.into(), sink) });
             }
             Step::Indexed { .. } => segment.index.likely_place(key.hash),
             Step::Listed(place) => Some(place),
+            Step::Done => return None,
         };
         if let (Step::Indexed { has_list: false }, Some(place)) = (key.next, place) {
             segment.blocks.prefetch_in_list(place.block(), sink);
             return Some(Step::Listed(place));
         }
-        segment.prefetch_record(key, place, sink);
+        key.trail = segment.prefetch_record(key, place, sink);
         None
     }
 
@@ -241,14 +361,14 @@ impl Table {
     #[inline(always)]
     pub(crate) fn prefetch_first_node(&self, hash: u64) {
         if let Contents::Branch(branch) = &self.root.contents {
-            branch.child(hash).inspect(|&node| fetch(node, size_of::<Node>()));
+            branch.child(hash).inspect(|&node| AtOnce.want_two_lines(node));
         }
     }
 }
 
-/// Takes every step after [`Table::prefetch_first_node`], for up to [`BATCH_KEYS`] keys.
+/// Takes every step after [`Table::prefetch_first_node`], for up to [`BATCH_KEYS`] keys. Calls `found` for each in turn.
 #[inline(always)]
-pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> + Clone) {
+pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> + Clone, mut found: impl FnMut(Trail)) {
     let sink = &mut Fetches::default();
     let (mut segments, mut places) = ([None; BATCH_KEYS], [None; BATCH_KEYS]);
     let mut deeper = ArrayVec::<_, BATCH_KEYS>::new();
@@ -272,8 +392,10 @@ pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> +
     }
     sink.start();
     for ((segment, &place), key) in segments.iter().zip(&places).zip(keys) {
-        let Some(segment) = segment else { continue };
-        segment.prefetch_record(&key, place, sink);
+        found(match segment {
+            Some(segment) => segment.prefetch_record(&key, place, sink),
+            None => Trail::default(),
+        });
     }
     sink.start();
 }
@@ -288,7 +410,7 @@ fn descend<'t>(
 ) -> Option<&'t Node> {
     match &node.contents {
         Contents::Branch(branch) => {
-            return branch.child(key.hash).inspect(|&child| sink.want_bytes(child, size_of::<Node>()));
+            return branch.child(key.hash).inspect(|&child| sink.want_two_lines(child));
         }
         Contents::Segment(found) => _ = segment.insert(found).prefetch_bucket(key, 0, sink),
         Contents::Empty => {}

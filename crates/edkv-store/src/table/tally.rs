@@ -4,6 +4,7 @@ use super::{MAX_PAGED_BYTES, Table};
 use crate::record::{New, Record, allocation, usual_memory};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[repr(align(32))]
 pub(super) struct Tally {
     len: usize,
     /// How many of the keys have an expiry.

@@ -114,8 +114,12 @@ impl Scratch {
     }
 
     #[inline(always)]
+    pub(crate) fn claim(this: *const Self) {
+        claim(this.wrapping_byte_add(std::mem::offset_of!(Self, effect)), size_of::<Vec<u8>>());
+    }
+
+    #[inline(always)]
     pub(crate) fn prefetch_for_write(&self) {
-        claim(&self.effect, size_of::<Vec<u8>>());
         claim_for_record(&self.effect, 0);
     }
 
@@ -488,12 +492,17 @@ impl<'a> Transaction<'a> {
 
     /// Reads a key. An expired key is deleted first, because a client may see only what the log holds.
     pub(crate) fn get(&mut self, key: &[u8]) -> Result<Option<Record<'_>>, Abort> {
+        self.get_inlined(key)
+    }
+
+    #[inline(always)]
+    fn get_inlined(&mut self, key: &[u8]) -> Result<Option<Record<'_>>, Abort> {
         self.touch(key);
         self.pay(work::lookup(key))?;
         let key = self.key(key);
         self.depends_on = self.depends_on.max(self.keyspace.last_write(key));
-        if self.has_expired(key) {
-            self.write(Change::delete(key.bytes))?;
+        if self.may_have_expired_keys() {
+            self.delete_if_expired(key)?;
         }
         let record = self.keyspace.table.get(key);
         if self.lookups_to_count > 0 {
@@ -504,9 +513,10 @@ impl<'a> Transaction<'a> {
     }
 
     /// Like [`Self::get`], and checks that enough work is left to copy the key's string.
+    #[inline(always)]
     pub(crate) fn get_to_copy(&mut self, key: &[u8]) -> Result<Option<Record<'_>>, Abort> {
         let mut work = self.work;
-        let record = self.get(key)?;
+        let record = self.get_inlined(key)?;
         if let Some(Record::Packed(packed)) = record {
             work.pay(2 * packed.bytes().len())?;
         }
@@ -515,12 +525,13 @@ impl<'a> Transaction<'a> {
 
     /// Whether any key or member may have expired, and still be stored.
     pub(crate) fn may_have_expired_keys(&self) -> bool {
-        self.keyspace.table.next_expiry().is_some_and(|next| next <= self.context.now_ms)
+        self.keyspace.table.has_expiry_by(self.context.now_ms)
     }
 
-    fn has_expired(&self, key: Key) -> bool {
-        self.may_have_expired_keys()
-            && self.keyspace.table.get(key).is_some_and(|record| record.is_expired(self.context.now_ms))
+    #[inline(never)]
+    fn delete_if_expired(&mut self, key: Key) -> Result<(), Abort> {
+        let is_expired = self.keyspace.table.get(key).is_some_and(|record| record.is_expired(self.context.now_ms));
+        if is_expired { self.write(Change::delete(key.bytes)) } else { Ok(()) }
     }
 
     /// Applies one change and adds it to the effect, if the limits allow.
@@ -574,14 +585,12 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    #[inline(always)]
     fn append(&mut self, key: Key, change: &Change) {
         let (effect, keyspace) = (&mut self.scratch.effect, &mut *self.keyspace);
         let (start, memory_before) = (effect.len(), keyspace.table.memory());
         encode(change, effect);
-        let size = |table: &Table| match change.kind == Kind::Clear {
-            true => table.memory() as isize,
-            false => table.get(key).map_or(0, Record::data_size) as isize,
-        };
+        let size = |table: &Table| data_size(table, key, change) as isize;
         let size_before = (!matches!(self.context.growth, Growth::UpTo(_))).then(|| size(&keyspace.table));
         let saved = keyspace.speculate(self.context.index, key, change, &effect[start..]);
         if let Some(size_before) = size_before {
@@ -669,7 +678,14 @@ impl<'a> Transaction<'a> {
     }
 }
 
+/// The size of what `change` replaces, or has stored. Needed only while memory or a disk is short.
+#[cold]
+fn data_size(table: &Table, key: Key, change: &Change) -> usize {
+    if change.kind == Kind::Clear { table.memory() } else { table.get(key).map_or(0, Record::data_size) }
+}
+
 /// The bytes of the nodes that `change` will copy. A collection's own nodes are estimated, and taken to be shared.
+#[cold]
 fn shared_nodes(table: &Table, key: Key, change: &Change) -> usize {
     let within = match (change.kind, table.get(key)) {
         (kind, Some(Record::Indexed(indexed))) if kind.edits_elements() => {

@@ -20,8 +20,10 @@ use crate::work::{self, Work};
 const RUN_LEN: usize = 64;
 /// The capacity that an empty log keeps. Small, because a node may have thousands.
 const KEPT_BYTES: usize = 4 << 10;
+/// So many bytes beyond the end are prefetched without a loop.
+const USUALLY_AHEAD: usize = 256;
 /// No key has these hashes, since no position is zero.
-const NO_KEY: u64 = 0;
+pub(super) const NO_KEY: u64 = 0;
 pub(super) const EVERY_KEY: u64 = 1;
 
 #[derive(Clone)]
@@ -105,9 +107,15 @@ impl UndoLog {
 
     #[inline(always)]
     pub(crate) fn prefetch_for_write(&self) {
-        claim(self, size_of::<Self>());
         claim(self.newest.steps.as_ptr_range().end, size_of::<Step>());
         claim_for_record(&self.newest.bytes, self.newest.bytes.len());
+    }
+
+    /// Prefetches some of the last `count` steps.
+    #[inline(always)]
+    pub(super) fn prefetch_last(&self, count: usize) {
+        let steps = &self.newest.steps[self.newest.steps.len().saturating_sub(count.min(RUN_LEN / 8))..];
+        fetch(steps.as_ptr(), size_of_val(steps));
     }
 
     /// The bytes that the log takes or keeps alive.
@@ -188,9 +196,12 @@ impl UndoLog {
         self.memory += step.memory();
         self.newest.steps.push(step);
         // Otherwise the next change's stores would miss the cache, and the unlocking of the shard would wait for them.
-        let spare = self.newest.bytes.spare_capacity_mut();
-        fetch(spare.as_ptr(), spare.len().min(usize::from(step.len) * 2));
-        fetch(self.newest.steps.as_ptr_range().end, size_of::<Step>());
+        let (end, wanted) = (self.newest.bytes.as_ptr_range().end, 2 * usize::from(step.len));
+        fetch(end, USUALLY_AHEAD);
+        if wanted > USUALLY_AHEAD {
+            fetch(end, self.newest.bytes.spare_capacity_mut().len().min(wanted));
+        }
+        fetch(self.newest.steps.as_ptr_range().end.wrapping_add(1), 1);
     }
 
     #[inline(never)]

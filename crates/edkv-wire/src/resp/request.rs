@@ -141,13 +141,13 @@ impl RequestParser {
         mut take: impl FnMut(&'a [u8]),
     ) -> Option<&'a [u8]> {
         let (count, mut rest) = length_line(b'*', input)?;
-        if count > most_args.min(self.limits.args as usize) || !self.is_between_requests() {
+        if count as usize > most_args || count > self.limits.args || !self.is_between_requests() {
             return None;
         }
         for _ in 0..count {
             let (len, after) = length_line(b'$', rest)?;
-            let (arg, [b'\r', b'\n', after @ ..]) = after.split_at_checked(len)? else { return None };
-            take(arg);
+            let (line, after) = after.split_at_checked(len as usize + 2)?;
+            take(line.strip_suffix(b"\r\n")?);
             rest = after;
         }
         (input.len() - rest.len() <= self.limits.request_bytes as usize).then_some(rest)
@@ -240,17 +240,22 @@ impl RequestParser {
 
 /// The length after `kind` at the start of `input`, and the input after that line. Nearly all lengths are short.
 #[inline(always)]
-fn length_line(kind: u8, input: &[u8]) -> Option<(usize, &[u8])> {
-    let digit = |byte: u8| usize::from(byte - b'0');
-    match *input.strip_prefix(&[kind])? {
-        [a @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => Some((digit(a), rest)),
-        [a @ b'0'..=b'9', b @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => Some((10 * digit(a) + digit(b), rest)),
-        [a @ b'0'..=b'9', b @ b'0'..=b'9', c @ b'0'..=b'9', b'\r', b'\n', ref rest @ ..] => {
-            Some((100 * digit(a) + 10 * digit(b) + digit(c), rest))
-        }
-        _ => {
-            let (len, next) = number_line(input, 1, ProtocolError::BulkLength).ok()?;
-            Some((len.try_into().ok()?, &input[next..]))
+fn length_line(kind: u8, input: &[u8]) -> Option<(u32, &[u8])> {
+    if let Some(line) = input.first_chunk::<6>().filter(|line| line[0] == kind) {
+        let mut len = 0;
+        for at in 1..4 {
+            let digit @ 0..10 = u32::from(line[at]).wrapping_sub(b'0'.into()) else { break };
+            len = 10 * len + digit;
+            if line[at + 1..at + 3] == *b"\r\n" {
+                return Some((len, &input[at + 3..]));
+            }
         }
     }
+    any_length_line(kind, input).map(|(len, next)| (len, &input[next..]))
+}
+
+#[cold]
+fn any_length_line(kind: u8, input: &[u8]) -> Option<(u32, usize)> {
+    let (len, next) = number_line(input, 1, ProtocolError::BulkLength).ok().filter(|_| input[0] == kind)?;
+    Some((len.try_into().ok()?, next))
 }

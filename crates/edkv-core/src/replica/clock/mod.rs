@@ -95,8 +95,8 @@ impl Clock {
     }
 
     #[inline(always)]
-    pub(super) fn prefetch_for_command(&self) {
-        ed_raft::prefetch(&self.agreement);
+    pub(super) fn prefetch_for_command(this: *const Self) {
+        ed_raft::prefetch_at(ed_raft::field!(this.agreement));
     }
 
     /// Call this with every input's time.

@@ -77,7 +77,8 @@ impl Throttle {
     #[inline(always)]
     pub(in crate::replica) fn prefetch_for_write(&self) {
         ed_raft::prefetch_to_write(&self.unsent);
-        ed_raft::prefetch(&self.limit);
+        ed_raft::prefetch_to_write(&self.written_at);
+        ed_raft::prefetch_at(self);
     }
 
     /// Whether [`Self::admit`] could refuse a request of that connection. Most writes need ask no further.

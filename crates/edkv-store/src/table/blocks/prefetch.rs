@@ -19,8 +19,16 @@ impl Blocks {
     #[inline(always)]
     pub(in crate::table) fn prefetch_list(&self, most_lines: usize, sink: &mut impl Sink) -> bool {
         let lines = (COUNT_BYTES + size_of_val(&*self.all)).div_ceil(LINE_BYTES);
-        sink.want_lines(self.all.heap_ptr(), if lines <= most_lines { lines } else { 1 });
+        if lines <= most_lines {
+            sink.want_lines(self.all.heap_ptr(), lines);
+        }
         lines <= most_lines
+    }
+
+    /// Prefetches the list's reference count, which a write checks.
+    #[inline(always)]
+    pub(in crate::table) fn prefetch_list_count(&self, sink: &mut impl Sink) {
+        sink.want_line(self.all.heap_ptr());
     }
 
     /// Prefetches what the list says of one block.
@@ -53,6 +61,17 @@ impl Blocks {
             }
             Some(Block::Indexed(None)) | None => {}
         }
+    }
+
+    /// Where the list has the block of `place`, and where the record begins.
+    #[inline(always)]
+    pub(in crate::table) fn addresses_of(&self, place: Place) -> Option<(usize, usize)> {
+        let block = self.all.get(place.block())?;
+        let record = match block {
+            Block::Bytes(bytes) => bytes[..].as_ptr().addr() + place.offset(),
+            Block::Indexed(record) => record.as_ref()?.heap_ptr().addr(),
+        };
+        Some((std::ptr::from_ref(block).addr(), record))
     }
 
     /// Prefetches what it takes to move a record from `old`, to where one of `len` bytes would go.

@@ -12,6 +12,7 @@ use crate::transaction::Transaction;
 use crate::types::Value;
 
 /// Replies with the string at the first key. Returns whether the key exists.
+#[inline]
 fn reply_with_string(call: &mut Call) -> Result<bool> {
     let (value, _) = string(call.transaction, call.args[0])?;
     bulk_or_nil(call.out, value);

@@ -56,6 +56,7 @@ impl<'a> Change<'a> {
 }
 
 /// The string at `key`, and the key's expiry.
+#[inline(never)]
 fn string<'t>(transaction: &'t mut Transaction, key: &[u8]) -> Result<(Option<&'t [u8]>, Option<u64>)> {
     let Some(record) = transaction.get_to_copy(key)? else { return Ok((None, None)) };
     let Value::String(value) = record.value() else { return Err(Error::WRONG_TYPE) };
