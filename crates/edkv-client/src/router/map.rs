@@ -183,6 +183,13 @@ impl Map {
         self.nodes_to_ask(shard).map(|node| self.info(node)).find(|info| info.zone == zone)
     }
 
+    /// The shard's replica in its home zone, if another node leads.
+    pub(super) fn absent_home(&self, shard: u32) -> Option<NodeId> {
+        let is_home = |node: &NodeId| self.info(*node).zone == self.shards[shard as usize].info.home_zone;
+        self.trusted_leader(shard).filter(|leader| !is_home(leader))?;
+        self.nodes_to_ask(shard).find(is_home)
+    }
+
     pub(super) fn saw_epoch(&mut self, shard: u32, from: NodeId, epoch: u64) {
         let shard = &mut self.shards[shard as usize];
         if shard.leader == Some(from) {

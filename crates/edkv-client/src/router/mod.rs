@@ -69,6 +69,8 @@ pub(crate) struct Router {
     shards_listed_at: Option<Instant>,
     /// When to fetch the full lists of nodes and shards next, even if nothing is wrong.
     periodic_refresh_at: Option<Instant>,
+    /// When to dial the homes of shards that are led elsewhere.
+    home_dial_at: Option<Instant>,
     /// When the router last fell back on the seeds. `needs_seeds` is set until the driver has started those queries.
     seeds_asked_at: Option<Instant>,
     needs_seeds: bool,
@@ -106,6 +108,7 @@ impl Router {
             fully_refreshed_at: None,
             shards_listed_at: None,
             periodic_refresh_at: None,
+            home_dial_at: None,
             seeds_asked_at: None,
             needs_seeds: false,
         }

@@ -31,11 +31,14 @@ const PERIODIC_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// A silent former leader is abandoned after this many times `suspect_after`. A node that was merely slow would have
 /// answered by then.
 pub(super) const DEPOSED_TIMEOUT_FACTOR: u32 = 4;
+/// How often a client looks for homes that do not lead their shards. A large node listens for longer than this before it leads.
+const HOME_DIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A link that has been idle for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Router {
     pub(crate) fn tick(&mut self, now: Instant) {
+        self.dial_absent_homes(now);
         self.forget_idle_shards();
         let queues: Vec<_> = self.active.queues().filter(|&id| !self.queues[id].is_empty()).collect();
         for &id in &queues {
@@ -57,6 +60,18 @@ impl Router {
         self.refresh_periodically(now);
         self.fall_back_on_seeds(&queues, now);
         self.plan_next_tick(&queues, now);
+    }
+
+    /// Connects to a home before the lead returns there. Otherwise all clients would dial it at the handover, while their calls wait.
+    fn dial_absent_homes(&mut self, now: Instant) {
+        if now < *self.home_dial_at.get_or_insert_with(|| now + HOME_DIAL_INTERVAL.mul_f32(fastrand::f32())) {
+            return;
+        }
+        self.home_dial_at = Some(now + HOME_DIAL_INTERVAL);
+        let homes = BTreeSet::from_iter(self.active.shards().into_iter().filter_map(|it| self.map.absent_home(it)));
+        for home in fastrand::choose_multiple(homes, REFRESH_NODES) {
+            self.immediate_link(home, now);
+        }
     }
 
     fn forget_idle_shards(&mut self) {
@@ -390,6 +405,38 @@ mod tests {
         router.take_requests(dials[0].link, Some(&mut Vec::new()), now);
         router.receive(dials[0].link, b"-MOVED 0 n1\r\n", now).unwrap();
         assert!(router.take_dials().iter().map(|dial| &dial.address).eq(["n1"]));
+    }
+
+    #[test]
+    fn a_home_is_dialled_twice_a_second_while_another_node_leads_until_it_answers() {
+        let mut now = Instant::now();
+        let mut router = with_a_get_for_each(1, now);
+        let link = router.take_dials()[0].link;
+        router.greeted(link, now);
+        let home = NodeInfo { id: "home".into(), zone: "b".into(), address: "home".into(), replica: None };
+        router.map.learn_nodes(vec![home]);
+        let (home_zone, replicas) = ("b".into(), vec!["n0".into(), "home".into()]);
+        router.map.learn_shard(ShardInfo { home_zone, replicas, epoch: 2, ..router.map.shards().remove(0) }, false);
+        let mut dials_in_two_seconds = |is_up: bool| {
+            let mut dials = 0;
+            for _ in 0..400 {
+                let request = Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read);
+                router.submit(Call::new(request, 0, now + IDLE_TIMEOUT, oneshot::channel().0, None), now);
+                router.take_requests(link, Some(&mut Vec::new()), now);
+                let replies = b"*2\r\n$-1\r\n$7\r\nf-0-2-1\r\n".repeat(router.links.get(link).unwrap().awaited.len());
+                router.receive(link, &replies, now).unwrap();
+                now += TICK;
+                router.tick(now);
+                for dial in router.take_dials() {
+                    assert_eq!(dial.address, "home");
+                    dials += 1;
+                    if is_up { router.greeted(dial.link, now) } else { router.close(dial.link, "refused", now) }
+                }
+            }
+            dials
+        };
+        dials_in_two_seconds(false);
+        assert_eq!([false, true, true].map(dials_in_two_seconds), [4, 1, 0]);
     }
 
     #[test]
