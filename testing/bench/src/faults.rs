@@ -11,6 +11,7 @@ use edkv_lab::{Cluster, Node, State};
 use serde::{Deserialize, Serialize};
 
 use crate::Op;
+use crate::layout::{Layout, Shard};
 use crate::load::{Load, whole_seconds};
 use crate::report::{Class, Figures, Latencies, Latency, Stats};
 use crate::run::sleep_until;
@@ -34,7 +35,7 @@ enum Action {
 }
 
 /// One step of a chain, such as `10s:die:a0`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     second: u32,
     action: Action,
@@ -64,6 +65,10 @@ impl Step {
     fn strikes(&self, node: &Node) -> bool {
         self.place == node.id() || self.place == node.zone()
     }
+
+    fn strikes_home_of(&self, shard: &Shard) -> bool {
+        [&shard.home_node, &shard.home_zone].into_iter().flatten().any(|place| *place == self.place)
+    }
 }
 
 impl Action {
@@ -87,13 +92,25 @@ impl Action {
 pub(crate) struct Chain(Vec<(Step, BTreeSet<u16>)>);
 
 impl Chain {
-    pub(crate) fn new(steps: &[Step], cluster: &Cluster, duration: u32) -> anyhow::Result<Self> {
+    /// Without a `cluster`, something else causes the faults.
+    pub(crate) fn new(
+        steps: &[Step],
+        layout: &Layout,
+        cluster: Option<&Cluster>,
+        duration: u32,
+    ) -> anyhow::Result<Self> {
         ensure!(steps.is_sorted_by(|one, next| one.second < next.second), "each fault must come after the one before");
         let with_shards = |step: &Step| {
             ensure!(step.second < duration, "{step} would come after the run has ended");
-            ensure!(cluster.nodes().iter().any(|node| step.strikes(node)), "there is no node or zone {}", step.place);
-            let shards = (0..cluster.file().shards).filter(|&shard| step.strikes(cluster.home_node(shard)));
-            Ok((step.clone(), shards.map(|shard| shard as u16).collect()))
+            let struck = layout.shards.iter().zip(0..).filter(|(shard, _)| step.strikes_home_of(shard));
+            let struck: BTreeSet<_> = struck.map(|(_, number)| number).collect();
+            match cluster {
+                Some(it) => {
+                    ensure!(it.nodes().iter().any(|it| step.strikes(it)), "there is no node or zone {}", step.place)
+                }
+                None => ensure!(!struck.is_empty(), "no shard is at home in a node or zone {}", step.place),
+            }
+            Ok((step.clone(), struck))
         };
         steps.iter().map(with_shards).collect::<Result<_, _>>().map(Self)
     }
@@ -159,6 +176,12 @@ pub struct StepReport {
 }
 
 impl StepReport {
+    /// Adds what another part of the run saw of this step.
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.struck_gap = self.struck_gap.max(other.struck_gap);
+        self.others_gap = self.others_gap.max(other.others_gap);
+    }
+
     pub(crate) fn figures(&self, stats: &Stats) -> Figures {
         let seconds = self.step.second..self.until;
         let p99 = |class: Option<Class>, op: Op, seconds: std::ops::Range<u32>| {

@@ -26,6 +26,8 @@ pub(crate) struct Shard {
     pub(crate) slots: RangeInclusive<u16>,
     /// `None` for Redis.
     pub(crate) home_zone: Option<String>,
+    /// The id of the shard's preferred leader. `None` for Redis.
+    pub(crate) home_node: Option<String>,
     /// The client address of the shard's preferred leader.
     pub(crate) address: String,
     pub(crate) replicas: usize,
@@ -70,14 +72,16 @@ impl Shard {
     fn of_edkv(info: ShardInfo, nodes: &[NodeInfo]) -> Option<Self> {
         let home = nodes.iter().find(|node| node.zone == info.home_zone && info.replicas.contains(&node.id))?;
         let (address, replicas) = (home.address.clone(), info.replicas.len());
-        Some(Self { slots: info.slots, home_zone: Some(info.home_zone), address, replicas })
+        let (home_zone, home_node) = (Some(info.home_zone), Some(home.id.clone()));
+        Some(Self { slots: info.slots, home_zone, home_node, address, replicas })
     }
 
     fn of_redis(row: &Reply) -> Option<Self> {
         let [first, last, nodes @ ..] = row.as_array()? else { return None };
         let [host, port, ..] = nodes.first()?.as_array()? else { return None };
         let address = format!("{}:{}", host.as_str()?, port.as_int::<u16>()?);
-        Some(Self { slots: first.as_int()?..=last.as_int()?, home_zone: None, address, replicas: nodes.len() })
+        let slots = first.as_int()?..=last.as_int()?;
+        Some(Self { slots, home_zone: None, home_node: None, address, replicas: nodes.len() })
     }
 }
 

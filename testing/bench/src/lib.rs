@@ -36,7 +36,7 @@ mod sweep;
 pub use driver::DriverKind;
 pub use faults::{Step, StepReport};
 pub use flood::FloodReport;
-pub use load::{Clients, Dispatch, Hot, Op, Part, Workload};
+pub use load::{BeginAt, Clients, Dispatch, Hot, Op, Part, Workload};
 pub use null_server::NullServer;
 pub use options::{Options, Target};
 pub use plot::{Point, plot};

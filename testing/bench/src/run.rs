@@ -1,10 +1,9 @@
 //! One run, from starting the servers to the report.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use std::{fs, process, thread};
 
-use anyhow::Context;
 use edkv_lab::{Cluster, Usage};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -51,8 +50,8 @@ pub fn run(options: &Options, target: Target) -> anyhow::Result<Report> {
         Some(servers) => servers.layout_from(options.clients.zone.as_deref())?,
         None => Layout::discover(options.address_of(target)?, options.credentials.clone())?,
     };
-    let chain = cluster.filter(|_| target == Target::Edkv);
-    let chain = chain.map(|cluster| Chain::new(&options.setup.faults, cluster, options.workload.duration));
+    let steps = if cluster.is_some() { &options.setup.faults } else { &options.clients.expect_faults };
+    let chain = (target == Target::Edkv).then(|| Chain::new(steps, &layout, cluster, options.workload.duration));
     let chain = chain.transpose()?.unwrap_or_default();
     let (measured, flood) = options.split_off_flood();
     let flood = flood.map(|flood| Load::new(&flood, target, layout.clone(), chain.clone(), &[])).transpose()?;
@@ -86,7 +85,8 @@ fn measure(
 ) -> anyhow::Result<Report> {
     progress.set_message("warming up");
     let head_start = HEAD_START + HEAD_START_PER_CLIENT * options.clients.count.unwrap_or(0).into();
-    let start = Instant::now() + options.clients.begin_at.map_or(Ok(head_start), time_until)?;
+    let wait = options.clients.begin_at.map_or(Ok(head_start), |begin_at| begin_at.time_left())?;
+    let start = Instant::now() + wait;
     let began = start + options.workload.warm_up_time();
     let mut report = Report::new(options, load);
     let flood_ended = thread::scope(|scope| {
@@ -166,10 +166,6 @@ fn stolen_time() -> Duration {
     let accounts = fs::read_to_string("/proc/stat").unwrap_or_default();
     let ticks: u64 = accounts.split_whitespace().nth(8).and_then(|ticks| ticks.parse().ok()).unwrap_or_default();
     Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
-}
-
-fn time_until(time: SystemTime) -> anyhow::Result<Duration> {
-    time.duration_since(SystemTime::now()).context("--begin-at had passed by the time the keys were written")
 }
 
 pub(crate) fn sleep_until(time: Instant) {

@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::process::Command;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+use std::time::SystemTime;
 
 use edkv_cluster::Window;
 use edkv_lab::{Options, Threads};
@@ -130,6 +132,35 @@ fn parts_of_a_run_add_up_to_the_whole() {
     let figures = figures(&bench(&format!("merge {}", ["a", "b", "c"].map(run_part).join(" "))));
     assert!((900.0..1100.0).contains(&figures["edkv.put_per_s"]), "{figures:?}");
     assert!(!figures.contains_key("edkv.cross_zone_put_per_s"));
+}
+
+#[test]
+fn parts_begin_when_told_and_their_hot_puts_and_expected_faults_are_merged() {
+    let cluster = start(small()).unwrap();
+    let address = cluster.node("a0").addresses().client;
+    let mut parts = ["a", "b", "c"].map(|zone| {
+        let file = cluster.dir().join(format!("{zone}.json"));
+        let flags = format!("bench {GENTLE} --addr {address} --zone {zone} --home-only --json --hot-puts 500");
+        let mut command = Command::new(EDKV);
+        command.args(flags.split(' ')).args(["--begin-at", "-", "--expect-faults", "1s:die:b0"]);
+        command.stdin(Stdio::piped()).stdout(fs::File::create(&file).unwrap()).stderr(Stdio::piped());
+        (command.spawn().unwrap(), file.display().to_string())
+    });
+    for (part, _) in &mut parts {
+        assert!(BufReader::new(part.stderr.as_mut().unwrap()).lines().any(|line| line.unwrap().starts_with("ready")));
+    }
+    let begin_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
+    parts.iter_mut().for_each(|(part, _)| writeln!(part.stdin.take().unwrap(), "{begin_at}").unwrap());
+    let files = parts.map(|(part, file)| {
+        let output = part.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        assert!(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() >= begin_at + 2);
+        file
+    });
+    let [whole, of_b] = [files.join(" "), files[1].clone()].map(|files| figures(&bench(&format!("merge {files}"))));
+    let [hot, struck, others] = ["hot_", "struck_", ""].map(|class| whole[&format!("edkv.{class}put_per_s")]);
+    assert!((500.0..750.0).contains(&hot) && (900.0..1100.0).contains(&(hot + struck + others)), "{whole:?}");
+    assert_eq!(whole["edkv.step1_struck_gap_ms"], of_b["edkv.step1_struck_gap_ms"]);
 }
 
 #[test]

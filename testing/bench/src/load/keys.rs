@@ -3,7 +3,7 @@
 //! Only the process that sends every put of a key can check that key's gets. So processes that load one cluster
 //! together split the keys, and each process sends the share of the traffic that belongs to its keys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
@@ -14,7 +14,7 @@ use super::Clients;
 use super::city::CITY_KEY;
 use super::versions::Versions;
 use super::workload::{Hot, Workload};
-use crate::layout::Layout;
+use crate::layout::{Layout, Shard};
 use crate::report::Class;
 
 /// This many hot keys, such as an airport's queue, get `HOT_SHARE` of the traffic.
@@ -61,6 +61,10 @@ impl Key {
     pub(crate) fn name(&self) -> Name {
         name(self.number, self.large)
     }
+
+    fn is_hot(&self) -> bool {
+        self.class == Class::Hot
+    }
 }
 
 /// A large value's key has the same hash tag, and so the same shard, as the small value's key with the same number.
@@ -103,25 +107,26 @@ impl Keys {
             };
             Key { number, shard: shard as u16, large, class, versions: Mutex::default() }
         };
-        let mut all: Vec<Key> = match workload.hot {
-            None => (0..workload.keys).map(|number| key(number, false)).collect(),
-            Some(Hot::Shard) => (0..workload.keys).map(|number| key(number, false)).filter(|k| k.shard == 0).collect(),
-            Some(Hot::Key) => vec![key(0, false)],
-        };
-        let everyones = all.len();
-        let Part { index, count } = clients.part;
-        all.retain(|key| !(clients.home_only && key.class == Class::CrossZone));
-        let node_of = |key: &Key| &layout.shards[usize::from(key.shard)].address;
-        let nodes: BTreeMap<_, _> = BTreeSet::from_iter(all.iter().map(node_of)).into_iter().zip(0..).collect();
-        all.retain(|key| if clients.by_node { nodes[node_of(key)] } else { key.number } % count == index - 1);
-        let share = all.len() as f64 / everyones as f64;
+        let (is_ours, Part { index, count }) = (shards_of_part(clients, layout), clients.part);
+        // A fleet's keys may not fit in one machine's memory, so the other parts' are only counted.
+        let (mut everyones, mut everyones_hot) = (0, 0);
+        let mut all: Vec<_> = (0..if workload.hot == Some(Hot::Key) { 1 } else { workload.keys })
+            .map(|number| key(number, false))
+            .filter(|key| workload.hot != Some(Hot::Shard) || key.shard == 0)
+            .inspect(|key| (everyones, everyones_hot) = (everyones + 1, everyones_hot + usize::from(key.is_hot())))
+            .filter(|key| is_ours[usize::from(key.shard)] && (clients.by_node || key.number % count == index - 1))
+            .collect();
+        ensure!(workload.hot_puts <= workload.puts, "--hot-puts are a part of --puts, and cannot be more");
+        ensure!(workload.hot_puts == 0 || everyones_hot > 0, "no key is in the hot shard: raise --keys");
+        let hot = f64::from(workload.hot_puts) / f64::from(workload.puts.max(1));
+        let hot_share = hot * all.iter().filter(|key| key.is_hot()).count() as f64 / everyones_hot.max(1) as f64;
+        let share = hot_share + (1.0 - hot) * all.len() as f64 / everyones as f64;
         all.retain(|key| clients.half.is_none_or(|half| key.number / count % 2 == half));
         let small = all.len();
         ensure!(small > 0, "no key is left for this process: check --zone, --part and --keys");
-        ensure!(workload.hot_puts <= workload.puts, "--hot-puts are a part of --puts, and cannot be more");
-        let hot_keys: Vec<_> = (0..small).filter(|&index| all[index].class == Class::Hot).collect();
-        ensure!(workload.hot_puts == 0 || !hot_keys.is_empty(), "no key is in the hot shard: raise --keys");
-        let hot_shard = (hot_keys, f64::from(workload.hot_puts) / f64::from(workload.puts.max(1)));
+        let hot_keys: Vec<_> = (0..small).filter(|&index| all[index].is_hot()).collect();
+        ensure!(hot_share == 0.0 || !hot_keys.is_empty(), "no key is in the hot shard: raise --keys");
+        let hot_shard = (hot_keys, hot_share / share);
         if workload.large > 0 {
             let large: Vec<_> = all.iter().step_by(KEYS_PER_LARGE_KEY).map(|small| key(small.number, true)).collect();
             all.extend(large);
@@ -139,6 +144,15 @@ impl Keys {
             by_popularity(self.small, random)
         }
     }
+}
+
+/// For each shard, whether this process may have keys in it.
+fn shards_of_part(clients: &Clients, layout: &Layout) -> Vec<bool> {
+    let is_near = |shard: &Shard| !clients.home_only || shard.home_zone.is_none() || shard.home_zone == clients.zone;
+    let nodes = BTreeSet::from_iter(layout.shards.iter().filter(|shard| is_near(shard)).map(|shard| &shard.address));
+    let Part { index, count } = clients.part;
+    let ours = BTreeSet::from_iter(nodes.into_iter().skip(index as usize - 1).step_by(count as usize));
+    layout.shards.iter().map(|shard| is_near(shard) && (!clients.by_node || ours.contains(&shard.address))).collect()
 }
 
 /// One of `count` keys, of which the first are the most popular.

@@ -5,6 +5,7 @@
 //! threads.
 
 mod arrivals;
+mod begin;
 mod city;
 mod follow;
 mod gaps;
@@ -23,11 +24,12 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use parking_lot::Mutex;
 
+pub use self::begin::BeginAt;
 use self::city::City;
 pub use self::city::Dispatch;
 use self::follow::Following;
@@ -43,7 +45,7 @@ use crate::driver::{Abandoned, DriverKind};
 use crate::faults::Chain;
 use crate::layout::Layout;
 use crate::report::Stats;
-use crate::{Event, Options, Target};
+use crate::{Event, Options, Step, Target};
 
 /// The options of the clients that send the workload.
 #[derive(Clone, Debug, clap::Args)]
@@ -97,15 +99,19 @@ pub struct Clients {
     /// Assign whole nodes to the parts, like a gateway that routes by shard. Otherwise each part talks to every node
     #[arg(long)]
     pub by_node: bool,
-    /// Begin the warm-up at this Unix time, together with the other parts
-    #[arg(long, value_name = "SECONDS", value_parser = unix_time)]
-    pub begin_at: Option<SystemTime>,
+    /// Begin the warm-up at this Unix time, together with the other parts. With -, print "ready" on standard error once
+    /// the keys are written, and then read the time from standard input
+    #[arg(long, value_name = "SECONDS")]
+    pub begin_at: Option<BeginAt>,
     // Off by default. Keeps a loss in a failover from counting as a wrong answer. Off because it weakens the check of
     // gets. Turn it on when something else causes failovers during the run. See "a lost preload" in
     // journal/006-bugs-found.md.
     /// Expect failovers caused from outside: count a get of an older value as rolled back, not as wrong
     #[arg(long)]
     pub expect_losses: bool,
+    /// Like --faults, for a cluster that is already running: report each step, but leave it to you to cause the faults
+    #[arg(long, value_delimiter = ',', value_name = "STEPS", conflicts_with = "start")]
+    pub expect_faults: Vec<Step>,
     /// Add a second client that offers this many puts a second to half of the keys. Only the first client is timed
     #[arg(long, value_name = "RATE", conflicts_with_all = ["hot", "begin_at"])]
     pub flood: Option<u32>,
@@ -125,10 +131,6 @@ impl Clients {
     pub(crate) fn costs_like(&self, driver: DriverKind) -> DriverKind {
         if self.count.is_some() { DriverKind::Plain } else { driver }
     }
-}
-
-fn unix_time(text: &str) -> anyhow::Result<SystemTime> {
-    Ok(SystemTime::UNIX_EPOCH + Duration::try_from_secs_f64(text.parse()?)?)
 }
 
 /// What the generators of one run share.

@@ -74,7 +74,8 @@ fn filled(keys: u32, flaw: Flaw) -> (Fleet, Arc<Mutex<Imitation>>) {
             thread::spawn(move || converse(stream.unwrap(), &store));
         }
     });
-    let layout = Layout::new(vec![Shard { slots: 0..=SLOTS - 1, home_zone: None, address, replicas: 1 }]);
+    let layout =
+        Layout::new(vec![Shard { slots: 0..=SLOTS - 1, home_zone: None, home_node: None, address, replicas: 1 }]);
     let fleet = Fleet::new(&layout, keys, Data::String, 256);
     send(&fleet, "set", Length::Fill);
     assert_eq!(store.lock().values.len(), keys as usize);

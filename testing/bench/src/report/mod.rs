@@ -111,6 +111,9 @@ impl Report {
     fn add(&mut self, other: &Self) -> anyhow::Result<()> {
         let same = (self.driver, &self.workload) == (other.driver, &other.workload);
         ensure!(same, "these are not parts of one run: their drivers or workloads differ");
+        let same = self.steps.iter().map(|it| &it.step).eq(other.steps.iter().map(|it| &it.step));
+        ensure!(same, "these are not parts of one run: their faults differ");
+        self.steps.iter_mut().zip(&other.steps).for_each(|(ours, theirs)| ours.add(theirs));
         self.generators += other.generators;
         self.bench_cores += other.bench_cores;
         self.stolen_cores += other.stolen_cores;

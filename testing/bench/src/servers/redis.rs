@@ -45,7 +45,13 @@ impl Servers {
             let (slots, master) = (SlotMap::even(masters as u32).slots_of(number as u32), group[0]);
             call_until_ok(master, &["CLUSTER", "ADDSLOTSRANGE", &slots.start().to_string(), &slots.end().to_string()])?;
             let address = master.addresses().client.to_string();
-            shards.push(Shard { slots, home_zone: Some(zone.clone()), address, replicas: group.len() });
+            shards.push(Shard {
+                slots,
+                home_zone: Some(zone.clone()),
+                home_node: None,
+                address,
+                replicas: group.len(),
+            });
             groups.push(group);
             relays.extend(relay);
         }
