@@ -25,6 +25,11 @@ impl Backoff {
         self.0.map_or(Duration::ZERO, |(first, _)| now - first)
     }
 
+    /// Puts off the first attempt, unless that has been made or put off already.
+    pub(super) fn begin_after(&mut self, pause: Duration, now: Instant) {
+        self.0.get_or_insert((now, now + pause));
+    }
+
     pub(super) fn note_attempt(&mut self, now: Instant) {
         let first = self.0.map_or(now, |(first, _)| first);
         self.0 = Some((first, now + LONGEST_PAUSE.min((now - first) / PARTS)));

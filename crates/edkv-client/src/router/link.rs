@@ -123,6 +123,11 @@ impl Link {
         if self.is_free() { now - self.quiet_since } else { Duration::ZERO }
     }
 
+    /// Whether the node may be in the client's own zone. A new link counts as near.
+    pub(super) fn is_near(&self) -> bool {
+        self.min_round_trip < SLOW.0 || self.min_round_trip == Duration::MAX
+    }
+
     pub(super) fn heard(&mut self, now: Instant) {
         self.quiet_since = now;
     }

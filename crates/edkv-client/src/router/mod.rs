@@ -8,6 +8,8 @@
 mod active;
 mod backoff;
 mod cluster;
+#[cfg(test)]
+mod crowd_tests;
 mod deadline;
 mod dropped;
 mod link;
@@ -18,6 +20,7 @@ mod revocations;
 mod sampling;
 mod ticks;
 mod watch;
+mod weight;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -39,6 +42,7 @@ use self::queue::{QueueId, ShardQueue};
 use self::revocations::Revocations;
 use self::sampling::Sampling;
 pub(crate) use self::ticks::RETRY;
+use self::weight::Weight;
 use crate::call::{Call, CallKind, Decoded};
 use crate::connection::{Greeting, parse_ids, rows};
 use crate::{Cause, Error, Options, Response};
@@ -59,6 +63,7 @@ pub(crate) struct Router {
     /// When the driver must tick. Set by every call, and cleared by a tick that finds no calls.
     next_tick: Option<Instant>,
     sampling: Sampling,
+    weight: Weight,
     /// Whether the driver must run a fast retry.
     fast_retry: bool,
     /// The queues that the next fast retry is for. Each is listed once for each round of refusals since the last.
@@ -102,6 +107,7 @@ impl Router {
             wakeup,
             next_tick: None,
             sampling: Sampling::default(),
+            weight: Weight::default(),
             fast_retry: false,
             backing_off: Vec::new(),
             life: Life::InUse,
@@ -272,6 +278,7 @@ impl Router {
             }
             // Check deadlines here too: a requeued call can be resent again and again without a tick ever seeing it.
             queue.fail_queued(|call| call.deadline <= now, None);
+            queue.is_draining = queue.is_draining && link.is_near();
             // If the leader changed or fell silent since the queue became due, the next tick picks a new link.
             let leads = self.map.trusted_leader(due.shard()) == Some(id.node);
             while leads
@@ -343,7 +350,7 @@ impl Router {
                 if self.queues[queue.other()].held_head().is_some() {
                     self.dispatch(queue.other(), now);
                 }
-                if self.queues[queue].wants_fast_retry() {
+                if self.queues[queue].wants_fast_retry() && !self.weight.is_light() {
                     self.backing_off.push(queue);
                     self.request_fast_retry();
                 }

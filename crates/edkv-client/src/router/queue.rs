@@ -21,6 +21,8 @@ use crate::{Cause, Error};
 
 /// The most calls that one queue has in flight.
 const MAX_IN_FLIGHT: usize = 4096;
+/// The same while the queue [is draining](ShardQueue::is_draining).
+const DRAINING_IN_FLIGHT: usize = 8;
 /// An empty queue keeps room for at most this many calls.
 const SPARE_CALLS: usize = 256;
 /// After repeated refusals, a round has this many calls for each that joined the queue during the last round. A window
@@ -96,6 +98,9 @@ pub(super) struct ShardQueue {
     /// How many calls await a reply. All of them were sent on `link`.
     in_flight: usize,
     max_in_flight: usize,
+    /// Whether the unsent calls are a light client's backlog from a stall. The link's calls for other shards must not wait
+    /// behind all of those. Never set for long on a distant link, where round trips are dear.
+    pub(super) is_draining: bool,
     /// How many calls have joined since the last round ended.
     joined: usize,
     link: Option<LinkId>,
@@ -127,6 +132,7 @@ impl ShardQueue {
             must_resume: false,
             in_flight: 0,
             max_in_flight: MAX_IN_FLIGHT,
+            is_draining: false,
             joined: 0,
             link: None,
             due: false,
@@ -193,6 +199,7 @@ impl ShardQueue {
             && self.requeued.is_empty()
             && !self.backing_off
             && self.in_flight < self.max_in_flight
+            && (!self.is_draining || self.in_flight < DRAINING_IN_FLIGHT)
     }
 
     pub(super) fn join(&mut self, call: Call, max_bytes: usize) {
@@ -331,6 +338,7 @@ impl ShardQueue {
             if self.unsent.is_empty() {
                 // This moves the head back to the start, so the next calls use memory that is in the cache.
                 self.unsent.clear();
+                self.is_draining = false;
                 self.unsent.shrink_to(SPARE_CALLS);
             }
             return;

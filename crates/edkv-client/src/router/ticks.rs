@@ -11,6 +11,8 @@ use super::watch::DEPOSED_TIMEOUT_FACTOR;
 
 /// How often the router ticks while a call is hindered. A call that can be sent never waits for a tick.
 pub(super) const TICK: Duration = Duration::from_millis(5);
+/// The same for the refused calls of a [light](super::weight) client, which gets no fast retries.
+const LIGHT_TICK: Duration = Duration::from_millis(10);
 /// The same while calls wait only for the end of a silent leader's lease.
 const SLOW_TICK: Duration = Duration::from_millis(20);
 /// The interval of a queue's fast retries. Ticks would be too coarse: a whole leader transfer takes only two or three.
@@ -54,6 +56,7 @@ impl Router {
     pub(super) fn tick_for(&self, id: QueueId, calm_until: Instant, now: Instant) -> Instant {
         let queue = &self.queues[id];
         let at = match queue.is_hindered() || self.is_in_doubt(id.shard(), now) {
+            true if queue.was_refused() && self.weight.is_light() => now + LIGHT_TICK,
             true if queue.has_setback() => now,
             true => now + self.lease_left(id.shard(), now).unwrap_or_default().min(SLOW_TICK),
             false => calm_until,

@@ -16,6 +16,9 @@ use crate::call::CallKind;
 
 /// For this long, a shard with no leader is refreshed on every tick. An election should finish within this time.
 const FAILOVER: Duration = Duration::from_millis(300);
+/// A leader that refuses calls is probably handing over, and will then redirect them. A light client gives it this long
+/// before it asks other nodes.
+const HANDOVER: Duration = Duration::from_millis(30);
 /// The most nodes that one tick queries, and the most that one tick dials. Each node is asked only about its own
 /// shards, to keep replies short: a client that is busy parsing replies mistakes healthy nodes for silent, and then
 /// asks even more.
@@ -40,8 +43,12 @@ impl Router {
     pub(crate) fn tick(&mut self, now: Instant) {
         self.dial_absent_homes(now);
         self.forget_idle_shards();
+        self.weight.tick(self.calls_numbered, now);
         let queues: Vec<_> = self.active.queues().filter(|&id| !self.queues[id].is_empty()).collect();
         for &id in &queues {
+            let may_drain = self.weight.is_light() && id.kind() == CallKind::Immediate;
+            self.queues[id].is_draining =
+                may_drain && (self.queues[id].is_draining || self.is_in_doubt(id.shard(), now));
             let queue = &mut self.queues[id];
             queue.wake(self.map.trusted_leader(id.shard()), now);
             queue.report_given_up(|until| until <= now);
@@ -217,6 +224,9 @@ impl Router {
     fn nodes_to_ask(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<u32>> {
         let mut nodes_to_ask = BTreeMap::<_, Vec<_>>::new();
         for shard in self.active.shards() {
+            if self.weight.is_light() && QueueId::of_shard(shard).any(|id| self.queues[id].was_refused()) {
+                self.refresh_backoffs[shard as usize].begin_after(HANDOVER, now);
+            }
             let backoff = self.refresh_backoffs[shard as usize];
             if !self.is_in_doubt(shard, now) {
                 self.refresh_backoffs[shard as usize] = Backoff::default();
@@ -235,7 +245,7 @@ impl Router {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use edkv_wire::resp::Writer;
     use edkv_wire::{NodeInfo, ShardInfo};
     use tokio::sync::oneshot;
@@ -266,7 +276,7 @@ mod tests {
     }
 
     /// A router in which each shard has its own node and one queued get.
-    fn with_a_get_for_each(shards: u32, now: Instant) -> Router {
+    pub(in crate::router) fn with_a_get_for_each(shards: u32, now: Instant) -> Router {
         let name = |number: u32| format!("n{number}");
         let node = |number| NodeInfo { id: name(number), zone: "a".into(), address: name(number), replica: None };
         let slots = edkv_wire::SlotMap::even(shards);
@@ -405,38 +415,6 @@ mod tests {
         router.take_requests(dials[0].link, Some(&mut Vec::new()), now);
         router.receive(dials[0].link, b"-MOVED 0 n1\r\n", now).unwrap();
         assert!(router.take_dials().iter().map(|dial| &dial.address).eq(["n1"]));
-    }
-
-    #[test]
-    fn a_home_is_dialled_twice_a_second_while_another_node_leads_until_it_answers() {
-        let mut now = Instant::now();
-        let mut router = with_a_get_for_each(1, now);
-        let link = router.take_dials()[0].link;
-        router.greeted(link, now);
-        let home = NodeInfo { id: "home".into(), zone: "b".into(), address: "home".into(), replica: None };
-        router.map.learn_nodes(vec![home]);
-        let (home_zone, replicas) = ("b".into(), vec!["n0".into(), "home".into()]);
-        router.map.learn_shard(ShardInfo { home_zone, replicas, epoch: 2, ..router.map.shards().remove(0) }, false);
-        let mut dials_in_two_seconds = |is_up: bool| {
-            let mut dials = 0;
-            for _ in 0..400 {
-                let request = Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read);
-                router.submit(Call::new(request, 0, now + IDLE_TIMEOUT, oneshot::channel().0, None), now);
-                router.take_requests(link, Some(&mut Vec::new()), now);
-                let replies = b"*2\r\n$-1\r\n$7\r\nf-0-2-1\r\n".repeat(router.links.get(link).unwrap().awaited.len());
-                router.receive(link, &replies, now).unwrap();
-                now += TICK;
-                router.tick(now);
-                for dial in router.take_dials() {
-                    assert_eq!(dial.address, "home");
-                    dials += 1;
-                    if is_up { router.greeted(dial.link, now) } else { router.close(dial.link, "refused", now) }
-                }
-            }
-            dials
-        };
-        dials_in_two_seconds(false);
-        assert_eq!([false, true, true].map(dials_in_two_seconds), [4, 1, 0]);
     }
 
     #[test]
