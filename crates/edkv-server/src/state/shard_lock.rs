@@ -16,8 +16,9 @@ use crate::threads::count_lock_wait;
 
 /// The longest that a worker or the control thread waits for the lock. Also the delay before the worker retries.
 pub(crate) const BRIEF_WAIT: Duration = Duration::from_micros(250);
-/// A holder that has a core frees the lock within this time, but for a heavy command. Sleeping would cost as much.
-pub(crate) const USUAL_HOLD: Duration = Duration::from_micros(50);
+/// The holders that have a core free the lock within this time, but for a heavy command. It must also exceed the time that
+/// a sleeper takes to wake. Otherwise, while the lock is handed to one sleeper, all other waiters fall asleep too.
+pub(crate) const USUAL_HOLD: Duration = Duration::from_micros(250);
 /// Once the worker has wanted the lock for this long, client threads let it go first. They could otherwise starve it.
 const STARVED_AFTER: Duration = Duration::from_millis(10);
 /// How long a client thread then waits for the worker to take the lock.
