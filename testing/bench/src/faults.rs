@@ -1,13 +1,15 @@
 //! A chain of faults, each at its own second, and what each step cost the shards that it struck and the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::ToSocketAddrs;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::ValueEnum;
-use edkv_lab::{Cluster, Node, State};
+use edkv_lab::{Cluster, Connection, Node, State};
+use edkv_wire::ShardInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::Op;
@@ -18,6 +20,10 @@ use crate::run::sleep_until;
 
 /// A second is normal if the p99 of each kind of request is within its budget.
 const BUDGETS: [(Op, Latency); 2] = [(Op::Put, Latency::Micros(1000)), (Op::Sync, Latency::Micros(20_000))];
+
+/// How often a node that has started is asked whether it leads, and how long it has to answer.
+const ASK_EVERY: Duration = Duration::from_millis(20);
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -147,9 +153,14 @@ impl Chain {
         self.0.first().inspect(|(first, _)| drop(gaps_until(first.second)));
         let ends = self.0.iter().skip(1).map(|(next, _)| next.second).chain([duration]);
         let report = |((step, struck), until): (&(Step, BTreeSet<u16>), u32)| {
-            let gaps = gaps_until(until);
+            let [from, to] = [step.second, until].map(|second| began + Duration::from_secs(second.into()));
+            let starts = matches!(step.action, Action::Restart | Action::Return);
+            let (gaps, home_after) = thread::scope(|scope| {
+                let home = starts.then(|| scope.spawn(|| await_homecoming(&load.layout, struck, to)));
+                (gaps_until(until), home.and_then(|it| it.join().expect("a question panicked")).map(|at| at - from))
+            });
             let longest = |is_struck| gaps.iter().filter(|it| struck.contains(&it.0) == is_struck).map(|it| it.1).max();
-            StepReport { step: step.clone(), until, struck_gap: longest(true), others_gap: longest(false) }
+            StepReport { step: step.clone(), until, struck_gap: longest(true), others_gap: longest(false), home_after }
         };
         self.0.iter().zip(ends).map(report).collect()
     }
@@ -166,6 +177,27 @@ impl Chain {
     }
 }
 
+/// Waits until the first of `shards` is away from its home, and then until each home says that it leads. Returns that time,
+/// unless the `deadline` comes first.
+fn await_homecoming(layout: &Layout, shards: &BTreeSet<u16>, deadline: Instant) -> Option<Instant> {
+    let mut connections = BTreeMap::new();
+    let mut leader_of = |number: u16| {
+        let address = &layout.shards[usize::from(number)].address;
+        let open =
+            || Connection::open_as(address.to_socket_addrs().ok()?.next()?, ASK_TIMEOUT, &layout.credentials).ok();
+        let mut home = connections.remove(address).or_else(open)?;
+        let rows = home.call(&["ED.SHARDS", &number.to_string()]).ok()?;
+        connections.insert(address, home);
+        ShardInfo::parse(rows.as_array()?.first()?)?.leader
+    };
+    for (&shard, is_home) in [(shards.first()?, false)].into_iter().chain(shards.iter().map(|shard| (shard, true))) {
+        while (leader_of(shard) == layout.shards[usize::from(shard)].home_node) != is_home {
+            (Instant::now() < deadline).then(|| thread::sleep(ASK_EVERY))?;
+        }
+    }
+    Some(Instant::now())
+}
+
 /// What happened from one step until the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StepReport {
@@ -173,6 +205,8 @@ pub struct StepReport {
     until: u32,
     struck_gap: Option<Duration>,
     others_gap: Option<Duration>,
+    /// For a step that starts nodes, the time until they led all their shards, if they did before the next step.
+    home_after: Option<Duration>,
 }
 
 impl StepReport {
@@ -180,6 +214,7 @@ impl StepReport {
     pub(crate) fn add(&mut self, other: &Self) {
         self.struck_gap = self.struck_gap.max(other.struck_gap);
         self.others_gap = self.others_gap.max(other.others_gap);
+        self.home_after = self.home_after.max(other.home_after);
     }
 
     pub(crate) fn figures(&self, stats: &Stats) -> Figures {
@@ -203,6 +238,7 @@ impl StepReport {
             ("others_gap_ms", self.others_gap.map(millis)),
             ("others_put_p99_ms", p99(others, Op::Put, seconds.clone()).map(Latency::millis)),
             ("others_sync_p99_ms", p99(others, Op::Sync, seconds).map(Latency::millis)),
+            ("home_after_s", self.home_after.as_ref().map(Duration::as_secs_f64)),
             ("normal_after_s", Some(normal_after)),
         ];
         figures.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()

@@ -39,7 +39,7 @@ pub struct Workload {
     #[arg(long, value_enum)]
     pub hot: Option<Hot>,
     /// Send this many of the puts a second to one shard, and the same share of gets and syncs. Reported separately
-    #[arg(long, default_value_t = 0, value_name = "RATE", conflicts_with_all = ["hot", "dispatch", "by_node", "home_only"])]
+    #[arg(long, default_value_t = 0, value_name = "RATE", conflicts_with_all = ["hot", "dispatch"])]
     #[serde(default)]
     pub hot_puts: u32,
     // Off by default, as in Kestrel's load. Shows what waiting for a majority costs, and gains no speed: at 150,000
