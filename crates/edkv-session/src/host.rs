@@ -66,7 +66,8 @@ pub trait Node: Sized + 'static {
     fn unlock(_shard: Self::Locked<'_>) -> bool {
         true
     }
-    /// Runs `look` on the replica, only if its lock is free.
+    /// Runs `look` on the replica, unless its lock is held for long. A short wait is worth it: keys that are not prefetched
+    /// miss the cache under the lock, and make a hot shard's lock busier still.
     fn peek<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T>;
     /// A hint that the lock of `shard` is about to be taken.
     fn prefetch_lock(&self, _shard: u32) {}

@@ -107,7 +107,7 @@ impl Node for Context {
 
     #[inline(always)]
     fn peek<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
-        self.host.replicas.try_with_shard(shard, look)
+        self.host.replicas.peek(shard, look)
     }
 
     #[inline(always)]

@@ -383,6 +383,12 @@ impl Replicas {
         Ok(self.visit(shard, locked, visit))
     }
 
+    /// Runs `look` on the replica, unless its lock stays busy for longer than usual.
+    #[inline(always)]
+    pub(crate) fn peek<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
+        self.cells.get(shard)?.shard.try_lock_for(self.spin)?.as_deref().map(look)
+    }
+
     /// Runs `look` on the replica, only if its lock is free.
     #[inline(always)]
     pub(crate) fn try_with_shard<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {

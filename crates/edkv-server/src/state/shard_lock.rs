@@ -95,6 +95,12 @@ impl<T, Job> ShardLock<T, Job> {
         self.value.try_lock()
     }
 
+    /// Like [`Self::try_lock`], and spins for up to `spin`.
+    #[inline(always)]
+    pub(crate) fn try_lock_for(&self, spin: Duration) -> Option<MutexGuard<'_, T>> {
+        self.value.try_lock().or_else(|| as_lock_wait(|| self.spin(spin)))
+    }
+
     #[inline(always)]
     pub(crate) fn prefetch(&self) {
         branches::prefetch_write_data::<_, 0>(&self.value);
@@ -113,10 +119,7 @@ impl<T, Job> ShardLock<T, Job> {
 
     #[cold]
     fn wait(&self, spin: Duration) -> MutexGuard<'_, T> {
-        let began = Instant::now();
-        let guard = self.spin(spin).unwrap_or_else(|| self.value.lock());
-        count_lock_wait(began.elapsed());
-        guard
+        as_lock_wait(|| self.spin(spin).unwrap_or_else(|| self.value.lock()))
     }
 
     fn wait_briefly(&self, spin: Duration) -> Option<MutexGuard<'_, T>> {
@@ -144,6 +147,14 @@ impl<T, Job> ShardLock<T, Job> {
             std::thread::sleep(BRIEF_WAIT / 4);
         }
     }
+}
+
+#[cold]
+fn as_lock_wait<R>(wait: impl FnOnce() -> R) -> R {
+    let began = Instant::now();
+    let outcome = wait();
+    count_lock_wait(began.elapsed());
+    outcome
 }
 
 #[cfg(test)]
