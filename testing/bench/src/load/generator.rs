@@ -22,7 +22,7 @@ use crate::driver::{Driver, Miss};
 use crate::report::Stats;
 
 /// How many puts one thread keeps in flight during the preload, which writes every key once.
-const PRELOAD_IN_FLIGHT: usize = 256;
+const PRELOAD_IN_FLIGHT: usize = 1024;
 /// How long a put of the preload is retried.
 const PRELOAD_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
