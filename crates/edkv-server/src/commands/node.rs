@@ -9,7 +9,7 @@ use edkv_core::errand::{Answer, Errand};
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
-use edkv_session::{Node, Table};
+use edkv_session::{Lull, Node, Table};
 use edkv_wire::SlotMap;
 
 use super::{Caller, Surveys, masters};
@@ -92,8 +92,8 @@ impl Node for Context {
     }
 
     #[inline(always)]
-    fn lock_to_serve(&self, shard: u32, now: Now, may_write: bool) -> Option<LockedShard<'_>> {
-        self.host.replicas.lock_to_serve(shard, now, may_write)
+    fn lock_to_serve(&self, shard: u32, now: Now, may_write: bool, lull: &mut Lull) -> Option<LockedShard<'_>> {
+        self.host.replicas.lock_to_serve(shard, now, may_write, lull)
     }
 
     #[inline(always)]
@@ -102,13 +102,23 @@ impl Node for Context {
     }
 
     #[inline(always)]
+    fn unlock(shard: LockedShard) -> bool {
+        shard.unlock()
+    }
+
+    #[inline(always)]
     fn peek<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
-        self.host.replicas.try_with_shard(shard, look)
+        self.host.replicas.peek(shard, look)
     }
 
     #[inline(always)]
     fn prefetch_lock(&self, shard: u32) {
         self.host.replicas.prefetch_lock(shard);
+    }
+
+    #[inline(always)]
+    fn prefetch_shard(&self, shard: u32, writes: bool) {
+        self.host.replicas.prefetch_for_command(shard, writes);
     }
 
     fn redirection(&self, shard: u32, now: Now) -> Refusal {
