@@ -63,7 +63,7 @@ impl Router {
         if self.growth.draining.is_none() {
             let changed = known.shards().filter(|&shard| known.slots_of(shard) != slots.slots_of(shard));
             let queues = Vec::from_iter(changed.flat_map(QueueId::of_shard));
-            queues.iter().for_each(|&id| self.queues[id].is_draining = true);
+            queues.iter().for_each(|&id| self.queues[id].awaits_growth = true);
             self.growth.draining = Some(Draining { slots, rows: rows.to_vec(), queues, until: now + LONGEST_DRAIN });
         }
         self.grow_if_drained(now);
@@ -78,7 +78,7 @@ impl Router {
         else {
             return;
         };
-        queues.iter().for_each(|&id| self.queues[id].is_draining = false);
+        queues.iter().for_each(|&id| self.queues[id].awaits_growth = false);
         if is_drained {
             self.map.grow(slots, &rows);
             self.queues.resize_with(QueueId::all(rows.len()).count(), ShardQueue::of_new_shard);

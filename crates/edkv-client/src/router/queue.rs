@@ -127,7 +127,7 @@ pub(super) struct ShardQueue {
     backoff: (Backoff, Option<NodeId>),
     pub(super) order: Order,
     /// Whether sending is paused, because the shard [has been split](super::growth).
-    pub(super) is_draining: bool,
+    pub(super) awaits_growth: bool,
 }
 
 impl ShardQueue {
@@ -141,7 +141,7 @@ impl ShardQueue {
             must_resume: false,
             in_flight: 0,
             max_in_flight: MAX_IN_FLIGHT,
-            is_draining: false,
+            awaits_growth: false,
             joined: 0,
             link: None,
             due: false,
@@ -236,7 +236,7 @@ impl ShardQueue {
         self.unsent.front().is_some_and(|call| call.held_for.is_none())
             && self.requeued.is_empty()
             && !self.backing_off
-            && !self.is_draining
+            && !self.awaits_growth
             && self.in_flight < self.max_in_flight
             && (!self.is_draining || self.in_flight < DRAINING_IN_FLIGHT)
     }
