@@ -1,22 +1,29 @@
 //! A chain of faults, each at its own second, and what each step cost the shards that it struck and the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::ToSocketAddrs;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::ValueEnum;
-use edkv_lab::{Cluster, Node, State};
+use edkv_lab::{Cluster, Connection, Node, State};
+use edkv_wire::ShardInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::Op;
+use crate::layout::{Layout, Shard};
 use crate::load::{Load, whole_seconds};
 use crate::report::{Class, Figures, Latencies, Latency, Stats};
 use crate::run::sleep_until;
 
 /// A second is normal if the p99 of each kind of request is within its budget.
 const BUDGETS: [(Op, Latency); 2] = [(Op::Put, Latency::Micros(1000)), (Op::Sync, Latency::Micros(20_000))];
+
+/// How often a node that has started is asked whether it leads, and how long it has to answer.
+const ASK_EVERY: Duration = Duration::from_millis(20);
+const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,7 +41,7 @@ enum Action {
 }
 
 /// One step of a chain, such as `10s:die:a0`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     second: u32,
     action: Action,
@@ -64,6 +71,10 @@ impl Step {
     fn strikes(&self, node: &Node) -> bool {
         self.place == node.id() || self.place == node.zone()
     }
+
+    fn strikes_home_of(&self, shard: &Shard) -> bool {
+        [&shard.home_node, &shard.home_zone].into_iter().flatten().any(|place| *place == self.place)
+    }
 }
 
 impl Action {
@@ -87,13 +98,25 @@ impl Action {
 pub(crate) struct Chain(Vec<(Step, BTreeSet<u16>)>);
 
 impl Chain {
-    pub(crate) fn new(steps: &[Step], cluster: &Cluster, duration: u32) -> anyhow::Result<Self> {
+    /// Without a `cluster`, something else causes the faults.
+    pub(crate) fn new(
+        steps: &[Step],
+        layout: &Layout,
+        cluster: Option<&Cluster>,
+        duration: u32,
+    ) -> anyhow::Result<Self> {
         ensure!(steps.is_sorted_by(|one, next| one.second < next.second), "each fault must come after the one before");
         let with_shards = |step: &Step| {
             ensure!(step.second < duration, "{step} would come after the run has ended");
-            ensure!(cluster.nodes().iter().any(|node| step.strikes(node)), "there is no node or zone {}", step.place);
-            let shards = (0..cluster.file().shards).filter(|&shard| step.strikes(cluster.home_node(shard)));
-            Ok((step.clone(), shards.map(|shard| shard as u16).collect()))
+            let struck = layout.shards.iter().zip(0..).filter(|(shard, _)| step.strikes_home_of(shard));
+            let struck: BTreeSet<_> = struck.map(|(_, number)| number).collect();
+            match cluster {
+                Some(it) => {
+                    ensure!(it.nodes().iter().any(|it| step.strikes(it)), "there is no node or zone {}", step.place)
+                }
+                None => ensure!(!struck.is_empty(), "no shard is at home in a node or zone {}", step.place),
+            }
+            Ok((step.clone(), struck))
         };
         steps.iter().map(with_shards).collect::<Result<_, _>>().map(Self)
     }
@@ -130,9 +153,14 @@ impl Chain {
         self.0.first().inspect(|(first, _)| drop(gaps_until(first.second)));
         let ends = self.0.iter().skip(1).map(|(next, _)| next.second).chain([duration]);
         let report = |((step, struck), until): (&(Step, BTreeSet<u16>), u32)| {
-            let gaps = gaps_until(until);
+            let [from, to] = [step.second, until].map(|second| began + Duration::from_secs(second.into()));
+            let starts = matches!(step.action, Action::Restart | Action::Return);
+            let (gaps, home_after) = thread::scope(|scope| {
+                let home = starts.then(|| scope.spawn(|| await_homecoming(&load.layout, struck, to)));
+                (gaps_until(until), home.and_then(|it| it.join().expect("a question panicked")).map(|at| at - from))
+            });
             let longest = |is_struck| gaps.iter().filter(|it| struck.contains(&it.0) == is_struck).map(|it| it.1).max();
-            StepReport { step: step.clone(), until, struck_gap: longest(true), others_gap: longest(false) }
+            StepReport { step: step.clone(), until, struck_gap: longest(true), others_gap: longest(false), home_after }
         };
         self.0.iter().zip(ends).map(report).collect()
     }
@@ -149,6 +177,27 @@ impl Chain {
     }
 }
 
+/// Waits until the first of `shards` is away from its home, and then until each home says that it leads. Returns that time,
+/// unless the `deadline` comes first.
+fn await_homecoming(layout: &Layout, shards: &BTreeSet<u16>, deadline: Instant) -> Option<Instant> {
+    let mut connections = BTreeMap::new();
+    let mut leader_of = |number: u16| {
+        let address = &layout.shards[usize::from(number)].address;
+        let open =
+            || Connection::open_as(address.to_socket_addrs().ok()?.next()?, ASK_TIMEOUT, &layout.credentials).ok();
+        let mut home = connections.remove(address).or_else(open)?;
+        let rows = home.call(&["ED.SHARDS", &number.to_string()]).ok()?;
+        connections.insert(address, home);
+        ShardInfo::parse(rows.as_array()?.first()?)?.leader
+    };
+    for (&shard, is_home) in [(shards.first()?, false)].into_iter().chain(shards.iter().map(|shard| (shard, true))) {
+        while (leader_of(shard) == layout.shards[usize::from(shard)].home_node) != is_home {
+            (Instant::now() < deadline).then(|| thread::sleep(ASK_EVERY))?;
+        }
+    }
+    Some(Instant::now())
+}
+
 /// What happened from one step until the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StepReport {
@@ -156,9 +205,18 @@ pub struct StepReport {
     until: u32,
     struck_gap: Option<Duration>,
     others_gap: Option<Duration>,
+    /// For a step that starts nodes, the time until they led all their shards, if they did before the next step.
+    home_after: Option<Duration>,
 }
 
 impl StepReport {
+    /// Adds what another part of the run saw of this step.
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.struck_gap = self.struck_gap.max(other.struck_gap);
+        self.others_gap = self.others_gap.max(other.others_gap);
+        self.home_after = self.home_after.max(other.home_after);
+    }
+
     pub(crate) fn figures(&self, stats: &Stats) -> Figures {
         let seconds = self.step.second..self.until;
         let p99 = |class: Option<Class>, op: Op, seconds: std::ops::Range<u32>| {
@@ -180,6 +238,7 @@ impl StepReport {
             ("others_gap_ms", self.others_gap.map(millis)),
             ("others_put_p99_ms", p99(others, Op::Put, seconds.clone()).map(Latency::millis)),
             ("others_sync_p99_ms", p99(others, Op::Sync, seconds).map(Latency::millis)),
+            ("home_after_s", self.home_after.as_ref().map(Duration::as_secs_f64)),
             ("normal_after_s", Some(normal_after)),
         ];
         figures.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))).collect()

@@ -16,6 +16,9 @@ use crate::call::CallKind;
 
 /// For this long, a shard with no leader is refreshed on every tick. An election should finish within this time.
 const FAILOVER: Duration = Duration::from_millis(300);
+/// A leader that refuses calls is probably handing over, and will then redirect them. A light client gives it this long
+/// before it asks other nodes.
+const HANDOVER: Duration = Duration::from_millis(30);
 /// The most nodes that one tick queries, and the most that one tick dials. Each node is asked only about its own
 /// shards, to keep replies short: a client that is busy parsing replies mistakes healthy nodes for silent, and then
 /// asks even more.
@@ -31,15 +34,22 @@ const PERIODIC_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// A silent former leader is abandoned after this many times `suspect_after`. A node that was merely slow would have
 /// answered by then.
 pub(super) const DEPOSED_TIMEOUT_FACTOR: u32 = 4;
+/// How often a client looks for homes that do not lead their shards. A large node listens for longer than this before it leads.
+const HOME_DIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A link that has been idle for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Router {
     pub(crate) fn tick(&mut self, now: Instant) {
         self.grow_if_drained(now);
+        self.dial_absent_homes(now);
         self.forget_idle_shards();
+        self.weight.tick(self.calls_numbered, now);
         let queues: Vec<_> = self.active.queues().filter(|&id| !self.queues[id].is_empty()).collect();
         for &id in &queues {
+            let may_drain = self.weight.is_light() && id.kind() == CallKind::Immediate;
+            self.queues[id].is_draining =
+                may_drain && (self.queues[id].is_draining || self.is_in_doubt(id.shard(), now));
             let queue = &mut self.queues[id];
             queue.wake(self.map.trusted_leader(id.shard()), now);
             queue.report_given_up(|until| until <= now);
@@ -58,6 +68,18 @@ impl Router {
         self.refresh_periodically(now);
         self.fall_back_on_seeds(&queues, now);
         self.plan_next_tick(&queues, now);
+    }
+
+    /// Connects to a home before the lead returns there. Otherwise all clients would dial it at the handover, while their calls wait.
+    fn dial_absent_homes(&mut self, now: Instant) {
+        if now < *self.home_dial_at.get_or_insert_with(|| now + HOME_DIAL_INTERVAL.mul_f32(fastrand::f32())) {
+            return;
+        }
+        self.home_dial_at = Some(now + HOME_DIAL_INTERVAL);
+        let homes = BTreeSet::from_iter(self.active.shards().into_iter().filter_map(|it| self.map.absent_home(it)));
+        for home in fastrand::choose_multiple(homes, REFRESH_NODES) {
+            self.immediate_link(home, now);
+        }
     }
 
     fn forget_idle_shards(&mut self) {
@@ -203,6 +225,9 @@ impl Router {
     fn nodes_to_ask(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<u32>> {
         let mut nodes_to_ask = BTreeMap::<_, Vec<_>>::new();
         for shard in self.active.shards() {
+            if self.weight.is_light() && QueueId::of_shard(shard).any(|id| self.queues[id].was_refused()) {
+                self.refresh_backoffs[shard as usize].begin_after(HANDOVER, now);
+            }
             let backoff = self.refresh_backoffs[shard as usize];
             if !self.is_in_doubt(shard, now) {
                 self.refresh_backoffs[shard as usize] = Backoff::default();
@@ -221,7 +246,7 @@ impl Router {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use edkv_wire::resp::Writer;
     use edkv_wire::{NodeInfo, ShardInfo};
     use tokio::sync::oneshot;
@@ -258,7 +283,7 @@ mod tests {
     }
 
     /// A router in which each shard has its own node and one queued get.
-    fn with_a_get_for_each(shards: u32, now: Instant) -> Router {
+    pub(in crate::router) fn with_a_get_for_each(shards: u32, now: Instant) -> Router {
         let name = |number: u32| format!("n{number}");
         let node = |number| NodeInfo { id: name(number), zone: "a".into(), address: name(number), replica: None };
         let slots = edkv_wire::SlotMap::even(shards);

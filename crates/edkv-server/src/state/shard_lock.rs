@@ -16,8 +16,9 @@ use crate::threads::count_lock_wait;
 
 /// The longest that a worker or the control thread waits for the lock. Also the delay before the worker retries.
 pub(crate) const BRIEF_WAIT: Duration = Duration::from_micros(250);
-/// A holder that has a core frees the lock within this time, but for a heavy command. Sleeping would cost as much.
-pub(crate) const USUAL_HOLD: Duration = Duration::from_micros(50);
+/// The holders that have a core free the lock within this time, but for a heavy command. It must also exceed the time that
+/// a sleeper takes to wake. Otherwise, while the lock is handed to one sleeper, all other waiters fall asleep too.
+pub(crate) const USUAL_HOLD: Duration = Duration::from_micros(250);
 /// Once the worker has wanted the lock for this long, client threads let it go first. They could otherwise starve it.
 const STARVED_AFTER: Duration = Duration::from_millis(10);
 /// How long a client thread then waits for the worker to take the lock.
@@ -25,6 +26,8 @@ const WORKER_PRIORITY_FOR: Duration = Duration::from_millis(2);
 /// Jobs that may be lost are dropped beyond this. Flow control keeps a shard's messages far below the limit.
 const MAX_BACKLOG: usize = 4096;
 
+/// What a command uses comes first.
+#[repr(C)]
 pub(crate) struct ShardLock<T, Job> {
     value: Mutex<T>,
     /// The time since which the worker has wanted the lock, or 0. Never 0 while the backlog has a job, unless the
@@ -92,6 +95,12 @@ impl<T, Job> ShardLock<T, Job> {
         self.value.try_lock()
     }
 
+    /// Like [`Self::try_lock`], and spins for up to `spin`.
+    #[inline(always)]
+    pub(crate) fn try_lock_for(&self, spin: Duration) -> Option<MutexGuard<'_, T>> {
+        self.value.try_lock().or_else(|| as_lock_wait(|| self.spin(spin)))
+    }
+
     #[inline(always)]
     pub(crate) fn prefetch(&self) {
         branches::prefetch_write_data::<_, 0>(&self.value);
@@ -110,10 +119,7 @@ impl<T, Job> ShardLock<T, Job> {
 
     #[cold]
     fn wait(&self, spin: Duration) -> MutexGuard<'_, T> {
-        let began = Instant::now();
-        let guard = self.spin(spin).unwrap_or_else(|| self.value.lock());
-        count_lock_wait(began.elapsed());
-        guard
+        as_lock_wait(|| self.spin(spin).unwrap_or_else(|| self.value.lock()))
     }
 
     fn wait_briefly(&self, spin: Duration) -> Option<MutexGuard<'_, T>> {
@@ -141,6 +147,14 @@ impl<T, Job> ShardLock<T, Job> {
             std::thread::sleep(BRIEF_WAIT / 4);
         }
     }
+}
+
+#[cold]
+fn as_lock_wait<R>(wait: impl FnOnce() -> R) -> R {
+    let began = Instant::now();
+    let outcome = wait();
+    count_lock_wait(began.elapsed());
+    outcome
 }
 
 #[cfg(test)]
