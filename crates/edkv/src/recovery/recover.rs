@@ -175,14 +175,17 @@ async fn confirm_the_rest(
     };
     let patience = args.remote.timeout + LEASES_TO_ELECT * placement.settings.timing.lease;
     let deadline = Instant::now() + patience.min(args.wait);
+    // A split may have added a shard since the client connected.
+    let with_every_shard =
+        |it: ClusterStatus| ClusterStatus::of(it.nodes, placement.slots.shard_count(), client.named_cluster_id());
     while !doubted.is_empty() {
         let mut nodes = placement.nodes.iter().map(info).collect();
-        let status = ClusterStatus::follow(client, &mut nodes, args.remote.timeout).await;
+        let status = with_every_shard(ClusterStatus::follow(client, &mut nodes, args.remote.timeout).await);
         doubted.retain(|&group| !status.serves_with_quorum(group));
         if !doubted.is_empty() && !given.is_empty() {
             // The nodes' own list has the addresses that they advertise, which may be out of reach from here.
             let nodes = placement.nodes.iter().map(info).collect();
-            let status = ClusterStatus::ask(client, nodes, args.remote.timeout).await;
+            let status = with_every_shard(ClusterStatus::ask(client, nodes, args.remote.timeout).await);
             doubted.retain(|&group| !status.serves_with_quorum(group));
         }
         if doubted.is_empty() || Instant::now() >= deadline {
