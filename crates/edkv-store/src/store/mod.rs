@@ -120,11 +120,12 @@ impl Store {
         self.watches.note_time(context.now_ms);
         let key = key.and_then(|key| key.for_table(&self.keyspace.table));
         // A read should write no line that other cores read.
-        if self.scratch.feed != (self.feed.is_on(), self.last_setting) {
-            self.scratch.feed = (self.feed.is_on(), self.last_setting);
+        if self.scratch.last_setting != self.last_setting {
+            self.scratch.last_setting = self.last_setting;
         }
-        let Self { keyspace, scratch, ceiling, durable_keys, .. } = self;
-        let mut transaction = Transaction::new(keyspace, scratch, ceiling, durable_keys.matcher(), context, key, out);
+        let Self { keyspace, scratch, ceiling, durable_keys, feed, .. } = self;
+        let mut transaction =
+            Transaction::new(keyspace, scratch, ceiling, (durable_keys.matcher(), feed), context, key, out);
         commands(&mut transaction, out);
         let outcome = transaction.finish(out)?;
         if outcome.has_effect {
@@ -151,8 +152,8 @@ impl Store {
     ) -> Result<Outcome, MustWait> {
         let (index, room) = (self.keyspace.last_speculation() + 1, usize::MAX);
         let context = Context { now_ms, uncertainty_ms, index, room, memory_room: room, growth: Growth::ANY };
-        let Self { keyspace, scratch, ceiling, .. } = self;
-        let mut transaction = Transaction::new(keyspace, scratch, ceiling, None, &context, None, out);
+        let Self { keyspace, scratch, ceiling, feed, .. } = self;
+        let mut transaction = Transaction::new(keyspace, scratch, ceiling, (None, feed), &context, None, out);
         commands(&mut transaction, out);
         transaction.undo_changes();
         transaction.finish(out)

@@ -22,7 +22,7 @@ use crate::ceiling::Ceiling;
 use crate::commands::{Error, Spec};
 use crate::durable_keys::{DurableRule, Matcher};
 use crate::effect::{Change, Kind, MAX_EFFECT_BYTES, decode, encode};
-use crate::feed::{FeedKeys, FeedSetting, shrink_body};
+use crate::feed::{Feed, FeedKeys, FeedSetting, shrink_body};
 use crate::keyspace::Keyspace;
 use crate::lines::{claim, claim_for_record};
 use crate::record::{Kept, Record};
@@ -91,8 +91,8 @@ pub(crate) struct Scratch {
     random: fastrand::Rng,
     /// See [`Transaction::distinct_time_us`].
     last_time_us: u64,
-    /// Whether the committed feed is on, and the last entry of this leader that may change that.
-    pub(crate) feed: (bool, u64),
+    /// The last entry of this leader that may change what the feed keeps.
+    pub(crate) last_setting: u64,
     /// See [`Transaction::unlogged_copies`].
     unlogged_copies: usize,
 }
@@ -104,7 +104,7 @@ impl Scratch {
             events: EventLog::default(),
             random: fastrand::Rng::with_seed(seed),
             last_time_us: 0,
-            feed: (true, 0),
+            last_setting: 0,
             unlogged_copies: 0,
         }
     }
@@ -145,6 +145,7 @@ pub struct Transaction<'a> {
     keyspace: &'a mut Keyspace,
     scratch: &'a mut Scratch,
     ceiling: &'a mut Ceiling,
+    feed: &'a Feed,
     durable_keys: Option<&'a Matcher>,
     has_durable_key: bool,
     /// An argument that has been hashed already.
@@ -184,7 +185,7 @@ impl<'a> Transaction<'a> {
         keyspace: &'a mut Keyspace,
         scratch: &'a mut Scratch,
         ceiling: &'a mut Ceiling,
-        durable_keys: Option<&'a Matcher>,
+        (durable_keys, feed): (Option<&'a Matcher>, &'a Feed),
         context: &'a Context,
         hashed: Option<Key<'a>>,
         out: &Writer,
@@ -198,6 +199,7 @@ impl<'a> Transaction<'a> {
             keyspace,
             scratch,
             ceiling,
+            feed,
             durable_keys,
             has_durable_key: false,
             hashed,
@@ -434,11 +436,11 @@ impl<'a> Transaction<'a> {
         &mut self.scratch.unlogged_copies
     }
 
-    /// Whether a [`Kind::Patch`] may be logged. None may reach the feed, which gives each string whole.
-    pub(crate) fn may_patch(&self) -> bool {
-        let (has_feed, last_setting) = self.scratch.feed;
-        let may_get_feed = self.keyspace.oldest_speculation().is_some_and(|oldest| oldest <= last_setting);
-        !has_feed && !may_get_feed && self.check_version(Kind::Patch).is_ok()
+    /// Whether a [`Kind::Patch`] of `key` may be logged. None may reach the feed, which gives each string whole.
+    pub(crate) fn may_patch(&self, key: &[u8]) -> bool {
+        let is_in_feed = self.feed.is_on() && self.feed.keys().prefixes.has(key);
+        let may_get_feed = self.keyspace.oldest_speculation().is_some_and(|oldest| oldest <= self.scratch.last_setting);
+        !is_in_feed && !may_get_feed && self.check_version(Kind::Patch).is_ok()
     }
 
     pub(crate) fn check_version(&self, kind: Kind) -> Result<(), Abort> {

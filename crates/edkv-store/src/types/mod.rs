@@ -390,7 +390,7 @@ impl<'a> Change<'a> {
             Kind::Clear => one(Some(FeedChange { op: "flush", ..EMPTY })),
             // Only the feed itself holds such a change, where `feed_keys` has changed.
             Kind::Feed if body.is_empty() => one(Some(feed::SKIP)),
-            // No patch is logged while the feed is on.
+            // No patch is logged for a key that the feed keeps.
             Kind::Patch | Kind::Feed | Kind::Ceiling | Kind::Watched | Kind::DurableRule | Kind::Padding => one(None),
             Kind::Fields | Kind::ExpiringFields => many(Box::new(hash::feed_changes(key, body))),
             Kind::Set => many(Box::new(set::feed_changes(key, body))),

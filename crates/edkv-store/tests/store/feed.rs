@@ -208,7 +208,7 @@ fn an_element_that_a_command_names_twice_is_removed_once() {
     }
 }
 
-fn set_keys(leader: &mut Leader, prefixes: &[&str]) {
+pub(crate) fn set_keys(leader: &mut Leader, prefixes: &[&str]) {
     let keys = FeedKeys { prefixes: Prefixes::new(prefixes), version: 1 };
     leader.store.execute_all(leader.context, &mut leader.out, |it, _| it.set_feed_keys(&keys)).unwrap();
     leader.append();

@@ -3,7 +3,7 @@
 use edkv_store::{Store, Work, validate};
 use fastrand::Rng;
 
-use crate::feed::{follow, keeping, propose_keep};
+use crate::feed::{follow, keeping, propose_keep, set_keys};
 use crate::leader::{Leader, chunks};
 
 /// The committed keys, byte for byte. There must be only one.
@@ -98,6 +98,24 @@ fn the_feed_has_whole_strings_from_its_first_entry_on() {
     let mut lengths = Vec::new();
     follow(&leader.store, start, |_, change| lengths.push((change.op, change.value.unwrap().len())));
     assert_eq!(lengths, [("set", 5001), ("set", 5002)]);
+}
+
+#[test]
+fn a_key_is_patched_only_while_the_feed_leaves_it_out() {
+    let mut leader = keeping(1 << 20);
+    leader.exec(&["SETRANGE a 4999 x", "SETRANGE b 4999 x"]);
+    let are_patched = |leader: &mut Leader| {
+        ["APPEND a y", "APPEND b y"].map(|line| {
+            leader.run(line);
+            leader.uncommitted.back().unwrap().1.len() < 5000
+        })
+    };
+    for (kept, expected) in [("a", [false, true]), ("b", [true, false])] {
+        set_keys(&mut leader, &[kept]);
+        assert_eq!(are_patched(&mut leader), [false; 2]);
+        leader.commit_all();
+        assert_eq!(are_patched(&mut leader), expected);
+    }
 }
 
 #[test]

@@ -17,7 +17,7 @@ pub(super) type Part<'a> = (usize, &'a [u8]);
 
 /// Writes `parts` into the string at `key`, padding with zeros up to them. Returns the new length.
 pub(super) fn overwrite(transaction: &mut Transaction, key: &[u8], parts: &[Part]) -> Result<usize> {
-    let (may_patch, unlogged) = (transaction.may_patch(), *transaction.unlogged_copies());
+    let (may_patch, unlogged) = (transaction.may_patch(key), *transaction.unlogged_copies());
     let record = of_type(transaction.get_to_copy(key)?, Kind::String)?;
     let (old, expires_at) = (string_of(record), record.and_then(Record::expires_at));
     let (len, mut body) = (parts.iter().map(|(at, bytes)| at + bytes.len()).fold(old.len(), usize::max), Buffer::new());
@@ -46,7 +46,7 @@ pub(super) fn overwrite(transaction: &mut Transaction, key: &[u8], parts: &[Part
 pub(super) fn replace(transaction: &mut Transaction, key: &[u8], new: &[u8]) -> Result {
     const PART_BYTES: usize = 64;
     let (mut change, mut body) = (Change::string(key, new, None), Buffer::new());
-    if transaction.may_patch()
+    if transaction.may_patch(key)
         && new.len() > MAX_PAGED_BYTES
         && let old = string_of(transaction.get(key)?.filter(|old| old.expires_at().is_none()))
         && old.len() == new.len()
