@@ -68,6 +68,10 @@ pub(crate) const SHAPES: &[(&str, usize, Shape)] = &[
     ("sort", 20, |id, ping, rng| then(id != ping, format!("SADD fares:{} {}", id / 100, rng.u8(..100)), "SORT")),
     ("pfadd", 4, |id, ping, _| format!("PFADD riders:{} {ping}", id / 4000)),
     ("pfcount", 4, |id, ping, _| then(id != ping, format!("PFADD riders:{} {id}", id % 4), "PFCOUNT")),
+    ("pfcount100", 4, |id, ping, rng| match id == ping {
+        true => (0..20).fold(format!("PFADD riders:{}", id % 100), |line, _| format!("{line} {}", rng.u32(..))),
+        false => format!("PFCOUNT riders:{}", id % 100),
+    }),
     ("setbit", 4, |id, _, rng| format!("SETBIT seen:{} {} {}", id % 4, rng.u32(..1_000_000), rng.u8(..2))),
     ("bitfield", 4, |id, _, rng| format!("BITFIELD counts:{} INCRBY u8 #{} 1", id % 4, rng.u32(..100_000))),
     ("append", 10, |id, _, rng| format!("APPEND track:{} {}", id / 1000, value(20, rng))),

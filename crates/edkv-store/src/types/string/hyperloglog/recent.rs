@@ -1,31 +1,31 @@
-//! The sketches that a thread has counted last. A read cannot store its count in the string as Redis does, and comparing
-//! a sketch with a copy is thirty times as fast as counting it.
+//! The counts that a thread has made lately. A read cannot store its count in the string as Redis does, and hashing a sketch
+//! is over ten times as fast as counting it.
+//!
+//! A sketch is known by 64 bits of a seeded hash. It is taken for another about once in 2^52 counts.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use hashbrown::DefaultHashBuilder;
 
 use crate::commands::Result;
 
-/// The copies take at most 256 KiB for each thread that counts.
-const MAX_SKETCHES: usize = 16;
-const MAX_BYTES: usize = 16 << 10;
+/// The counts take 64 KiB for each thread that counts.
+const PLACES: usize = 4096;
 
 thread_local! {
-    /// Newest first.
-    static RECENT: RefCell<VecDeque<(Box<[u8]>, i64)>> = const { RefCell::new(VecDeque::new()) };
+    /// Each place has a sketch's hash, and its count.
+    static RECENT: RefCell<(DefaultHashBuilder, Vec<(u64, i64)>)> = RefCell::new((Default::default(), vec![(0, 0); PLACES]));
 }
 
 /// What `count` gives, which must depend only on `sketch`.
 pub(super) fn count_of(sketch: &[u8], count: impl FnOnce() -> Result<i64>) -> Result<i64> {
-    RECENT.with_borrow_mut(|recent| {
-        if let Some(&(_, count)) = recent.iter().find(|(copy, _)| **copy == *sketch) {
-            return Ok(count);
+    RECENT.with_borrow_mut(|(hasher, places)| {
+        let hash = hasher.hash_one(sketch);
+        let place = &mut places[hash as usize % PLACES];
+        if place.0 != hash {
+            *place = (hash, count()?);
         }
-        let count = count()?;
-        if sketch.len() <= MAX_BYTES {
-            recent.truncate(MAX_SKETCHES - 1);
-            recent.push_front((sketch.into(), count));
-        }
-        Ok(count)
+        Ok(place.1)
     })
 }
