@@ -40,7 +40,7 @@ impl Rounds {
             Urgency::Idle => Time::NEVER,
             Urgency::Writes => now.next_multiple_of(BATCH_INTERVAL),
             Urgency::Followed => now.next_multiple_of(FOLLOWED_INTERVAL),
-            Urgency::Awaited => {
+            Urgency::Full | Urgency::Awaited => {
                 if self.awaited_at < now {
                     let interval = self.load.sync_interval();
                     self.awaited_at = match self.beat >= interval {
@@ -74,6 +74,13 @@ mod tests {
         let mut rounds = Rounds::default();
         rounds.pace(Load::default(), beat(cores));
         [10_100, 10_200, 11_500].map(|micros| rounds.due(Urgency::Awaited, Time(micros * 1000)).0 / 1000)
+    }
+
+    #[test]
+    fn a_full_batch_leaves_on_the_beat_but_hurries_no_flush() {
+        let mut rounds = Rounds::default();
+        rounds.pace(Load::default(), LONGEST_BEAT);
+        assert_eq!((rounds.due(Urgency::Full, Time(1)), rounds.wanted_at()), (Time::ZERO + LONGEST_BEAT, Time::ZERO));
     }
 
     #[test]

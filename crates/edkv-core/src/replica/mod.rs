@@ -195,6 +195,8 @@ pub enum Urgency {
     Writes,
     /// There are writes to replicate, and a consumer of the feed is waiting for them.
     Followed,
+    /// There are so many writes to replicate that a larger batch would be no cheaper. Nobody need be waiting.
+    Full,
     /// A client is waiting for a round trip to a majority.
     Awaited,
     /// Another replica is waiting for a response.

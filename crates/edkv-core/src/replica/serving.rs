@@ -16,6 +16,7 @@ use super::leading::Leading;
 use super::orphans::{Orphans, is_news};
 use super::{MarkAnswer, MarkQuery, PeerMessage, Throttled, Urgency, Withhold};
 use super::{Now, Outcome, Program, Ran, Request, Shard, SlotWatch, Unserved, WallTime};
+use crate::flow::tuning::FULL_BATCH_BYTES;
 use crate::flow::{KEYS_IN_A_BATCH, Limits, WriteRate};
 
 /// What may be known of a log entry's commands before they run.
@@ -514,6 +515,8 @@ impl Shard {
         let Some(leading) = &mut self.leading else { return };
         if leading.throttle.note_entry(now.time, &self.replica, bytes) {
             self.schedule(Urgency::Awaited);
+        } else if leading.throttle.unsent() >= FULL_BATCH_BYTES {
+            self.schedule(Urgency::Full);
         } else if self.urgency < Urgency::Followed && self.is_followed(now) {
             self.schedule(Urgency::Followed);
         } else if let Some(leading) = self.leading.as_ref().filter(|_| self.urgency < Urgency::Writes) {

@@ -12,7 +12,7 @@ use std::task::Waker;
 use ed_raft::{NodeId, Replica, Time};
 use smallvec::SmallVec;
 
-use crate::flow::tuning::{FULL_BATCH_BYTES, INTERVAL};
+use crate::flow::tuning::INTERVAL;
 use crate::flow::{Bottleneck, TailShare, WriteRate, Writers, is_large};
 
 /// A write must wait until followers have stored more of the log.
@@ -114,7 +114,7 @@ impl Throttle {
         let Some(share) = self.share.as_mut().filter(|_| is_large(bytes, replica.config())) else {
             // On a thread with many leaders, a round for every put would be the overload.
             let is_near = |limit| !self.is_crowded || 2 * replica.uncommitted_bytes() >= limit;
-            return self.limit.is_some_and(is_near) || self.unsent >= FULL_BATCH_BYTES;
+            return self.limit.is_some_and(is_near);
         };
         share.add(now, replica.last().index, bytes);
         self.queued_since = None;
