@@ -57,7 +57,7 @@ impl Store {
             while changes.len() < BATCH_KEYS
                 && let Some((index, effect)) = rest.next()
             {
-                fetch(effect.as_ptr().wrapping_add(AHEAD_BYTES), effect.len().min(AHEAD_BYTES));
+                fetch_ahead_of(effect);
                 has_setting |= Kind::is_setting(effect);
                 for (change, encoded) in decode::<Change>(effect) {
                     self.version = self.version.max(change.kind.version());
@@ -128,6 +128,17 @@ impl Store {
         }
         load(table, of_keys);
         Ok(())
+    }
+}
+
+/// A loop over a short effect's own length would be mispredicted whenever that length changes.
+#[inline(always)]
+fn fetch_ahead_of(effect: &[u8]) {
+    const SHORT_BYTES: usize = 256;
+    let ahead = effect.as_ptr().wrapping_add(AHEAD_BYTES);
+    fetch(ahead, SHORT_BYTES);
+    if effect.len() > SHORT_BYTES {
+        fetch(ahead.wrapping_add(SHORT_BYTES), effect.len().min(AHEAD_BYTES) - SHORT_BYTES);
     }
 }
 

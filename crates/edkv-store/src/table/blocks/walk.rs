@@ -88,14 +88,18 @@ impl Walk {
     /// [`Self::find_next`] has found is in no page.
     pub(in crate::table) fn append_paged(&mut self, bytes: usize, chunk: &mut Vec<u8>) -> bool {
         let (Block::Bytes(page), end @ 1..) = (&self.blocks.all[self.block], self.end_of_page()) else { return false };
-        let mut offset = self.offset;
-        while offset < end && chunk.len() < bytes {
+        // Records that touch are copied together.
+        let (mut uncopied, mut offset) = (self.offset, self.offset);
+        while offset < end && chunk.len() + (offset - uncopied) < bytes {
             let (end_of_record, end_of_cell) = ends(page, offset);
-            if !self.is_hole(offset) {
-                chunk.extend_from_slice(&page[offset..end_of_record]);
+            let end_of_wanted = if self.is_hole(offset) { offset } else { end_of_record };
+            if end_of_wanted < end_of_cell {
+                chunk.extend_from_slice(&page[uncopied..end_of_wanted]);
+                uncopied = end_of_cell;
             }
             offset = end_of_cell;
         }
+        chunk.extend_from_slice(&page[uncopied..offset]);
         self.offset = offset;
         true
     }
