@@ -275,7 +275,10 @@ impl Segment {
         self.index.prefetch(key.hash, sink);
         if key.access != Access::Read && self.blocks.expects_a_move() {
             self.blocks.prefetch_holes(sink);
-            return self.blocks.prefetch_list(usize::MAX, sink);
+            // Where a step is dear, the whole list saves one on the way to the new place.
+            if list_lines > 0 {
+                return self.blocks.prefetch_list(usize::MAX, sink);
+            }
         }
         let has_list = self.blocks.prefetch_list(list_lines, sink);
         if !has_list && key.access != Access::Read {
@@ -284,19 +287,24 @@ impl Segment {
         has_list
     }
 
+    /// Where a write will probably put the record that is at `place`, if not there.
     #[inline(always)]
-    fn prefetch_record(&self, key: &Prefetch, place: Option<Place>, sink: &mut impl Sink) -> Trail {
+    fn likely_new_place(&self, key: &Prefetch, place: Option<Place>) -> Option<Place> {
+        let Access::Write(len) = key.access else { return None };
+        (place.is_none() || self.blocks.expects_a_move()).then(|| self.blocks.likely_new_place(len.into()))
+    }
+
+    #[inline(always)]
+    fn prefetch_record(&self, key: &Prefetch, [place, new]: [Option<Place>; 2], sink: &mut impl Sink) -> Trail {
         let (segment, bucket) = (std::ptr::from_ref(self).addr(), self.index.home_of(key.hash).addr());
         let mut trail = Trail([segment, bucket, bucket, bucket]);
         if let Some(place) = place {
             self.blocks.prefetch_record(place, key.access != Access::Read, sink);
             self.blocks.addresses_of(place).inspect(|&(block, record)| trail = Trail([segment, bucket, block, record]));
         }
-        if let Access::Write(len) = key.access
-            && (place.is_none() || self.blocks.expects_a_move())
-        {
+        if let Some(new) = new {
             self.index.prefetch_count(sink);
-            self.blocks.prefetch_move(place, len.into(), sink);
+            self.blocks.prefetch_move(place, new, sink);
         }
         trail
     }
@@ -353,7 +361,7 @@ impl Table {
             segment.blocks.prefetch_in_list(place.block(), sink);
             return Some(Step::Listed(place));
         }
-        key.trail = segment.prefetch_record(key, place, sink);
+        key.trail = segment.prefetch_record(key, [place, segment.likely_new_place(key, place)], sink);
         None
     }
 
@@ -370,7 +378,7 @@ impl Table {
 #[inline(always)]
 pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> + Clone, mut found: impl FnMut(Trail)) {
     let sink = &mut Fetches::default();
-    let (mut segments, mut places) = ([None; BATCH_KEYS], [None; BATCH_KEYS]);
+    let (mut segments, mut places) = ([None; BATCH_KEYS], [[None; 2]; BATCH_KEYS]);
     let mut deeper = ArrayVec::<_, BATCH_KEYS>::new();
     for (segment, key) in segments.iter_mut().zip(keys.clone()) {
         let first =
@@ -385,15 +393,16 @@ pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> +
     }
     drop(deeper);
     sink.start();
-    for ((segment, place), key) in segments.iter().zip(&mut places).zip(keys.clone()) {
+    for ((segment, places), key) in segments.iter().zip(&mut places).zip(keys.clone()) {
         let Some(segment) = segment else { continue };
-        *place = segment.index.likely_place(key.hash);
-        place.inspect(|place| segment.blocks.prefetch_in_list(place.block(), sink));
+        let old = segment.index.likely_place(key.hash);
+        *places = [old, segment.likely_new_place(&key, old)];
+        places.iter().flatten().for_each(|place| segment.blocks.prefetch_in_list(place.block(), sink));
     }
     sink.start();
-    for ((segment, &place), key) in segments.iter().zip(&places).zip(keys) {
+    for ((segment, &places), key) in segments.iter().zip(&places).zip(keys) {
         found(match segment {
-            Some(segment) => segment.prefetch_record(&key, place, sink),
+            Some(segment) => segment.prefetch_record(&key, places, sink),
             None => Trail::default(),
         });
     }

@@ -74,12 +74,17 @@ impl Blocks {
         Some((std::ptr::from_ref(block).addr(), record))
     }
 
-    /// Prefetches what it takes to move a record from `old`, to where one of `len` bytes would go.
+    /// Where a new record of `len` bytes would go.
     #[inline]
-    pub(in crate::table) fn prefetch_move(&self, old: Option<Place>, len: usize, sink: &mut impl Sink) {
+    pub(in crate::table) fn likely_new_place(&self, len: usize) -> Place {
         let len = len.min(MAX_PAGED_BYTES);
         let hole = self.holes.best(len).filter(|hole| cell::suits(hole.size, len));
-        let new = hole.map_or_else(|| Place::cell(self.open.into(), self.end.into(), len), |hole| hole.place);
+        hole.map_or_else(|| Place::cell(self.open.into(), self.end.into(), len), |hole| hole.place)
+    }
+
+    /// Prefetches what it takes to move a record from `old` to `new`.
+    #[inline]
+    pub(in crate::table) fn prefetch_move(&self, old: Option<Place>, new: Place, sink: &mut impl Sink) {
         self.prefetch_record(new, true, sink);
         sink.want_line(self.notes.heap_ptr());
         for place in [old.unwrap_or(new), new] {
