@@ -14,7 +14,7 @@ import replica_scenarios  # noqa: F401 (it adds to SCENARIOS)
 import scans
 from feature_scenarios import backing_up, change_leaders, lose_tail
 from paired_scenarios import fail_and_rebuild
-from scenarios import DOWN, SCENARIOS, scenario
+from scenarios import DOWN, SCENARIOS, scenario, survive
 from splits import SplitLoad
 
 Lab = Any
@@ -24,7 +24,7 @@ SPLIT_S = 0.08
 WITH_SPLITS: dict[str, Any] = {"shards": 4, "most_shards": MOST_SHARDS, "more_clients": (SplitLoad,)}
 CROSSED = """kill pause partition divergent-tail rolling bad-disk stale-majority kill-all power-cut staged-start rolling-wipe
 sick-disk large mix mix-moves racing-moves there-and-back replaced-machines full-start recover recover-twice
-recover-interrupted queues durable-mix scripts push replica-reads patches clocks"""
+recover-interrupted queues durable-mix scripts push replica-reads patches clocks acl flood"""
 
 
 def split_one(lab: Lab, luck: random.Random) -> None:
@@ -131,6 +131,27 @@ def split_aimed(lab: Lab) -> None:
                 down.close()
             lab.must_serve(*DOWN)
         lab.must_heal()
+    isolate(lab)
+
+
+@scenario(default=[3], **WITH_SPLITS)
+def split_power_aimed(lab: Lab) -> None:
+    """The power fails amid a split, and a minority returns with bad disks. Once all is well, another loses its disks."""
+    for change in lab.rounds(*[lab.empty_disk, lab.old_disk, lab.damage_disk] * 2):
+        nodes, count = lab.others(), lab.replicas // 2
+        with splitting(lab, rest=0):
+            for node in nodes[:count]:
+                lab.aim()
+                lab.copy_disk(node)
+            lab.aim(2 * SPLIT_S)
+            lab.power_off()
+        for node in nodes[:count]:
+            change(node)
+        for node in lab.others():
+            lab.start(node)
+            lab.wait(0, 0.3)
+        lab.must_heal()
+        survive(lab, DOWN, *map(lab.emptied, nodes[-count:]))
     isolate(lab)
 
 
