@@ -262,7 +262,7 @@ impl Placement {
     /// The placement of a new cluster, without its cluster id, and at the first cluster version. The order of the nodes in `file` does not matter.
     ///
     /// # Panics
-    /// If `file` would not pass [`ClusterFile::validate`].
+    /// If `file` would not pass [`crate::ClusterFile::validate`].
     pub fn initial(file: &crate::ClusterFile) -> Self {
         crate::initial::place(file)
     }
