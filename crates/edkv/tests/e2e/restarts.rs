@@ -302,3 +302,10 @@ fn a_node_serves_although_its_log_messages_cannot_be_written() -> Result<()> {
     assert_eq!(process.0.try_wait()?, None);
     Ok(())
 }
+
+#[test]
+fn a_node_that_has_only_just_started_stops_cleanly() -> Result<()> {
+    let cluster = start(single())?;
+    let node = &cluster.nodes()[0];
+    (0..3).try_for_each(|_| node.restart())
+}

@@ -29,7 +29,7 @@ pub use self::preload::Flushes;
 pub use self::slow::Slowness;
 use self::slow::Throttle;
 use crate::fixture::Fixture;
-use crate::{Addresses, wait_for};
+use crate::{Addresses, wait_for, wait_until};
 
 /// Ignores SIGXFSZ, so that a write past the limit on file size fails as on a full disk instead of killing the node.
 const LAUNCHER: &str = r#"trap "" XFSZ; exec "$@""#;
@@ -283,8 +283,12 @@ impl Node {
         let alive: Vec<&Self> = nodes.iter().filter(|node| node.pid().is_some()).collect();
         for node in &alive {
             node.resume();
-            node.signal(Signal::TERM);
+            // SIGTERM would kill a process that has only just started.
+            wait_until(&format!("{} to handle SIGTERM", node.id), || {
+                Ok(node.pid().is_none() || node.handles(Signal::TERM)?)
+            })?;
         }
+        alive.iter().for_each(|node| node.signal(Signal::TERM));
         for node in alive {
             let status = node.wait_for_exit()?;
             ensure!(status.success(), "{} ended badly after SIGTERM ({status}):\n{}", node.id, node.log_tail());

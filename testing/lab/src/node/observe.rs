@@ -9,6 +9,7 @@ use edkv_wire::ShardInfo;
 use edkv_wire::resp::Reply;
 use edkv_wire::status::NodeStatus;
 use rustix::param::{clock_ticks_per_second, page_size};
+use rustix::process::Signal;
 use serde::de::DeserializeOwned;
 
 use super::{Metrics, Node, State};
@@ -111,9 +112,18 @@ impl Node {
 
     /// The peak resident memory of the node's process, in bytes.
     pub fn peak_memory(&self) -> Result<u64> {
+        Ok(self.status_field("VmHWM:")?.parse::<u64>()? << 10)
+    }
+
+    /// Whether the node's process has a handler for `signal`.
+    pub(super) fn handles(&self, signal: Signal) -> Result<bool> {
+        Ok(u64::from_str_radix(&self.status_field("SigCgt:")?, 16)? >> (signal.as_raw() - 1) & 1 == 1)
+    }
+
+    fn status_field(&self, name: &str) -> Result<String> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid().context("it is not running")?))?;
-        let kib = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next());
-        Ok(kib.context("/proc's status has no peak")?.parse::<u64>()? << 10)
+        let value = status.split_once(name).and_then(|(_, rest)| rest.split_whitespace().next());
+        Ok(value.with_context(|| format!("/proc's status has no {name}"))?.to_owned())
     }
 
     /// The output of all the node's runs.
