@@ -80,7 +80,8 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - 956 [Keeping the huge pages](956-keeping-the-huge-pages.md): releases had split nearly all of them.
 - 742 [Small and huge sorted sets](742-small-and-huge-sorted-sets.md): packed up to 128 members, and prefetched beyond. Its tree and prefetching are superseded by 970.
 - 970 [Prefetching elements](970-prefetching-elements.md): half of a leader's `GEOADD`, but little of a follower's, or of `HSET`.
-- 971 [Patches of long strings, and every type beside Valkey](971-patches-and-the-types-beside-valkey.md): only while the feed is off. Lists, `APPEND` and `BITOP` are **still slower**.
+- 971 [Patches of long strings, and every type beside Valkey](971-patches-and-the-types-beside-valkey.md): only while the feed is off. Lists, `APPEND` and `BITOP` are **still slower**. 1012 supersedes its figures.
+- 1012 [Packed leaves, short scores, and room to grow](1012-packed-leaves-short-scores-and-room-to-grow.md): small sorted sets meet their target for memory. Lists and sets are **still slower** than a Valkey with no log.
 - 107 [The layout of a sorted set](107-sorted-set-layout.md): a B+ tree searched as a quadtree, edited in place, and undone by the inverse change.
 - 005 [Writing new segments over old ones](005-writing-new-segments-over-old-ones.md): a flush is cheaper if no file grows.
 - 004 [Pacing checkpoints](004-pacing-checkpoints.md): evenly, so that shards do not all write theirs together.
@@ -255,6 +256,7 @@ Each page begins where the one before fell short.
 - 015 [Checking ed-raft exhaustively](015-checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
 - 016 [Checking a store that may lose puts](016-checking-a-store-that-may-lose-puts.md): losses are inferred from reads, and not taken from the store.
 - 1011 [Collections in torture](1011-collections-in-torture.md): an element is a key that is written once.
+- 1010 [Seven files for a type](1010-seven-files-for-a-type.md): a part decides, and the shard acts. The simulator's worlds are **not split**.
 - 096 [Tiers of tests](096-tiers-of-tests.md): `cargo test` needs only Rust, and every other test names the task that runs it.
 - 404 [Mutants are hooks](404-mutants-are-hooks.md): one build for all of them, and moving code breaks none.
 - 490 [Speed and CI's time after the safety work](490-where-things-stand-after-the-safety-work.md): in budget on a quiet host, and 18 minutes is missed.
