@@ -6,11 +6,17 @@ import time
 from typing import Any
 
 import followers
+import frozen
 import harness
 from busy import BusyLoad
+from deadlines import DeadlineLoad
+from durable_keys import PATTERNS, DurableLoad
 from feature_scenarios import change_leaders
 from lab import SHARDS
+from layouts import LayoutLoad
 from patches import PatchLoad
+from pipelines import PipelineLoad
+from queues import QueueLoad
 from scenarios import DOWN, scenario, survive
 
 Lab = Any
@@ -67,3 +73,42 @@ def patches(lab: Lab) -> None:
 def busy(lab: Lab) -> None:
     """Nodes fail while each of hundreds of shards takes writes."""
     fail_and_rebuild(lab)
+
+
+@scenario(default=[3], more_clients=(LayoutLoad,))
+def layouts(lab: Lab) -> None:
+    """Collections grow and shrink through all their layouts while nodes fail."""
+    fail_and_rebuild(lab)
+
+
+def freeze_nodes(lab: Lab) -> None:
+    lab.wait(1, 1)
+    for how in lab.rounds(lab.lagging, lab.mute, "barely", "barely", "all", "then killed"):
+        node = lab.leader()
+        if callable(how):
+            with how(node):
+                lab.wait(0.02, 0.1)
+                with frozen.until_reset(lab, node):
+                    lab.must_serve(*DOWN)
+        elif how == "then killed":
+            with frozen.until_reset(lab, node):
+                with lab.crashed(node):
+                    pass
+                lab.must_serve(*DOWN)
+        else:
+            with lab.frozen(*lab.nodes if how == "all" else [node]):
+                lab.wait(0.95, 1.35)
+            lab.must_serve(*DOWN)
+        lab.must_heal()
+
+
+@scenario(default=[3], more_clients=(PipelineLoad, DeadlineLoad))
+def freeze(lab: Lab) -> None:
+    """Nodes freeze until their watchdogs reset the clients' connections, or wake at about that moment."""
+    freeze_nodes(lab)
+
+
+@scenario(default=[3], durable_keys=PATTERNS, more_clients=(DurableLoad, QueueLoad))
+def freeze_queues(lab: Lab) -> None:
+    """The same, while clients wait on queues and durable keys."""
+    freeze_nodes(lab)
