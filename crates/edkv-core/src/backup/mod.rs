@@ -15,6 +15,21 @@
 mod points;
 mod trail;
 
+use edkv_cluster::Placement;
+
 pub use self::points::{Answering, Ask, Leaders, PointsPlan, take_points};
 pub(crate) use self::trail::Trails;
 pub use self::trail::{Changes, Trail, TrailEnd, Write};
+use crate::replica::Shard;
+
+/// Whether `replica` has made exactly the children that `placement` gives it in its present history. Ask before an
+/// export, under the same hold of the lock.
+pub fn has_placed_slots(replica: &mut Shard, placement: &Placement) -> bool {
+    // An export applies every committed entry, and one of those may be a split.
+    replica.apply_committed();
+    let number = replica.number();
+    let Some(placed) = placement.has_group(number).then(|| placement.group(number)) else { return false };
+    let listed = placement.children_of(number).next().filter(|origin| Some(origin.history) == placed.history.id);
+    let made = replica.splits().last().filter(|split| split.parent == number).map(|split| split.child);
+    made >= listed.map(|origin| origin.split.child) && made.is_none_or(|child| placement.has_group(child))
+}

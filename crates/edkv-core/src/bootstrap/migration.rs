@@ -50,7 +50,9 @@ pub fn open_migrated(
         let stored = Shard::recover(start, Some(&recovered), || Now { time: Time::ZERO, unix_ms: 0 });
         stored.is_ok_and(|stored| stored_group(&stored, placement) == META_GROUP)
     };
-    if recovered.groups().all(|group| group != old_number) || !is_meta_group() {
+    // Damage can leave a child with no contents to tell it by. It must not take the place of the real meta group.
+    let has = |number| recovered.groups().any(|group| group == number);
+    if !has(old_number) || has(META_GROUP) || !is_meta_group() {
         return Ok((log, recovered));
     }
     log.renumber(recovered, old_number, META_GROUP)?;

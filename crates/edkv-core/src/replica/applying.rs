@@ -74,6 +74,11 @@ impl Shard {
         !self.is_undoing && self.replica.is_applied()
     }
 
+    /// Applies every committed entry that can be applied, however much work that is.
+    pub(crate) fn apply_committed(&mut self) {
+        self.update_store(Work::UNLIMITED);
+    }
+
     /// Like [`Self::export`], and keeps the writes that commit afterwards for the backup too.
     pub fn export_with_trail(&mut self) -> Option<(Export, Trail)> {
         let export = self.export()?;

@@ -21,5 +21,6 @@ mod reports;
 mod rota;
 mod sleep;
 mod snapshots;
+mod splits;
 mod waiting;
 mod zones;

@@ -9,10 +9,8 @@
 //! | `UNFOLLOW` | Keeps no more writes. `OK` |
 //! | `POINTS plan` | Takes points from the leaders in the plan. Nil until they are taken, and then the points, in postcard |
 
-use edkv_cluster::Placement;
-use edkv_core::backup::Trail;
+use edkv_core::backup::{Trail, has_placed_slots};
 use edkv_core::framing;
-use edkv_core::replica::Shard;
 use edkv_session::{Args, Flags, Result, bad_input, number, unknown_subcommand};
 use edkv_store::Snapshot;
 use edkv_wire::resp::Writer;
@@ -74,8 +72,8 @@ impl Backup {
     fn begin(&mut self, host: LocalHost, shard: &[u8], shards: Option<&[u8]>, out: &mut Writer) -> Result<String> {
         let shard = number(shard)?.try_into().map_err(|_| bad_input("there is no such shard"))?;
         let (placement, shards) = (host.cluster.placement(), shards.map(number).transpose()?);
-        let is_current = |replica: &Shard| {
-            shards.is_none_or(|it| it == placement.shards.len() as u64) && has_applied_splits(replica, &placement)
+        let is_current = |replica: &mut _| {
+            shards.is_none_or(|it| it == placement.shards.len() as u64) && has_placed_slots(replica, &placement)
         };
         let begun = host.replicas.with_shard(shard, |shard| is_current(shard).then(|| shard.export_with_trail()));
         let begun = begun.ok_or_else(|| bad_input(format!("this node has no replica of shard {shard}")))?;
@@ -107,15 +105,6 @@ impl Backup {
             }
         }
     }
-}
-
-/// Whether `replica` has made exactly the children that `placement` gives it in its present history.
-fn has_applied_splits(replica: &Shard, placement: &Placement) -> bool {
-    let number = replica.number();
-    let Some(placed) = placement.has_group(number).then(|| placement.group(number)) else { return false };
-    let listed = placement.children_of(number).next().filter(|origin| Some(origin.history) == placed.history.id);
-    let made = replica.splits().last().filter(|split| split.parent == number).map(|split| split.child);
-    made >= listed.map(|origin| origin.split.child) && made.is_none_or(|child| placement.has_group(child))
 }
 
 fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -1,0 +1,58 @@
+//! A node whose replica has split, and whose placement does not show that yet.
+
+use std::sync::Arc;
+
+use ed_raft::HistoryId;
+use edkv_cluster::Placement;
+use edkv_core::backup::has_placed_slots;
+use edkv_core::bootstrap::open_migrated;
+use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
+use edkv_wire::{META_GROUP, SLOTS, Split};
+
+use crate::group::Group;
+
+fn one_shard() -> Placement {
+    let node = "[[node]]\nid = 'a0'\nzone = 'a'\nclient = 'a0:1'\npeer = 'a0:2'";
+    Placement::initial(&format!("name = 'test'\nshards = 1\nreplicas = 1\n{node}").parse().unwrap())
+}
+
+impl Group {
+    /// Tells `node` that a split has committed. Returns whether it has applied the split.
+    fn commit_a_split(&mut self, node: usize) -> bool {
+        let shard = &mut self.shards[node];
+        let (epoch, index) = (shard.replica().last().term.0, shard.replica().last().index.0 + 1);
+        let split = Split { parent: 0, child: 1, first: 0, at: SLOTS / 2, last: SLOTS - 1, order: 1, epoch, index };
+        shard.learn_split(self.now, Some(HistoryId(0)), split)
+    }
+}
+
+#[test]
+fn no_backup_is_taken_from_a_replica_that_is_about_to_apply_a_split() {
+    let mut group = Group::new();
+    assert!(has_placed_slots(&mut group.shards[1], &one_shard()));
+    assert!(!group.commit_a_split(1));
+    let follower = &mut group.shards[1];
+    follower.share_nursery(&Arc::default());
+
+    let may_export = has_placed_slots(follower, &one_shard());
+    assert!(follower.export().is_some() && !follower.owns(SLOTS - 1));
+    assert!(!may_export, "the backup would lack half of the shard");
+}
+
+#[test]
+fn a_child_that_has_lost_its_parent_is_not_taken_for_an_old_meta_group() {
+    let mut group = Group::new();
+    group.stored = Some(Batch::new());
+    group.shards[0].share_nursery(&Arc::default());
+    assert!(group.commit_a_split(0));
+    group.turn(0);
+    let mut stored = group.stored.take().unwrap();
+    stored.record(META_GROUP, |bytes| bytes.extend(b"votes"));
+    stored.forget(0);
+
+    let (disk, owner) = (Arc::new(MemDisk::new()), Owner { cluster: "test".into(), node: 0 });
+    let open = || edkv_log::open(disk.clone(), FreshnessMarker::on(&MemDisk::new()), &owner, Options::default(), 1);
+    open().unwrap().0.write([&stored]).unwrap();
+    let (_, recovered) = open_migrated(&one_shard(), open).unwrap();
+    assert_eq!(Vec::from_iter(recovered.records(META_GROUP).map(|it| it.unwrap().to_vec())), [b"votes"]);
+}
