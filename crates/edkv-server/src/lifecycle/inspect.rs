@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ed_raft::{Boot, Config, NodeId};
+use edkv_cluster::Placement;
 use edkv_core::bootstrap::{damaged_files, has_placement_file, load_placement, stored_group};
 use edkv_core::replica::{Shard, Start};
-use edkv_log::RealDisk;
-use edkv_wire::META_GROUP;
+use edkv_log::{RealDisk, Recovered};
 use edkv_wire::status::ReplicaStatus;
+use edkv_wire::{META_GROUP, Version};
 use serde::Serialize;
 
 use super::error::Error;
@@ -66,7 +67,9 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
                 let group = cluster_meta.as_ref().map_or(group, |placement| stored_group(&shard, placement));
                 replicas.push(ReplicaStatus { shard: group, problem: None, ..shard.status(clock::now(), name_of) });
                 if let Some((directory, cluster)) = export_to.filter(|_| group != META_GROUP) {
-                    exported.extend(shard.salvage().map(|it| backup::save(it, cluster, directory)).transpose()?);
+                    let shards = shard_count(cluster, &log);
+                    exported
+                        .extend(shard.salvage().map(|it| backup::save(it, cluster, shards, directory)).transpose()?);
                 }
             }
         }
@@ -74,4 +77,11 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
     let (node, shards) =
         (node.and_then(name_of), cluster_meta.as_ref().map(|cluster_meta| cluster_meta.shards.len() as u32));
     Ok(Inspection { node, shards, files, replicas, unreadable, superseded: backup::list(data)?, exported })
+}
+
+/// Also counts the children of splits that the node had stored before it saved a placement with them.
+fn shard_count(placement: &Placement, log: &Recovered) -> u32 {
+    let may_split = placement.cluster_version >= Version::THIRD;
+    let logged = log.groups().filter(|&group| may_split && group != META_GROUP);
+    logged.map(|shard| shard + 1).fold(placement.slots.shard_count(), u32::max)
 }

@@ -125,7 +125,8 @@ impl Reconciler {
         tokio::task::spawn_blocking(move || {
             // The file may hold the only copy of some synced puts, so edkv never deletes it.
             let set_aside = |keys: Export| {
-                let (shard, file) = (keys.as_of.shard, backup::save(keys, &placement, &data)?);
+                let shard = keys.as_of.shard;
+                let file = backup::save(keys, &placement, placement.slots.shard_count().max(shard + 1), &data)?;
                 tracing::warn!(shard, "the shard has a new history; the old keys are in {}", file.display());
                 Ok(())
             };

@@ -116,20 +116,19 @@ impl Drop for Writer {
 
 /// Writes `export` to a file in `directory`, and returns the path. The file is named after its receipt, so it never
 /// replaces a backup of another state.
-pub(crate) fn save(mut export: Export, cluster: &edkv_cluster::Placement, directory: &Path) -> io::Result<PathBuf> {
+pub(crate) fn save(
+    mut export: Export,
+    cluster: &edkv_cluster::Placement,
+    shards: u32,
+    directory: &Path,
+) -> io::Result<PathBuf> {
     let Export { as_of, .. } = export;
     let name = format!("{as_of}.{EXTENSION}");
     let unix_ms = crate::clock::now().unix_ms;
     let mut writer = Writer::create(
         directory,
         &name,
-        Label {
-            cluster: cluster.name.clone(),
-            cluster_id: cluster.first_id(),
-            shards: cluster.shards.len() as u32,
-            as_of,
-            unix_ms,
-        },
+        Label { cluster: cluster.name.clone(), cluster_id: cluster.first_id(), shards, as_of, unix_ms },
     )?;
     let mut chunk = Vec::new();
     let mut chunks = std::iter::from_fn(|| export.keys.next_chunk(&mut chunk).then(|| std::mem::take(&mut chunk)));

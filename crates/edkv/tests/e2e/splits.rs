@@ -260,3 +260,22 @@ async fn a_backup_of_a_split_cluster_restores_and_an_older_one_recovers_no_shard
     assert!(refusal.contains("has other slots"), "{refusal}");
     Ok(())
 }
+
+#[tokio::test]
+async fn an_export_restores_a_child_that_the_saved_placement_lacks() -> Result<()> {
+    let cluster = one_shard(small())?;
+    put_all(&connect(&cluster).await?, "saved").await?;
+    cluster.admin(&edkv_cluster::AdminOp::Pace(3))?;
+    let data = cluster.node("a0").data_dir();
+    let before = edkv_lab::wait_for("the placement to be saved", || Ok(std::fs::read(data.join("cluster_meta"))?))?;
+    split(&cluster, &["0"])?;
+    cluster.kill_all();
+    std::fs::write(data.join("cluster_meta"), before)?;
+
+    let export = cluster.dir().join("export").display().to_string();
+    edkv(&cluster, &["inspect", &data.display().to_string(), "--export", &export], "", 0)?;
+    let restored = Cluster::start_uninitialized(small())?;
+    restored.init(&["--from", &export])?;
+    restored.wait_ready()?;
+    check_all(&connect(&restored).await?, "saved").await
+}
