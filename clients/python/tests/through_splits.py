@@ -1,6 +1,8 @@
 """Runs against a real cluster of two shards, which `a0` leads. The caller does whatever this prints."""
 
 import sys
+import threading
+from unittest import mock
 
 import edkv
 
@@ -49,6 +51,9 @@ for version, shards in (b"1", 3), (b"2", 8), (b"3", 8):
 everything = marker.scope()
 everything.mark_all()
 assert len(follower.feed_end().cursors) == 8
+end = client.feed_end()
+with mock.patch("threading.Thread", wraps=threading.Thread) as threads, client.feed(end):
+    assert threads.call_count < len(end.cursors), "a feed that has a position needs no thread for each shard"
 input("edkv home --shards 0-6 b\n")
 assert follow_to(running, b"3") == (300, 0)
 assert follow_to(connect().feed(beginning), b"3") == (300, 0)

@@ -76,7 +76,14 @@ class AsyncFeed:
         with self._lock:
             for shard in self._claims:
                 self._follow(shard)
-            self._look_after(slots for shard, slots in ranges.items() if self._wants(shard))
+            by_leader: dict[str | None, list[range]] = {}
+            for shard, slots in ranges.items():
+                if shard in self._claims:
+                    by_leader.setdefault(client._map.shards[shard].leader, []).append(slots)
+                elif self._wants(shard):
+                    self._look_after([slots])
+            for of_leader in by_leader.values():
+                self._spawn(partial(self._look_after_together, of_leader))
             for shard in (self._wanted or set()) - ranges.keys() - self._claims.keys():
                 self._insist(partial(self._miss, shard))
 
@@ -166,11 +173,21 @@ class AsyncFeed:
 
     def _look_after(self, ranges: Iterable[range]) -> None:
         for slots in ranges:
-            self._insist(partial(self._claim, slots))
+            self._insist(partial(self._claim_all, [slots]))
 
-    async def _claim(self, slots: range) -> None:
+    async def _look_after_together(self, ranges: Sequence[range]) -> None:
+        """Spares a feed that goes on from a position a thread for each shard."""
+        try:
+            await self._claim_all(ranges)
+        except Exception:  # noqa: BLE001 (each range's own task reports its error)
+            self._look_after(ranges)
+
+    async def _claim_all(self, ranges: Sequence[range]) -> None:
+        for slots, owner in zip(ranges, await owners_in(self._client, ranges)):
+            await self._claim(slots, owner)
+
+    async def _claim(self, slots: range, owner: Owner) -> None:
         """Leaves `slots` with the claims that cover them, or else makes those claims."""
-        [owner] = await owners_in(self._client, [slots])
         self._look_after(owner.rest_of(slots))
         if not self._wants(owner.shard):
             return await self._report_unfollowed(owner.shard)
