@@ -102,8 +102,12 @@ fn record(shared: &Shared, event: Event, shards: &mut [Vec<Op>]) {
         Some((shard, op(Call::Change(key), Outcome::Done(found, Some(position)))))
     };
     match event {
-        Event::Changes { changes, .. } => {
-            changes.into_iter().filter_map(change).for_each(|(shard, op)| shards[shard].push(op))
+        Event::Changes { shard, changes } => {
+            // Until a split, a change that comes under the wrong shard must show in the record.
+            let has_splits = shared.has_splits.load(std::sync::atomic::Ordering::Relaxed);
+            for (of_key, op) in changes.into_iter().filter_map(change) {
+                shards[if has_splits { of_key } else { shard as usize }].push(op);
+            }
         }
         Event::Snapshot { shard, .. } => shards[shard as usize % shards.len()].push(op(Call::Stale, Outcome::Rejected)),
         Event::Split { .. } => {}
