@@ -24,7 +24,7 @@ SPLIT_S = 0.08
 WITH_SPLITS: dict[str, Any] = {"shards": 4, "most_shards": MOST_SHARDS, "more_clients": (SplitLoad,)}
 CROSSED = """kill pause partition divergent-tail rolling bad-disk stale-majority kill-all power-cut staged-start rolling-wipe
 sick-disk large mix mix-moves racing-moves there-and-back replaced-machines full-start recover recover-twice
-recover-interrupted queues durable-mix scripts push replica-reads patches clocks acl flood"""
+recover-interrupted queues durable-mix scripts push replica-reads patches clocks acl flood freeze layouts"""
 
 
 def split_one(lab: Lab, luck: random.Random) -> None:
