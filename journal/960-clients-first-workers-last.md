@@ -60,6 +60,6 @@ We did not build these two:
 ## What is left
 
 - **Flow control leaves a tenth of a full node unused.** With no syncs, entries come in a burst every 10 ms. A worker that needs 5 ms for a burst reports that as a queue, although it then rests.
-  Counting only the lag beyond 10 ms gave 3,117 and 2,883 thousand puts a second, against 3,032 and 2,452, and a p99 of 7 and 9 ms, against 14 and 13. It is not in the program, since we did not test it beside syncs or in the overload simulator.
+  Counting only the lag beyond 10 ms gave 3,117 and 2,883 thousand puts a second, against 3,032 and 2,452, and a p99 of 7 and 9 ms, against 14 and 13. We did not test it beside syncs or in the overload simulator. [A later pass](1040-after-the-reply.md) did, and built it.
 - **Followers use as many workers as their leader does.** A node that only follows cannot ask for more.
 - **Plain connections are mostly the kernel's.** Two loops at 0.82 carried a node's 100,000 requests a second, and one loop could not. So 4.5 cores are out of reach on such a machine.

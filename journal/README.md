@@ -98,6 +98,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - 791 [Lagging checkpoints slow the log](791-lagging-checkpoints-slow-the-log.md): to flow control, they are a slower disk.
 - 792 [A node that is loading](792-a-node-that-is-loading.md): it redirects at once, and its replicas start together.
 - 955 [What a flush costs](955-what-a-flush-costs.md): only their number can fall, so they wait while nobody else does.
+- 1040 [What a put costs after its reply](1040-after-the-reply.md): a budget by stage, three cliffs, and why larger batches gain little.
 - 957 [Reading a checkpoint once](957-reading-a-checkpoint-once.md): a start loads each while verifying it.
 - 722 [Only the leader cuts a feed](722-only-the-leader-cuts-a-feed.md): and only for a shortage that has cost writes.
 - 723 [Asking the hypervisor](723-asking-the-hypervisor.md): a mapped counter shows a restore, and nothing cheap shows a pause.
