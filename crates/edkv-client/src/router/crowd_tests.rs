@@ -2,16 +2,22 @@
 
 use std::time::{Duration, Instant};
 
-use edkv_wire::{NodeInfo, ShardInfo};
+use edkv_wire::{ErrorReply, NodeInfo, ShardInfo};
 use tokio::sync::oneshot;
 
 use super::watch::tests::with_a_get_for_each;
-use super::{LinkId, Router};
+use super::{LinkId, Router, ShardQueue};
+use crate::Cause;
 use crate::call::{Access, Call, Request, Shape};
 
 const MILLI: Duration = Duration::from_millis(1);
 const ANSWER: &str = "*2\r\n$-1\r\n$7\r\nf-0-1-1\r\n";
 const REFUSAL: &str = "-TRYAGAIN handing over\r\n";
+
+fn get(now: Instant) -> Call {
+    let request = Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read);
+    Call::new(request, 0, now + 60_000 * MILLI, oneshot::channel().0, None)
+}
 
 /// A client of one shard.
 struct Client {
@@ -40,8 +46,7 @@ impl Client {
         for _ in 0..millis {
             *now += MILLI;
             for _ in 0..self.calls_per_milli {
-                let request = Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read);
-                router.submit(Call::new(request, 0, *now + 60_000 * MILLI, oneshot::channel().0, None), *now);
+                router.submit(get(*now), *now);
             }
             router.wants_fast_retry().then(|| router.retry(*now));
             router.next_tick().is_some_and(|at| at <= *now).then(|| router.tick(*now));
@@ -60,6 +65,23 @@ fn a_light_client_sits_out_a_handover_with_a_few_packets_and_no_question() {
     let [light, heavy] = [1, 4].map(|calls| Client::after_a_calm_second(calls, MILLI / 10).run(25, REFUSAL));
     assert_eq!([light.len(), heavy.len()], [4, 25]);
     assert_eq!([light, heavy].map(|packets| packets.concat().contains("ED.SHARDS")), [false, true]);
+}
+
+#[test]
+fn a_redirection_and_the_new_leaders_one_refusal_cost_no_pause() {
+    let pauses = |redirects: &[bool]| {
+        let mut queue = ShardQueue::new();
+        queue.join(get(Instant::now()), usize::MAX);
+        Vec::from_iter(redirects.iter().map(|&redirects| {
+            let moved = ErrorReply::Moved { slot: 0, address: "n1".into() };
+            let call = queue.next_to_send().unwrap();
+            queue.requeue(call, Cause::Node(if redirects { moved } else { ErrorReply::TryAgain("not now".into()) }));
+            std::mem::take(&mut queue.backing_off)
+        }))
+    };
+    assert_eq!(pauses(&[false, false, true, false, false]), [false, true, false, false, true]);
+    assert_eq!(pauses(&[true, true]), [false, true]);
+    assert_eq!(pauses(&[true, false].repeat(20)).last(), Some(&true), "an endless handover is no progress");
 }
 
 #[test]

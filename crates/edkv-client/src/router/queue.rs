@@ -11,6 +11,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
 use std::time::Instant;
 
+use edkv_wire::ErrorReply;
+
 use super::backoff::Backoff;
 use super::dropped::Order;
 use super::link::LinkId;
@@ -114,6 +116,8 @@ pub(super) struct ShardQueue {
     pub(super) stuck_since: Option<Instant>,
     /// How many consecutive rounds have ended with requeued calls. A round ends when no call is in flight.
     refused_rounds: u32,
+    /// Whether the last of those rounds ended with a redirection.
+    was_redirected: bool,
     /// Whether sending is paused, until the next fast retry or, once the fast retries are used up, until a tick.
     pub(super) backing_off: bool,
     /// The backoff, and the leader whose refusals caused the backoff.
@@ -140,6 +144,7 @@ impl ShardQueue {
             last_refusal: None,
             stuck_since: None,
             refused_rounds: 0,
+            was_redirected: false,
             backing_off: false,
             backoff: Default::default(),
             order: Order::default(),
@@ -346,8 +351,11 @@ impl ShardQueue {
         // Calls are sent from the head, on one link at a time, so these are in order and older than every unsent one.
         self.requeued.drain(..).rev().for_each(|call| self.unsent.push_front(call));
         self.refused_rounds = self.refused_rounds.saturating_add(1);
-        // A single refusal is usually a redirect, so retry at once. Back off after repeated refusals.
-        if self.refused_rounds > 1 {
+        // In a handover the old leader refuses and then redirects, and the new one refuses each connection once. So retry at
+        // once after the first refusal, or one of another kind than the last. Back off after repeated refusals.
+        let is_redirected = matches!(self.last_refusal, Some(Cause::Node(ErrorReply::Moved { .. })));
+        let has_advanced = std::mem::replace(&mut self.was_redirected, is_redirected) != is_redirected;
+        if self.refused_rounds > if has_advanced { FAST_RETRY_ROUNDS } else { 1 } {
             let probes = (PROBES_PER_NEW_CALL * joined).min(self.calls_that_fill(PROBE_BYTES));
             (self.backing_off, self.max_in_flight) = (true, probes.max(1));
         }
