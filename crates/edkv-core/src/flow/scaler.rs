@@ -37,6 +37,8 @@ pub struct Scaler {
     /// What each thread does besides the pool's work.
     other_work: Vec<Utilization>,
     in_use: usize,
+    /// So many threads count as needed, whatever their work.
+    standing_by: usize,
     /// When the threads that are not needed may be taken out of use.
     kept_until: Time,
 }
@@ -48,12 +50,18 @@ impl Scaler {
     /// A scaler for a pool of `threads`, of which one is in use.
     pub fn new(threads: usize) -> Self {
         let threads = vec![Utilization::default(); threads];
-        Self { other_work: threads.clone(), threads, in_use: 1, kept_until: Time::ZERO }
+        Self { other_work: threads.clone(), threads, in_use: 1, standing_by: 0, kept_until: Time::ZERO }
     }
 
     /// Like [`Self::report`], for work that is not the pool's. Such work leaves less room on its thread, but cannot be spread.
     pub fn report_other_work(&mut self, thread: usize, share: f32, now: Time) {
         self.other_work[thread] = self.other_work[thread].followed_by(share, now);
+    }
+
+    /// Keeps at least `threads` in use until the next call, for work that will all come at once.
+    pub fn stand_by(&mut self, threads: usize) {
+        self.standing_by = threads.min(self.threads.len());
+        self.in_use = self.in_use.max(self.standing_by);
     }
 
     /// The fewest threads that have room for the pool's work.
@@ -63,7 +71,7 @@ impl Scaler {
             work -= (TARGET_UTILIZATION - other.as_of(now)).max(0.0);
             work <= COST_OF_A_THREAD * self.in_use.saturating_sub(threads) as f32
         });
-        last.map_or(self.threads.len(), |last| last + 1)
+        last.map_or(self.threads.len(), |last| last + 1).max(self.standing_by)
     }
 
     /// Records that `thread` has worked for `share` of the time since its last report.
@@ -116,6 +124,15 @@ mod tests {
         assert_eq!(after(&mut scaler, &mut now, Duration::from_millis(150), 9.0), 4);
         assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER / 2, 0.1), 4);
         assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER, 0.1), 1);
+    }
+
+    #[test]
+    fn threads_stand_by_with_no_work_until_they_are_released() {
+        let (mut scaler, mut now) = (Scaler::new(4), Time::ZERO);
+        scaler.stand_by(3);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER * 2, 0.0), 3);
+        scaler.stand_by(0);
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER * 2, 0.0), 1);
     }
 
     #[test]

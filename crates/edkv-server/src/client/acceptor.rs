@@ -83,6 +83,9 @@ pub(crate) async fn accept_clients(
                 Connection::new(context, pacer, port, stream, input, place)
             };
             match place.run(admitted).await {
+                Ok(connection) if context.host.replicas.is_catching_up.load(Relaxed) => {
+                    pool.add_before_the_lead(connection, context.metrics.clients.count())
+                }
                 Ok(connection) => pool.add(connection),
                 Err(why) => tracing::debug!("refused a client: {why}"),
             }

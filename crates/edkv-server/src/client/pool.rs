@@ -23,6 +23,8 @@ use crate::threads::{ClientTime, EventLoop, Loads, count_client_time};
 
 /// A command that runs for long weighs as much as the puts that could have run instead.
 const NANOS_FOR_A_BYTE: u64 = 20;
+/// A loop carries about this many clients that each send a few hundred commands a second.
+const WAITING_CLIENTS_PER_LOOP: usize = 256;
 
 pub(crate) struct ClientPool {
     mailboxes: Vec<Mailbox>,
@@ -41,6 +43,14 @@ impl ClientPool {
 
     pub(super) fn add(&self, connection: Box<Connection>) {
         self.mailboxes[0].send(connection);
+    }
+
+    /// Like [`Self::add`], on a node that has `connected` clients, and does not lead yet. They will all become busy at once,
+    /// and one loop would fall far behind before others had joined it.
+    pub(super) fn add_before_the_lead(&self, connection: Box<Connection>, connected: usize) {
+        let loops = (1 + connected / WAITING_CLIENTS_PER_LOOP).min(self.mailboxes.len().div_ceil(2));
+        self.loads.scaler.lock().stand_by(loops);
+        self.mailboxes[connected / WAITING_CLIENTS_PER_LOOP % loops].send(connection);
     }
 }
 

@@ -15,6 +15,7 @@ mod startup;
 mod upkeep;
 
 use edkv_cluster::Placement;
+use edkv_core::flow::tuning::SCALE_DOWN_AFTER;
 use edkv_core::replica::Relocated;
 use edkv_core::replica::Shard;
 use edkv_log::{Reserve, Standing};
@@ -225,7 +226,7 @@ async fn start(options: &Options, parts: Parts, listeners: &Listeners, loaded: L
     let Parts { context: &Context { host, metrics, ref memory, .. }, loops, replication, storage } = parts;
     let Loaded { log: log_files, reconciler, is_blank } = loaded;
     let (standing, directory, log) = (log_files.standing(), log_files.reserve(), storage.log);
-    let (cluster, placement) = (host.cluster, host.cluster.placement());
+    let (cluster, placement, loads) = (host.cluster, host.cluster.placement(), replication.0.loads);
     let touch = if placement.version == 0 { Shard::leave_first_election_to_home } else { |_: &mut Shard| () };
     // A lone replica serves without a word to any peer, so it must wait for the witnesses.
     let is_lone = placement.copies() == 1;
@@ -250,7 +251,12 @@ async fn start(options: &Options, parts: Parts, listeners: &Listeners, loaded: L
     tokio::spawn(peer::follow_refoundings(host));
     tokio::spawn(plan_for_ever(host));
     tokio::spawn(metrics.monitors.distribute_for_ever());
-    tokio::spawn(await_catch_up(host));
+    tokio::spawn(async move {
+        await_catch_up(host).await;
+        // The shards are home by then, and the loops go by their work again.
+        tokio::time::sleep(SCALE_DOWN_AFTER).await;
+        loads.scaler.lock().stand_by(0);
+    });
     tokio::spawn(upkeep::await_verification(host));
     tokio::spawn(upkeep::keep_small_files(host, directory.clone(), Directories::of(options).member_file));
     Ok(Running { host, clients: &metrics.clients, log, standing, directory, reconciler, disk_failure })
