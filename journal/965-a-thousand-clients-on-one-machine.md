@@ -1,5 +1,7 @@
 # A thousand clients on one machine
 
+> **Superseded in part** by [The megacity at full size](1060-the-megacity-at-full-size.md).
+
 2027-01-08
 
 The benchmark [could not send its two largest loads on time](691-the-new-data-path-measured.md), so those runs said little of the servers. Against the null server it now can.

@@ -241,6 +241,8 @@ Each page begins where the one before fell short.
 - 101 [Counting commands](101-counting-commands.md): once for each run of a session, with the clock reads that were there already.
 - 113 [Earlier figures](113-earlier-figures.md): the performance page as it was, for `0a9bd3e`, `836008f` and `bae0dd9`.
 - 114 [The final figures, weighed](114-the-final-figures-weighed.md): what is worse than at `0699a59`, and why it stays.
+- 1060 [The megacity at full size](1060-the-megacity-at-full-size.md): the hot shard's lock, a thousand clients' retries, and the first valid runs. Partly supersedes 965.
+- 1061 [Large restarts, and a shared disk](1061-large-restarts-and-a-shared-disk.md): 30 million keys through a restart and a crash, and what remains of a thousand nodes.
 - 965 [A thousand clients on one machine](965-a-thousand-clients-on-one-machine.md): fewer ticks and lookups, what lone puts cost, and the megacity at half its size.
 - 891 [The second pass, measured](891-the-second-pass-measured.md): a fifth fewer cores, 2,048 shards near the budget, and why five times Redis is not shown. Partly supersedes 691.
 - 691 [The new data path, measured](691-the-new-data-path-measured.md): half the cores, twice the put p99, and the figures of `f5411079`.
