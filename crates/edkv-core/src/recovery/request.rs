@@ -257,7 +257,9 @@ fn describe(host: &impl Host, placement: &Placement, known: &BTreeMap<ClusterId,
         ..Description::default()
     };
     let name_of = |id: NodeId| placement.id_of(id.0).map(str::to_owned);
-    for (group, _) in placement.groups() {
+    // The command may have a later placement, and would take a child that is left out for lost.
+    let unlisted = placement.slots.shards().filter_map(|shard| unlisted_descendants(host, placement, shard));
+    for group in BTreeSet::from_iter(placement.group_numbers().chain(unlisted.flatten())) {
         description.epochs.extend(host.leaders().of(group).map(|leader_info| (group, leader_info.epoch)));
         let is_whole = unlisted_descendants(host, placement, group).is_some();
         host.with_shard(group, |shard: &mut Shard| {
