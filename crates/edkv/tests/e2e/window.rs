@@ -149,7 +149,8 @@ fn an_aborted_transaction_leaves_no_refusal_standing() -> Result<()> {
     let cluster = start(with_window(Window { entries: 100, ..WIDE }))?;
     let key = key_for_shard(0, cluster.file().shards);
     let mut client = cluster.home_node(0).connect()?;
-    assert_eq!([client.call(&["ED.RESUME"])?, client.call(&["WATCH", &format!("{{{key}}}seat")])?], [ok(), ok()]);
+    // A slot's first `WATCH` waits for a flush, and after `ED.RESUME` would give up on a slow one.
+    assert_eq!([client.call(&["WATCH", &format!("{{{key}}}seat")])?, client.call(&["ED.RESUME"])?], [ok(), ok()]);
     let (mut plain, _) = fill_window(&cluster, "here")?;
     client.call(&["MULTI"])?;
     client.call(&["SET", &format!("{{{key}}}seat"), "mine"])?;
