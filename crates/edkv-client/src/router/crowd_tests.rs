@@ -105,6 +105,16 @@ fn only_a_light_client_near_its_node_sends_its_backlog_in_pieces() {
 }
 
 #[test]
+fn a_light_client_clears_its_backlog_although_its_near_node_has_become_slow() {
+    let mut client = Client::after_a_calm_second(1, MILLI / 10);
+    client.run(100, REFUSAL);
+    // The node answers only every 20 ms.
+    let packets = Vec::from_iter((0..25).flat_map(|_| [client.run(19, ""), client.run(1, ANSWER)].concat()));
+    let unsent = 600 - packets.concat().matches("ED.GET").count();
+    assert!(unsent <= 20, "{unsent} calls are still waiting");
+}
+
+#[test]
 fn a_home_is_dialled_twice_a_second_while_another_node_leads_until_it_answers() {
     let mut client = Client::after_a_calm_second(1, MILLI / 10);
     let map = &mut client.router.map;

@@ -25,6 +25,9 @@ use crate::{Cause, Error};
 const MAX_IN_FLIGHT: usize = 4096;
 /// The same while the queue [is draining](ShardQueue::is_draining).
 const DRAINING_IN_FLIGHT: usize = 8;
+/// However slow the replies are, a draining queue sends this many calls for each that joins. Its backlog then shrinks as
+/// fast as it grew.
+const DRAINED_PER_NEW_CALL: usize = 2;
 /// An empty queue keeps room for at most this many calls.
 const SPARE_CALLS: usize = 256;
 /// After repeated refusals, a round has this many calls for each that joined the queue during the last round. A window
@@ -103,6 +106,8 @@ pub(super) struct ShardQueue {
     /// Whether the unsent calls are a light client's backlog from a stall. The link's calls for other shards must not wait
     /// behind all of those. Never set for long on a distant link, where round trips are dear.
     pub(super) is_draining: bool,
+    /// How far draining has fallen behind the calls that join. So many more may be in flight.
+    drain_arrears: usize,
     /// How many calls have joined since the last round ended.
     joined: usize,
     link: Option<LinkId>,
@@ -137,6 +142,7 @@ impl ShardQueue {
             in_flight: 0,
             max_in_flight: MAX_IN_FLIGHT,
             is_draining: false,
+            drain_arrears: 0,
             joined: 0,
             link: None,
             due: false,
@@ -190,6 +196,11 @@ impl ShardQueue {
         }
     }
 
+    /// Notes a stall, after which the backlog goes out in pieces.
+    pub(super) fn prepare_to_drain(&mut self) {
+        (self.is_draining, self.drain_arrears) = (true, 0);
+    }
+
     pub(super) fn in_flight(&self) -> usize {
         self.in_flight
     }
@@ -204,7 +215,7 @@ impl ShardQueue {
             && self.requeued.is_empty()
             && !self.backing_off
             && self.in_flight < self.max_in_flight
-            && (!self.is_draining || self.in_flight < DRAINING_IN_FLIGHT)
+            && (!self.is_draining || self.in_flight < DRAINING_IN_FLIGHT + self.drain_arrears)
     }
 
     pub(super) fn join(&mut self, call: Call, max_bytes: usize) {
@@ -219,6 +230,9 @@ impl ShardQueue {
         self.last_deadline = self.last_deadline.max(Some(call.deadline));
         self.order.add(&call);
         self.joined += 1;
+        if self.is_draining && self.in_flight >= DRAINING_IN_FLIGHT {
+            self.drain_arrears += DRAINED_PER_NEW_CALL;
+        }
         self.unsent.push_back(call);
     }
 
@@ -243,6 +257,7 @@ impl ShardQueue {
     pub(super) fn next_to_send(&mut self) -> Option<Call> {
         let call = self.can_send().then(|| self.unsent.pop_front())??;
         self.in_flight += 1;
+        self.drain_arrears = self.drain_arrears.saturating_sub(1);
         Some(call)
     }
 

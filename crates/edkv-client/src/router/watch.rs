@@ -46,9 +46,11 @@ impl Router {
         self.weight.tick(self.calls_numbered, now);
         let queues: Vec<_> = self.active.queues().filter(|&id| !self.queues[id].is_empty()).collect();
         for &id in &queues {
-            let may_drain = self.weight.is_light() && id.kind() == CallKind::Immediate;
-            self.queues[id].is_draining =
-                may_drain && (self.queues[id].is_draining || self.is_in_doubt(id.shard(), now));
+            if !self.weight.is_light() || id.kind() != CallKind::Immediate {
+                self.queues[id].is_draining = false;
+            } else if self.is_in_doubt(id.shard(), now) {
+                self.queues[id].prepare_to_drain();
+            }
             let queue = &mut self.queues[id];
             queue.wake(self.map.trusted_leader(id.shard()), now);
             queue.report_given_up(|until| until <= now);
