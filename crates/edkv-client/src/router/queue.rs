@@ -26,6 +26,9 @@ use crate::{Cause, Error};
 const MAX_IN_FLIGHT: usize = 4096;
 /// The same while the queue [is draining](ShardQueue::is_draining).
 const DRAINING_IN_FLIGHT: usize = 8;
+/// However slow the replies are, a draining queue sends this many calls for each that joins. Its backlog then shrinks as
+/// fast as it grew.
+const DRAINED_PER_NEW_CALL: usize = 2;
 /// An empty queue keeps room for at most this many calls.
 const SPARE_CALLS: usize = 256;
 /// After repeated refusals, a round has this many calls for each that joined the queue during the last round. A window
@@ -108,6 +111,8 @@ pub(super) struct ShardQueue {
     /// Whether the unsent calls are a light client's backlog from a stall. The link's calls for other shards must not wait
     /// behind all of those. Never set for long on a distant link, where round trips are dear.
     pub(super) is_draining: bool,
+    /// How far draining has fallen behind the calls that join. So many more may be in flight.
+    drain_arrears: usize,
     /// How many calls have joined since the last round ended.
     joined: usize,
     link: Option<LinkId>,
@@ -144,6 +149,7 @@ impl ShardQueue {
             in_flight: 0,
             max_in_flight: MAX_IN_FLIGHT,
             awaits_growth: false,
+            drain_arrears: 0,
             joined: 0,
             link: None,
             due: false,
@@ -226,6 +232,11 @@ impl ShardQueue {
         }
     }
 
+    /// Notes a stall, after which the backlog goes out in pieces.
+    pub(super) fn prepare_to_drain(&mut self) {
+        (self.is_draining, self.drain_arrears) = (true, 0);
+    }
+
     pub(super) fn in_flight(&self) -> usize {
         self.in_flight
     }
@@ -241,7 +252,7 @@ impl ShardQueue {
             && !self.backing_off
             && !self.awaits_growth
             && self.in_flight < self.max_in_flight
-            && (!self.is_draining || self.in_flight < DRAINING_IN_FLIGHT)
+            && (!self.is_draining || self.in_flight < DRAINING_IN_FLIGHT + self.drain_arrears)
     }
 
     pub(super) fn join(&mut self, call: Call, max_bytes: usize) {
@@ -256,6 +267,9 @@ impl ShardQueue {
         self.last_deadline = self.last_deadline.max(Some(call.deadline));
         self.order.add(&call);
         self.joined += 1;
+        if self.is_draining && self.in_flight >= DRAINING_IN_FLIGHT {
+            self.drain_arrears += DRAINED_PER_NEW_CALL;
+        }
         self.unsent.push_back(call);
     }
 
@@ -280,6 +294,7 @@ impl ShardQueue {
     pub(super) fn next_to_send(&mut self) -> Option<Call> {
         let call = self.can_send().then(|| self.unsent.pop_front())??;
         self.in_flight += 1;
+        self.drain_arrears = self.drain_arrears.saturating_sub(1);
         Some(call)
     }
 
