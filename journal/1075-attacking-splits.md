@@ -4,10 +4,11 @@ A split could land only if it survived a tester who had not written it. This pag
 
 ## What broke
 
-Four of the five faults lie in one gap: a replica has split, and its node's placement does not show that yet. Look there first.
+Five of the six faults lie in one gap: a replica has split, and its node's placement does not show that yet. Look there first.
 
-| Fault | Found by | Fix | Test, which failed first |
+| Fault | Found by | Fix | Test |
 |---|---|---|---|
+| A child could stop for good. After a power cut, the saved placements lacked the order, so a node with an empty disk was ready without the unlisted child. The operator then replaced a second disk. | The promise check's `split-power-aimed-3`, seed 107005 | Readiness compares the replica's splits with the placement's shards, and needs no order. | `a_parent_is_not_ready_until_its_child_is_listed_even_if_a_restart_has_forgotten_the_order` |
 | A backup could silently lack half of a shard. `ED.BACKUP BEGIN` checked the replica's slots, and the export then applied a split that was committed and not applied. | Reading | Apply first, then check. | `no_backup_is_taken_from_a_replica_that_is_about_to_apply_a_split` |
 | After damage to a parent's files, its unlisted child had no contents. The start took it for the old layout's meta group, and wrote it over the node's real one. | Reading | A log that has the meta group is not converted. | `a_child_that_has_lost_its_parent_is_not_taken_for_an_old_meta_group` |
 | `edkv inspect --export` of a node with an unlisted child made a backup that `edkv init` refused. | Reading | The labels count that child. | `an_export_restores_a_child_that_the_saved_placement_lacks` |

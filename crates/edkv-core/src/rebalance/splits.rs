@@ -49,7 +49,7 @@ pub(super) fn apply_splits(host: &impl Host, shard: &mut Shard, placement: &Plac
         }
     }
     let kinship = kinship(shard, placement);
-    shard.set_split_order(order_of(placement, number), kinship);
+    shard.set_split_order(order_of(placement, number), kinship, placement.slots.shard_count());
     let may_be_child = !placement.has_group(number) || placement.group(number).origin.is_some();
     if may_be_child && nursery.claim_of(number) != Some(Claim::Newborn) {
         let is_in_the_way = kinship == Kinship::Stray && !placement.has_group(number);

@@ -152,8 +152,8 @@ impl Shard {
     }
 
     /// Sets what the placement says of this shard's splits. Set the mandate afterwards.
-    pub fn set_split_order(&mut self, order: Option<Order>, kinship: Kinship) {
-        self.splitting.kinship = kinship;
+    pub fn set_split_order(&mut self, order: Option<Order>, kinship: Kinship, listed_shards: u32) {
+        (self.splitting.kinship, self.splitting.listed_shards) = (kinship, listed_shards);
         if self.splitting.set_order(order) {
             self.schedule(Urgency::Immediate);
         }

@@ -330,8 +330,10 @@ impl Shard {
 
     /// Whether another member of the group can be restarted.
     pub fn is_ready(&self, now: Now) -> bool {
-        // Nobody asks about a child before the placement has it, and this node may lack its keys.
-        let is_splitting = self.splitting.is_pausing() || self.split_report().is_some_and(|it| it.done.is_some());
+        // Nobody asks about a child before the placement has it, and this node may lack its keys. After a restart, the
+        // placement may lack the order too.
+        let has_unlisted_child = self.splits().last().is_some_and(|it| it.child >= self.splitting.listed_shards);
+        let is_splitting = self.splitting.is_pausing() || has_unlisted_child;
         self.replica.is_ready(now.time) && !self.is_halted() && !self.clock.is_awaited() && !is_splitting
     }
 

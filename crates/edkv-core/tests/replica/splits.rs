@@ -6,6 +6,7 @@ use ed_raft::HistoryId;
 use edkv_cluster::Placement;
 use edkv_core::backup::has_placed_slots;
 use edkv_core::bootstrap::open_migrated;
+use edkv_core::replica::Kinship;
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
 use edkv_wire::{META_GROUP, SLOTS, Split};
 
@@ -55,4 +56,16 @@ fn a_child_that_has_lost_its_parent_is_not_taken_for_an_old_meta_group() {
     open().unwrap().0.write([&stored]).unwrap();
     let (_, recovered) = open_migrated(&one_shard(), open).unwrap();
     assert_eq!(Vec::from_iter(recovered.records(META_GROUP).map(|it| it.unwrap().to_vec())), [b"votes"]);
+}
+
+#[test]
+fn a_parent_is_not_ready_until_its_child_is_listed_even_if_a_restart_has_forgotten_the_order() {
+    let mut group = Group::new();
+    group.shards[1].share_nursery(&Arc::default());
+    assert!(group.commit_a_split(1));
+    let is_ready_among = |shards| {
+        group.shards[1].set_split_order(None, Kinship::Known, shards);
+        group.shards[1].is_ready(group.now)
+    };
+    assert_eq!([1, 2].map(is_ready_among), [false, true]);
 }

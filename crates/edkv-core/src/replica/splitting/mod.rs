@@ -62,6 +62,8 @@ pub(super) struct Splitting {
     /// Whether the log may hold a decision that is not applied. No entry is looked at otherwise.
     may_hold_decision: bool,
     pub(super) kinship: Kinship,
+    /// How many shards the placement has.
+    pub(super) listed_shards: u32,
     /// The number of sequels that there have been.
     sequels_begun: u32,
     /// The parent whose files this replica borrows.
