@@ -95,7 +95,7 @@ impl<Chunks> FirstReplica<Chunks> {
     }
 }
 
-/// Writes replicas for [`Shard::recover`] to start from, each as a committed snapshot of `history`. Never create a
+/// Writes replicas for [`Shard::recover`](super::Shard::recover) to start from, each as a committed snapshot of `history`. Never create a
 /// replica again once its shard may have served.
 pub fn create_replicas(
     log: &mut Log,
@@ -272,7 +272,7 @@ impl Replay {
     }
 }
 
-/// Replays a checkpoint for a [`Preload`](edkv_log::Preload), so that [`Shard::recover`] reads only the later records.
+/// Replays a checkpoint for a [`Preload`](edkv_log::Preload), so that [`Shard::recover`](super::Shard::recover) reads only the later records.
 /// `hash_seed` is the placement's, or else fresh. Any error is left for `Shard::recover` to meet and report.
 pub fn preload(hash_seed: u64, config: &Config, chunks: &mut Chunks) -> Option<Preloaded> {
     let mut replay = Box::new(Replay::new(hash_seed, config.buffer_bytes));
