@@ -1,5 +1,6 @@
 """Scenarios in which shards are split while they serve. Most are other scenarios, with splits beside their faults."""
 
+import concurrent.futures
 import contextlib
 import random
 import signal
@@ -152,6 +153,26 @@ def split_power_aimed(lab: Lab) -> None:
             lab.wait(0, 0.3)
         lab.must_heal()
         survive(lab, DOWN, *map(lab.emptied, nodes[-count:]))
+    isolate(lab)
+
+
+@scenario(default=[3], **WITH_SPLITS)
+def split_hasty_wipes(lab: Lab) -> None:
+    """The power fails as a child is born, and a minority loses its disks. So does another, the moment that any of
+    several `edkv status` is content."""
+    for _ in lab.rounds(*range(12)):
+        nodes, count, born = lab.others(), lab.replicas // 2, f"serving shard={len(lab.layout())} "
+        with splitting(lab, rest=0):
+            deadline = time.monotonic() + 2
+            while not any(born in lab.log(node) for node in nodes) and time.monotonic() < deadline:
+                time.sleep(0.002)
+            lab.power_off()
+        lab.wipe(*nodes[:count])
+        lab.start(*nodes)
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            checks = [pool.submit(lab.must_heal) for _ in range(4)]
+            next(concurrent.futures.as_completed(checks)).result()
+            survive(lab, DOWN, *map(lab.emptied, nodes[-count:]))
     isolate(lab)
 
 
