@@ -105,6 +105,7 @@ impl Keyspace {
     #[inline(always)]
     pub(crate) fn prefetch_heap(&self, writes: bool) {
         if writes {
+            self.table.prefetch_for_write();
             self.undo_log.prefetch_for_write();
         }
         self.last_writes.prefetch_backlog(&self.undo_log);

@@ -234,9 +234,13 @@ impl<'a, N: Node> Lookahead<'a, N> {
 
     #[inline(always)]
     fn group_by_shard(&mut self, node: &N) {
+        // In a loop of its own, no mispredicted branch keeps these cache misses apart.
+        for key in self.requests.iter_mut().flat_map(|request| &mut request.key) {
+            key.shard = Some(node.shard_of(key.slot));
+        }
         for (number, request) in (0..).zip(&mut self.requests) {
-            let Some((key, command)) = request.key.as_mut().zip(request.command) else { continue };
-            let (shard, writes) = (*key.shard.insert(node.shard_of(key.slot)), command.has(Flags::WRITE));
+            let Some(FirstKey { shard: Some(shard), .. }) = request.key else { continue };
+            let writes = request.command.is_some_and(|it| it.has(Flags::WRITE));
             let bin = &mut self.bins[shard as usize % SHARD_BINS];
             match self.groups.get_mut(usize::from(*bin)) {
                 Some(group) if group.shard == shard => {

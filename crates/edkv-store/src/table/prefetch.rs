@@ -365,6 +365,14 @@ impl Table {
         None
     }
 
+    /// Prefetches the root's reference count, which any write checks.
+    #[inline(always)]
+    pub(crate) fn prefetch_for_write(&self) {
+        if let Contents::Branch(branch) = &self.root.contents {
+            AtOnce.want_line(branch.children.heap_ptr());
+        }
+    }
+
     /// The step before [`prefetch_all`]. The caller takes it for each key as it hashes the keys.
     #[inline(always)]
     pub(crate) fn prefetch_first_node(&self, hash: u64) {
@@ -377,6 +385,7 @@ impl Table {
 /// Takes every step after [`Table::prefetch_first_node`], for up to [`BATCH_KEYS`] keys. Calls `found` for each in turn.
 #[inline(always)]
 pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> + Clone, mut found: impl FnMut(Trail)) {
+    table.prefetch_for_write();
     let sink = &mut Fetches::default();
     let (mut segments, mut places) = ([None; BATCH_KEYS], [[None; 2]; BATCH_KEYS]);
     let mut deeper = ArrayVec::<_, BATCH_KEYS>::new();

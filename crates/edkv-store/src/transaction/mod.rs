@@ -656,6 +656,7 @@ impl<'a> Transaction<'a> {
     }
 
     /// Returns whether there is an effect.
+    #[inline(always)]
     fn keep(&mut self) -> bool {
         self.keyspace.keep();
         !self.scratch.effect.is_empty()

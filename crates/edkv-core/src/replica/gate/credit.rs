@@ -67,6 +67,6 @@ impl Credit {
             && gate.store.memory() as u64 <= self.most_keys
             && (self.most_uncommitted == u64::MAX || gate.replica.uncommitted_bytes() <= self.most_uncommitted);
         let growth = Growth::UpTo(gate.budget.free_for_keys.min(self.growth) as usize);
-        holds.then(|| Allowance { bytes: gate.replica.room(gate.now), memory_bytes: usize::MAX, growth })
+        holds.then_some(Allowance { bytes: gate.replica.room(gate.now), memory_bytes: usize::MAX, growth })
     }
 }
