@@ -12,8 +12,8 @@ use edkv_wire::slot;
 use super::Handler;
 use crate::{Args, Command, Flags, Node, Table};
 
-/// More requests share each lock, but their lines would no longer fit in the nearest caches.
-const MAX_REQUESTS: usize = 128;
+/// About as many gets as a cohort runs in one turn. A request's number must fit in a byte.
+const MAX_REQUESTS: usize = 224;
 /// The most arguments of all the requests together. A request with more is parsed and run by itself.
 const MAX_ARGS: usize = 6 * MAX_REQUESTS;
 /// A request finds its [`Group`] by its shard's number, modulo this.

@@ -1,12 +1,11 @@
 //! Applying changes that were never speculative here: a follower's entries, and the chunks of a snapshot.
 
-use arrayvec::ArrayVec;
 use smallvec::SmallVec;
 
 use super::{CommitError, Store};
 use crate::effect::{Change, DecodeError, Kind, decode, decode_checked};
 use crate::garbage::Garbage;
-use crate::table::prefetch::{BATCH_KEYS, Prefetch, Trail, fetch, prefetch_all};
+use crate::table::prefetch::{BATCH_KEYS, Prefetch, fetch, prefetch_all};
 use crate::table::{Key, Table, slot_of};
 use crate::types::prefetch_edits;
 use crate::undo::{Target, Undo};
@@ -86,10 +85,8 @@ impl Store {
     fn apply(&mut self, changes: &[Decoded], work: &mut Work, garbage: &mut Garbage) -> Option<u64> {
         let (table, mut entry) = (&mut self.keyspace.table, None);
         for batch in changes.chunks(BATCH_KEYS) {
-            let mut trails = ArrayVec::<_, BATCH_KEYS>::new();
-            prefetch(table, batch.iter(), |trail| trails.push(trail));
-            for (next, decoded @ Decoded { change, encoded, index, .. }) in (1..).zip(batch) {
-                trails.get::<usize>(next).inspect(|trail| trail.fetch());
+            prefetch(table, batch.iter());
+            for decoded @ Decoded { change, encoded, index, .. } in batch {
                 // Never stop inside an entry. The leader has already bounded each entry's work.
                 if work.is_spent() && entry != Some(*index) {
                     return Some(*index);
@@ -153,7 +150,7 @@ fn load(table: &mut Table, mut changes: Vec<&Decoded>) {
         for batch in slot[1..].chunks(BATCH_KEYS) {
             // A slot that fills a whole chunk is too large to stay in the cache.
             if 2 * slot.len() > changes.len() {
-                prefetch(table, batch.iter().copied(), |_| ());
+                prefetch(table, batch.iter().copied());
             }
             batch.iter().for_each(|decoded| _ = decoded.apply(table));
         }
@@ -161,8 +158,8 @@ fn load(table: &mut Table, mut changes: Vec<&Decoded>) {
 }
 
 #[inline(never)]
-fn prefetch<'a>(table: &Table, batch: impl Iterator<Item = &'a Decoded<'a>> + Clone, found: impl FnMut(Trail)) {
-    prefetch_all(table, batch.clone().map(|it| Prefetch::from(it.hash).for_record(it.encoded.len())), found);
+fn prefetch<'a>(table: &Table, batch: impl Iterator<Item = &'a Decoded<'a>> + Clone) {
+    prefetch_all(table, batch.clone().map(|it| Prefetch::from(it.hash).for_record(it.encoded.len())));
     let mut edits = batch.filter(|it| it.change.kind.edits_elements()).peekable();
     if edits.peek().is_some() {
         prefetch_edits(table, edits.map(|it| (&it.change, it.hash)));

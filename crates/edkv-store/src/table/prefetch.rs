@@ -38,11 +38,11 @@ pub struct HashedKey<'a> {
 /// By the time that a key is used, the other keys of its batch have pushed these out of the nearest cache. A lookup would
 /// wait for each in turn.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Trail([usize; 4]);
+struct Trail([usize; 4]);
 
 impl Trail {
     #[inline(always)]
-    pub(crate) fn fetch(&self) {
+    fn fetch(&self) {
         let [segment, bucket, block, record] = self.0.map(std::ptr::without_provenance::<u8>);
         // Prefetching an address that is not mapped would walk the page tables each time.
         if segment.is_null() {
@@ -382,9 +382,9 @@ impl Table {
     }
 }
 
-/// Takes every step after [`Table::prefetch_first_node`], for up to [`BATCH_KEYS`] keys. Calls `found` for each in turn.
+/// Takes every step after [`Table::prefetch_first_node`], for up to [`BATCH_KEYS`] keys.
 #[inline(always)]
-pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> + Clone, mut found: impl FnMut(Trail)) {
+pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> + Clone) {
     table.prefetch_for_write();
     let sink = &mut Fetches::default();
     let (mut segments, mut places) = ([None; BATCH_KEYS], [[None; 2]; BATCH_KEYS]);
@@ -410,10 +410,8 @@ pub(crate) fn prefetch_all(table: &Table, keys: impl Iterator<Item = Prefetch> +
     }
     sink.start();
     for ((segment, &places), key) in segments.iter().zip(&places).zip(keys) {
-        found(match segment {
-            Some(segment) => segment.prefetch_record(&key, places, sink),
-            None => Trail::default(),
-        });
+        let Some(segment) = segment else { continue };
+        segment.prefetch_record(&key, places, sink);
     }
     sink.start();
 }
