@@ -2,6 +2,8 @@
 
 2027-01-08
 
+The leader no longer prefetches a whole list of blocks: see [A budget for a command](1030-a-budget-for-a-command.md).
+
 ## The problem
 
 With [records in pages](740-records-in-pages.md), the table was still the largest cost of a put. The aim was 150 ns on the leader and 100 on a follower, from 400 and 230. **That was missed:** a put gained a tenth, and a follower a seventh.

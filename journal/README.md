@@ -134,6 +134,8 @@ Roughly in the order in which it happened.
 - 053 [Three ideas that gained nothing](053-three-ideas-that-gained-nothing.md): direct writes, smaller pieces of checkpoint, and collapsing pages.
 - 760 [From a read to its replies](760-from-a-read-to-its-replies.md): parse once, an exact credit, copies that stall, and locks that make prefetches wait.
 - 940 [Cohorts and streaks](940-cohorts-and-streaks.md): connections that run together, one lock for neighbours in a pipeline, and why fewer locks gained little.
+- 1030 [A budget for a command](1030-a-budget-for-a-command.md): instructions by stage, why they were not the cost, and a gain of a tenth where we wanted half.
+- 1031 [The build's profile](1031-the-builds-profile.md): fat LTO gains 3% and a profile 6%, and we use neither.
 
 ## Overload, and the loss of a zone
 
