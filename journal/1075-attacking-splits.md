@@ -29,7 +29,7 @@ All on real processes, with a few megabytes of keys:
 
 ## Wrong guesses
 
-- A long backup's client might hear of the split, and then copy half a shard. One of 90 s failed as it should: an idle client does not refresh its map. The backup's count of shards relies on that.
+- A long backup's client might hear of the split, and then copy half a shard. One of 90 s failed as it should: an idle client does not refresh its map. The backup now keeps its own count anyway.
 - A lone node took 4 s to serve after a second restart. So does `5e345bc4`.
 - After repeated pauses of their home, shards stayed away for over 30 s. That also happens with no split, and was not traced.
 

@@ -105,7 +105,7 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
     let why = gather(failures.into_iter()).map(|why| format!("cannot back up {why}")).collect::<Vec<_>>().join("\n");
     let after = placement::latest(&client, &args.remote.addr, args.remote.timeout).await;
     let is_split =
-        !missing.is_empty() && after.as_ref().is_some_and(|it| it.slots.shard_count() != client.shard_count());
+        !missing.is_empty() && after.as_ref().is_some_and(|it| it.shards.len() != copies.len() + missing.len());
     if copies.is_empty() || is_split {
         fs::remove_dir_all(&temp_dir)?;
         bail!(if is_split { "a shard was split during the backup; run it again".to_owned() } else { why });

@@ -84,6 +84,8 @@ struct Task {
 /// What the tasks share.
 struct Copier<'a> {
     client: &'a Client,
+    /// How many shards there were at the start. The client's own count grows if it hears of a split.
+    shards: u32,
     directory: &'a Path,
     timeout: Duration,
     pacer: Pacer,
@@ -98,18 +100,19 @@ struct Copier<'a> {
 /// Copies every shard that serves. Failed shards are retried together, until `timeout` has passed without a new copy.
 /// The shards that are down are then given up, and the others get as long again: until then, no points were taken.
 pub(super) async fn copy_all(client: &Client, directory: &Path, rate: u64, timeout: Duration) -> Copied {
-    let nodes = client.nodes();
+    let (nodes, shards) = (client.nodes(), client.shard_count());
     let copier = Copier {
         client,
+        shards,
         directory,
         timeout,
         pacer: Pacer::new(rate),
         copies_at_once: (rate.div_ceil(RATE_OF_A_COPY) as usize).min(MAX_COPIES_PER_NODE * nodes.len()).min(MAX_ASKING),
         nodes: nodes.into(),
         load: RefCell::default(),
-        progress: ProgressBar::new(client.shard_count().into()),
+        progress: ProgressBar::new(shards.into()),
     };
-    let mut tasks: Vec<_> = (0..client.shard_count()).map(|shard| Task { shard, ..Task::default() }).collect();
+    let mut tasks: Vec<_> = (0..shards).map(|shard| Task { shard, ..Task::default() }).collect();
     let unix_ms = tokio::select! {
         unix_ms = copier.run_rounds(&mut tasks) => unix_ms,
         never = copier.follow_nodes() => match never {},
@@ -266,7 +269,7 @@ impl Copier<'_> {
         status: &ClusterStatus,
     ) -> Result<ShardCopy> {
         ensure!(source.state.history == leader.state.history, "{} has no current copy", source.node.id);
-        let (cluster, cluster_id, shards) = (status.cluster().to_owned(), status.cluster_id().parse()?, status.shards);
+        let (cluster, cluster_id, shards) = (status.cluster().to_owned(), status.cluster_id().parse()?, self.shards);
         let label = |as_of| Label { cluster, cluster_id, shards, as_of, unix_ms: unix_ms() };
         let outgrown = leader.state.memory_bytes.max(AMPLE_TRAIL_BYTES / u64::from(shards));
         let following = Following {
