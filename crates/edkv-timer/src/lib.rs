@@ -21,6 +21,7 @@
 //! ```
 
 mod busy_poll;
+pub mod trace;
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};

@@ -89,6 +89,7 @@ impl Clients {
     async fn run(mut self) {
         let (mailbox, mut mail) = (&self.pool.mailboxes[self.number], Mail::default());
         let mut last_pass = Time::ZERO;
+        let busy = edkv_timer::BusyPoll::start(Duration::from_micros(edkv_timer::switch!("X_POLL", 0)));
         loop {
             mailbox.take(&mut mail);
             let now = clock::boot_time();
@@ -101,6 +102,7 @@ impl Clients {
             }
             last_pass = now;
             self.pass(now);
+            busy.after(std::time::Instant::now());
             if self.queues.is_empty() { mailbox.wait().await } else { yield_now().await }
         }
     }
@@ -136,6 +138,7 @@ impl Clients {
 
     /// Serves `first`, and with it those of its class that should fit in the turn. Returns the time afterwards.
     fn serve_cohort(&mut self, first: Box<Client>, pass: &Pass, began: Time, time: &mut ClientTime) -> Time {
+        let trace_began = edkv_timer::trace::now();
         let (mut ends, mut cohort) = (began + first.took, ArrayVec::<_, MOST_IN_A_COHORT>::from_iter([first]));
         while !cohort.is_full()
             && let Some(next) = self.queues.pop_along(pass, |next, turn_ends| ends + next.took / 2 < turn_ends)
@@ -156,6 +159,7 @@ impl Clients {
         let (now, running) = (clock::boot_time(), turns.iter().map(|(_, turn)| turn.running).sum());
         let io_each = (now - began).saturating_sub(running) / ran as u32;
         for (mut client, (next, turn)) in cohort.drain(..).zip(&turns) {
+            edkv_timer::trace::event(4, client.connection.trace_id, trace_began, edkv_timer::trace::now());
             client.took = io_each + turn.running;
             client.meter.count(turn, client.took, now, time);
             self.after_turn(client, *next, turn, now);

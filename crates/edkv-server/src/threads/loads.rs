@@ -94,12 +94,20 @@ impl Loads {
         let awake = (now - period.began).saturating_sub(period.asleep);
         let weight = weight(share(awake), share(thread));
         let replication = weight * share(period.replication.min(awake));
-        self.workers.lock().report(self.loops - 1 - number, replication, now);
+        self.workers.lock().report(
+            self.loops - 1 - number,
+            replication * 75.0 / edkv_timer::switch!("X_WU", 75) as f32,
+            now,
+        );
         let mut scaler = self.scaler.lock();
         let has_clients = number < scaler.in_use() || !period.clients.total.is_zero();
         let clients = weight * share(awake.saturating_sub(period.replication + period.clients.avoidable));
         scaler.report_other_work(number, replication, now);
-        scaler.report(number, if has_clients { clients } else { 0.0 }, now);
+        scaler.report(
+            number,
+            if has_clients { clients * 75.0 / edkv_timer::switch!("X_CU", 75) as f32 } else { 0.0 },
+            now,
+        );
         drop(scaler);
         let unhurried = &mut self.unhurried.lock()[number];
         *unhurried = unhurried.followed_by(share(period.clients.unhurried), now);
@@ -134,6 +142,7 @@ pub(crate) async fn count_as_replication<T>(task: impl Future<Output = T>) -> T 
     let mut task = pin!(task);
     let timed = poll_fn(|cx| {
         let began = clock::boot_time();
+        let _span = edkv_timer::trace::span(6, 0, 10);
         let poll = task.as_mut().poll(cx);
         PERIOD.with_borrow_mut(|period| period.replication += clock::boot_time() - began.max(period.began));
         poll

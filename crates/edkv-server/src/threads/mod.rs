@@ -44,7 +44,9 @@ impl Slice {
 
 pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let run = move || {
-        slice.request();
+        if edkv_timer::switch!("X_SLICE", 1) == 1 {
+            slice.request();
+        }
         work();
     };
     std::thread::Builder::new().name(name).spawn(run).map(drop)
