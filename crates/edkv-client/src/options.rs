@@ -24,7 +24,7 @@ pub struct Options {
     /// After this much silence from a node, the client stops sending calls to the node, and asks other nodes for the
     /// leaders of its shards. Keep this above the longest round trip. Default: 50 ms.
     pub suspect_after: Duration,
-    /// The least time between two packets on a busy connection, which is one with four calls or more in each such time.
+    /// The least time between two packets on a connection, while the client gets four calls or more in each such time.
     /// Calls wait up to about this long, and cost the node much less. Zero sends each call at once. Default: 250 µs.
     pub batch_time: Duration,
     /// The most memory that one shard's unanswered calls may hold. The limit applies separately to calls that wait for

@@ -5,7 +5,7 @@
 //!
 //! An immediate link sends each call at once, unless the link is slow. A slow network may be limited in packets, and
 //! one packet for each call would slow it further. So a slow link *batches* calls: for as long as the calls would wait
-//! in network queues anyway, or for a quarter of the round trip if the node is merely distant. A busy link
+//! in network queues anyway, or for a quarter of the round trip if the node is merely distant. A busy client
 //! batches too, for a much shorter time: see [`Pace`].
 
 use std::collections::{BTreeSet, VecDeque};
@@ -20,7 +20,7 @@ use tokio::sync::Notify;
 
 use super::Deadline;
 use super::map::NodeId;
-use super::pace::Pace;
+use super::pace::{Pace, Spacing};
 use super::queue::QueueId;
 use super::revocations::Revocations;
 use crate::Options;
@@ -100,7 +100,7 @@ pub(super) struct Link {
     pub(super) awaited: VecDeque<(Awaited, Instant)>,
     /// Whether the link's task has been told to hold the due calls back, to batch them.
     batching: bool,
-    pub(super) pace: Pace,
+    pub(super) spacing: Spacing,
     /// The shortest time that any reply has taken. Any time beyond this was spent in queues.
     min_round_trip: Duration,
     /// The router's own `ED.IDS`, `ED.NODES` and `ED.SHARDS` requests, not yet sent.
@@ -151,9 +151,9 @@ impl Link {
     }
 
     /// Whether to hold the due calls back, to batch them. The next reply, call or fast retry checks again.
-    pub(super) fn should_batch(&mut self, now: Instant) -> bool {
+    pub(super) fn should_batch(&mut self, pace: &mut Pace, now: Instant) -> bool {
         self.batching = self.kind == CallKind::Immediate
-            && ((!self.due.is_empty() && self.pace.should_hold(now)) || self.is_crowded(now));
+            && ((!self.due.is_empty() && pace.should_hold(&mut self.spacing, now)) || self.is_crowded(now));
         self.batching
     }
 
@@ -166,8 +166,8 @@ impl Link {
     }
 
     /// Whether the link was batching, and the batch should now be sent.
-    fn is_batch_due(&mut self, now: Instant) -> bool {
-        self.batching && !self.should_batch(now)
+    fn is_batch_due(&mut self, pace: &mut Pace, now: Instant) -> bool {
+        self.batching && !self.should_batch(pace, now)
     }
 
     /// Asks for the leaders of `shards`, or if `None`, of every shard. Does nothing while a refresh is pending.
@@ -262,6 +262,7 @@ pub(super) struct Links {
     ids: BTreeSet<LinkId>,
     /// The links that have held calls back since the last fast retry.
     holding: BTreeSet<LinkId>,
+    pace: Pace,
     next_serial: u64,
     dials: Vec<Dial>,
     driver: Arc<Notify>,
@@ -270,6 +271,7 @@ pub(super) struct Links {
 impl Links {
     pub(super) fn new(options: Options, max_waiting: usize, driver: Arc<Notify>) -> Self {
         Self {
+            pace: Pace::new(options.batch_time),
             options,
             max_waiting,
             links: Slab::new(),
@@ -294,7 +296,11 @@ impl Links {
     }
 
     pub(super) fn get_mut(&mut self, id: LinkId) -> Option<&mut Link> {
-        self.links.get_mut(id.place).filter(|(owner, _)| *owner == id).map(|(_, link)| link)
+        self.with_pace(id).map(|(link, _)| link)
+    }
+
+    pub(super) fn with_pace(&mut self, id: LinkId) -> Option<(&mut Link, &mut Pace)> {
+        self.links.get_mut(id.place).filter(|(owner, _)| *owner == id).map(|(_, link)| (link, &mut self.pace))
     }
 
     pub(super) fn remove(&mut self, id: LinkId) -> Option<Link> {
@@ -306,8 +312,8 @@ impl Links {
     }
 
     pub(super) fn add_due(&mut self, id: LinkId, queue: QueueId, now: Instant) {
-        let link = self.get_mut(id).expect("a queue leaves a link that closes");
-        if link.due.is_empty() || link.is_batch_due(now) {
+        let (link, pace) = self.with_pace(id).expect("a queue leaves a link that closes");
+        if link.due.is_empty() || link.is_batch_due(pace, now) {
             link.wakeup.notify_one();
         }
         link.due.push_back(queue);
@@ -315,10 +321,22 @@ impl Links {
 
     /// Wakes a link's task if the link's batch is due.
     pub(super) fn wake_if_batch_due(&mut self, id: LinkId, now: Instant) {
-        if let Some(link) = self.get_mut(id)
-            && link.is_batch_due(now)
+        if let Some((link, pace)) = self.with_pace(id)
+            && link.is_batch_due(pace, now)
         {
             link.wakeup.notify_one();
+        }
+    }
+
+    /// Counts a new call, and wakes the links that were waiting for one.
+    pub(super) fn note_call(&mut self, now: Instant) {
+        self.pace.note_call(now);
+        self.end_waits(now);
+    }
+
+    fn end_waits(&mut self, now: Instant) {
+        while let Some(place) = self.pace.take_ended(now) {
+            self.links.get(place).filter(|(_, link)| link.batching).inspect(|(_, link)| link.wakeup.notify_one());
         }
     }
 
@@ -327,7 +345,8 @@ impl Links {
     }
 
     /// Has each link that still holds calls back consider them again.
-    pub(super) fn wake_holding(&mut self) {
+    pub(super) fn wake_holding(&mut self, now: Instant) {
+        self.end_waits(now);
         let links = std::mem::take(&mut self.holding).into_iter().filter_map(|id| self.get(id));
         links.filter(|link| !link.due.is_empty()).for_each(|link| link.wakeup.notify_one());
     }
@@ -390,7 +409,7 @@ impl Links {
             last_revocation: 0,
             has_resumed: false,
             batching: false,
-            pace: Pace::new(self.options.batch_time, now),
+            spacing: Spacing::new(id.place, now),
             min_round_trip: Duration::MAX,
             due,
             awaited,

@@ -178,6 +178,7 @@ impl Router {
         self.put_in_order(&mut call, now);
         let write = WriteId::of(&call);
         self.active.add(shard);
+        self.links.note_call(now);
         self.tick_for_call(call.deadline, now);
         self.queues[id].join(call, self.options.backlog_bytes);
         self.dispatch(id, now);
@@ -251,9 +252,9 @@ impl Router {
     /// Encodes the link's due requests into `outbox`, which is `None` while the task is still writing. Returns false if
     /// the link has been closed.
     pub(crate) fn take_requests(&mut self, id: LinkId, outbox: Option<&mut Vec<u8>>, now: Instant) -> bool {
-        let Some(link) = self.links.get_mut(id) else { return false };
+        let Some((link, pace)) = self.links.with_pace(id) else { return false };
         let Some(outbox) = outbox else { return true };
-        if link.should_batch(now) {
+        if link.should_batch(pace, now) {
             if !link.due.is_empty() {
                 self.links.note_holding(id);
                 self.request_fast_retry();
@@ -295,7 +296,9 @@ impl Router {
                 link.due.push_back(due);
             }
         }
-        link.pace.note_write(link.awaited.len() - awaited_before, link.awaited.len(), now);
+        if link.awaited.len() > awaited_before {
+            pace.note_write(&mut link.spacing, link.awaited.len(), now);
+        }
         if is_hindered {
             self.tick_soon(now);
         }

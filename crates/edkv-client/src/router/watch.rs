@@ -95,7 +95,7 @@ impl Router {
 
     pub(crate) fn retry(&mut self, now: Instant) {
         self.fast_retry = false;
-        self.links.wake_holding();
+        self.links.wake_holding(now);
         for id in std::mem::take(&mut self.backing_off) {
             if self.queues[id].wants_fast_retry() {
                 self.queues[id].backing_off = false;
