@@ -89,7 +89,6 @@ impl Clients {
     async fn run(mut self) {
         let (mailbox, mut mail) = (&self.pool.mailboxes[self.number], Mail::default());
         let mut last_pass = Time::ZERO;
-        let busy = edkv_timer::BusyPoll::start(Duration::from_micros(edkv_timer::switch!("X_POLL", 0)));
         loop {
             mailbox.take(&mut mail);
             let now = clock::boot_time();
@@ -102,7 +101,18 @@ impl Clients {
             }
             last_pass = now;
             self.pass(now);
-            busy.after(std::time::Instant::now());
+            let limit = Duration::from_micros(edkv_timer::switch!("X_POLL", 0));
+            if self.queues.is_empty() && !limit.is_zero() {
+                let began = clock::boot_time();
+                yield_now().await;
+                while mailbox.is_empty() && clock::boot_time() - began < limit {
+                    yield_now().await;
+                }
+                crate::threads::count_idle((clock::boot_time() - began).min(limit));
+                if !mailbox.is_empty() {
+                    continue;
+                }
+            }
             if self.queues.is_empty() { mailbox.wait().await } else { yield_now().await }
         }
     }

@@ -24,6 +24,7 @@ struct Period {
     clients: ClientTime,
     replication: Duration,
     asleep: Duration,
+    lock_wait: Duration,
     parked_at: Time,
     /// The utilization of this thread, or of all the node's cores if that is higher.
     utilization: Utilization,
@@ -36,6 +37,8 @@ impl Period {
 }
 
 thread_local! {
+ static SEAT: RefCell<super::seat::Seat> = RefCell::default();
+ static URGENT: std::cell::Cell<bool> = const { std::cell::Cell::new(true) };
     static PERIOD: RefCell<Period> = RefCell::new(Period::begin(clock::boot_time()));
 }
 
@@ -109,6 +112,17 @@ impl Loads {
             now,
         );
         drop(scaler);
+        let is_crowded = share(awake.saturating_sub(thread + period.lock_wait)) > 0.15;
+        let may_sit = edkv_timer::switch!("X_SEAT", 0) > u64::from(!has_clients);
+        SEAT.with_borrow_mut(|seat| seat.review(may_sit && share(thread) > 0.15 && !is_crowded));
+        if edkv_timer::switch!("X_WSLICE", 0) > 0 && URGENT.replace(has_clients) != has_clients {
+            if has_clients {
+                super::Slice::URGENT
+            } else {
+                super::Slice(Duration::from_micros(edkv_timer::switch!("X_WSLICE", 0)))
+            }
+            .request();
+        }
         let unhurried = &mut self.unhurried.lock()[number];
         *unhurried = unhurried.followed_by(share(period.clients.unhurried), now);
         let utilization = period.utilization.followed_by(share(thread).max(share(process) / self.cores as f32), now);
@@ -152,7 +166,14 @@ pub(crate) async fn count_as_replication<T>(task: impl Future<Output = T>) -> T 
 
 /// Counts a `wait` for a shard's lock. More loops would only lengthen those.
 pub(crate) fn count_lock_wait(wait: Duration) {
-    PERIOD.with_borrow_mut(|period| period.clients.avoidable += wait);
+    PERIOD.with_borrow_mut(|period| {
+        period.clients.avoidable += wait;
+        period.lock_wait += wait
+    });
+}
+
+pub(crate) fn count_idle(time: Duration) {
+    PERIOD.with_borrow_mut(|period| period.asleep += time);
 }
 
 pub(super) fn on_park() {

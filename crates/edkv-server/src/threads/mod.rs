@@ -1,6 +1,7 @@
 //! Starts threads and their event loops, and sets their scheduler time slices.
 
 mod loads;
+mod seat;
 mod time_slice;
 
 use std::io;
@@ -10,7 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
-pub(crate) use self::loads::{ClientTime, Loads, count_as_replication, count_lock_wait, is_saturated};
+pub(crate) use self::loads::{ClientTime, Loads, count_as_replication, count_idle, count_lock_wait, is_saturated};
 pub(crate) use self::time_slice::{TimeSlice, count_client_time, replication_lag};
 
 /// A thread's scheduler time slice. Linux's default of about 3 ms is three times a put's whole latency budget, and in a

@@ -1,6 +1,8 @@
 //! Waking a task at a given microsecond.
 
+use std::future::poll_fn;
 use std::io;
+use std::task::Poll;
 use std::time::Instant;
 
 use edkv_timer::{Alarm, Timer};
@@ -25,7 +27,11 @@ impl Pacer {
         if self.sleeps && !wait.is_zero() {
             self.alarm.forget();
             self.timer.fire_after(wait);
-            return self.alarm.fired().await;
+            self.alarm.fired().await?;
+            if edkv_timer::switch!("X_ORDER", 1) == 1 {
+                go_last().await;
+            }
+            return Ok(());
         }
         loop {
             yield_now().await;
@@ -34,4 +40,18 @@ impl Pacer {
             }
         }
     }
+}
+
+/// Lets the tasks that are ready run first, with no further poll of the sockets. Answers that have come are then timed
+/// before the next requests are written, which takes tens of microseconds for each node.
+async fn go_last() {
+    let mut has_waited = false;
+    let once = poll_fn(|context| {
+        if std::mem::replace(&mut has_waited, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    });
+    once.await;
 }
