@@ -12,6 +12,7 @@
 use std::ptr;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
@@ -27,6 +28,10 @@ const CLASSES: usize = class_of(*SIZES.end()) + 1;
 /// Free large blocks of other sizes are released to make room for a new one, beyond this total. Otherwise each size
 /// would keep its own peak until the next [`release`], which only a running node calls.
 const SPARE_LARGE_BYTES: usize = 16 << 20;
+/// Each release interrupts every core that runs the process, and hundreds in a row stall its loops. So idle blocks are
+/// released with this pause after each, but (below) only so many times: the caller has other duties.
+const PAUSE: Duration = Duration::from_millis(1);
+const MOST_PAUSES: usize = 1000;
 /// How much address space is mapped at a time.
 const REGION_BYTES: usize = 64 << 20;
 
@@ -159,9 +164,14 @@ pub(super) fn release() {
 
 /// Releases as many blocks of each size as have not been needed since the last call. A steady load keeps its buffers.
 pub(super) fn release_idle() {
+    let mut pauses = std::iter::repeat_n(PAUSE, MOST_PAUSES);
     for (class, lists) in FREE.iter().enumerate() {
         let count = lists.lock().map_or(0, |lists| lists[0].idle);
-        _ = (0..count).all(|_| release_one(class));
+        // A burst may take some of the blocks during a pause.
+        let is_idle = || lists.lock().is_ok_and(|lists| lists[0].idle > 0);
+        for _ in (0..count).take_while(|_| is_idle() && release_one(class)) {
+            pauses.next().into_iter().for_each(std::thread::sleep);
+        }
         _ = lists.lock().map(|mut lists| lists[0].idle = lists[0].len);
     }
 }

@@ -54,3 +54,11 @@ impl Drop for Span {
         }
     }
 }
+
+pub fn note(text: &str) {
+    static NOTES: LazyLock<Option<File>> =
+        LazyLock::new(|| File::options().create(true).append(true).open(std::env::var("X_NOTES").ok()?).ok());
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    let line = format!("{}.{:09} {} {text}\n", time.tv_sec, time.tv_nsec, std::process::id());
+    NOTES.iter().for_each(|mut file| file.write_all(line.as_bytes()).unwrap());
+}

@@ -5,8 +5,11 @@ use ed_raft::Time;
 use edkv_core::flow::Scaler;
 use edkv_core::flow::tuning::TARGET_UTILIZATION;
 
+/// A connection that has just ended a long rest will soon need more than it has shown.
+const LEAST_SHARE: f32 = 0.001;
+
 /// What one thread does with its connections until its next load report.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) enum Plan {
     Keep,
     /// Move connections worth about `surplus` (a fraction of one thread) to thread `to`.
@@ -14,10 +17,9 @@ pub(super) enum Plan {
         to: usize,
         surplus: f32,
     },
-    /// This thread is no longer needed. Move all its connections to the first `threads`, round-robin.
+    /// This thread is no longer needed. Move all its connections to the others, which have these `loads`.
     Leave {
-        threads: usize,
-        assigned: usize,
+        loads: Vec<f32>,
     },
 }
 
@@ -25,11 +27,11 @@ impl Plan {
     /// Thread `me`'s plan for the next period.
     pub(super) fn new(scaler: &Scaler, me: usize, now: Time) -> Self {
         let (threads, loads) = (scaler.in_use(), scaler.utilizations(now).collect::<Vec<_>>());
-        let idlest = (0..threads).min_by(|&a, &b| loads[a].total_cmp(&loads[b])).unwrap_or(0);
+        let idlest = idlest_of(&loads[..threads]);
         // A busier thread tolerates less imbalance, because utilization stops rising once a thread is saturated.
         let tolerated = (1.0 - loads[me]).min(1.0 - TARGET_UTILIZATION) / 2.0;
         if me >= threads {
-            Self::Leave { threads, assigned: 0 }
+            Self::Leave { loads: loads[..threads].to_vec() }
         } else if loads[me] - loads[idlest] > tolerated {
             let mean = loads[..threads].iter().sum::<f32>() / threads as f32;
             // Several threads may shed at once, so only the busiest goes below the mean. A heavy connection needs that.
@@ -49,13 +51,18 @@ impl Plan {
                 *surplus -= share;
                 Some(*to)
             }
-            Self::Leave { threads, assigned } => {
-                *assigned += 1;
-                Some(*assigned % *threads)
+            Self::Leave { loads } => {
+                let to = idlest_of(loads);
+                loads[to] += share.max(LEAST_SHARE);
+                Some(to)
             }
             Self::Shed { .. } | Self::Keep => None,
         }
     }
+}
+
+fn idlest_of(loads: &[f32]) -> usize {
+    (0..loads.len()).min_by(|&a, &b| loads[a].total_cmp(&loads[b])).unwrap_or(0)
 }
 
 #[cfg(test)]

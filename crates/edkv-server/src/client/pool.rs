@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use ed_raft::Time;
-use edkv_core::flow::tuning::TURN;
+use edkv_core::flow::tuning::{POLL_FOR, TURN};
 use edkv_core::flow::{Scaler, WriteRate, Writers};
 use slab::Slab;
 use tokio::task::{unconstrained, yield_now};
@@ -19,7 +19,7 @@ use super::mailbox::{Mail, Mailbox};
 use super::meter::Meter;
 use super::queues::{Class, Pass, Queues};
 use crate::clock;
-use crate::threads::{ClientTime, EventLoop, Loads, count_client_time};
+use crate::threads::{ClientTime, EventLoop, Loads, count_client_time, count_polling, may_poll};
 
 /// A command that runs for long weighs as much as the puts that could have run instead.
 const NANOS_FOR_A_BYTE: u64 = 20;
@@ -101,19 +101,11 @@ impl Clients {
             }
             last_pass = now;
             self.pass(now);
-            let limit = Duration::from_micros(edkv_timer::switch!("X_POLL", 0));
-            if self.queues.is_empty() && !limit.is_zero() {
-                let began = clock::boot_time();
+            if !self.queues.is_empty() {
                 yield_now().await;
-                while mailbox.is_empty() && clock::boot_time() - began < limit {
-                    yield_now().await;
-                }
-                crate::threads::count_idle((clock::boot_time() - began).min(limit));
-                if !mailbox.is_empty() {
-                    continue;
-                }
+            } else if !(may_poll() && poll_for_mail(mailbox).await) {
+                mailbox.wait().await;
             }
-            if self.queues.is_empty() { mailbox.wait().await } else { yield_now().await }
         }
     }
 
@@ -188,6 +180,9 @@ impl Clients {
             self.clients.remove(key);
         } else if let Some(to) = client.meter.take_share(now).and_then(|share| self.plan.place(share)) {
             self.clients.remove(key);
+            if turn.bytes > 1500 {
+                edkv_timer::trace::note("m");
+            }
             self.pool.mailboxes[to].send(client.connection);
         } else if next == Next::GoOn {
             self.enqueue(client, now);
@@ -195,4 +190,18 @@ impl Clients {
             self.clients[key] = Some(client);
         }
     }
+}
+
+/// Polls the loop's sockets for up to [`POLL_FOR`]. Returns whether there is mail.
+async fn poll_for_mail(mailbox: &Mailbox) -> bool {
+    let (began, mut in_vain) = (clock::boot_time(), Duration::ZERO);
+    while in_vain < POLL_FOR {
+        yield_now().await;
+        if !mailbox.is_empty() {
+            break;
+        }
+        in_vain = clock::boot_time() - began;
+    }
+    count_polling(in_vain.min(POLL_FOR));
+    in_vain < POLL_FOR
 }

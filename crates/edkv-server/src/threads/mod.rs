@@ -11,7 +11,9 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
-pub(crate) use self::loads::{ClientTime, Loads, count_as_replication, count_idle, count_lock_wait, is_saturated};
+pub(crate) use self::loads::{
+    ClientTime, Loads, count_as_replication, count_lock_wait, count_polling, is_saturated, may_poll,
+};
 pub(crate) use self::time_slice::{TimeSlice, count_client_time, replication_lag};
 
 /// A thread's scheduler time slice. Linux's default of about 3 ms is three times a put's whole latency budget, and in a
@@ -45,6 +47,8 @@ impl Slice {
 
 pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let run = move || {
+        // A thread inherits the seat of the one that starts it.
+        seat::roam();
         if edkv_timer::switch!("X_SLICE", 1) == 1 {
             slice.request();
         }
@@ -65,7 +69,11 @@ impl EventLoop {
     pub(crate) fn start(name: String, slice: Slice) -> io::Result<Self> {
         let (sender, mut jobs) = mpsc::unbounded_channel::<Box<dyn FnOnce() + Send>>();
         let mut builder = Builder::new_current_thread();
-        builder.enable_all().on_thread_park(loads::on_park).on_thread_unpark(loads::on_unpark);
+        builder
+            .enable_all()
+            .on_thread_start(seat::roam)
+            .on_thread_park(loads::on_park)
+            .on_thread_unpark(loads::on_unpark);
         let (report, failure) = std::sync::mpsc::channel();
         spawn(name, slice, move || match builder.build_local(Default::default()) {
             Err(error) => drop(report.send(error)),

@@ -70,6 +70,7 @@ struct OpenLoop {
 pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Result<()> {
     let load = generator.load.clone();
     ZERO.set(Some(start));
+    edkv_timer::trace::note("go");
     if let Ok(dir) = std::env::var("X_TRACE") {
         std::fs::write(dir + "/go", "")?;
     }
