@@ -76,8 +76,6 @@ pub(super) fn trim() {
         pages::release_idle();
         GAUGES.after_release.fetch_min(bytes(), Relaxed);
     } else {
-        _ = std::env::var("X_NOTES")
-            .map(|path| std::fs::write(format!("{path}.full{}of{}", unused >> 20, heap >> 20), ""));
         release();
     }
 }

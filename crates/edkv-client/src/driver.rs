@@ -91,17 +91,12 @@ async fn exchange(router: &Mutex<Router>, dial: &Dial) -> io::Result<()> {
     router.lock().identify(dial.link, greeting).map_err(io::Error::other)?;
     router.lock().greeted(dial.link, Instant::now());
 
-    let socket = connection.stream.socket();
-    let trace_id = edkv_timer::trace::hash(&socket.peer_addr()?.to_string()) | u32::from(socket.local_addr()?.port());
     let (mut reader, mut writer) = tokio::io::split(connection.stream);
     let (mut inbox, mut outbox, mut written) = (Vec::new(), Vec::new(), 0);
     loop {
         let room = outbox.is_empty().then_some(&mut outbox);
         if !router.lock().take_requests(dial.link, room, Instant::now()) {
             return Ok(());
-        }
-        if !outbox.is_empty() && written == 0 {
-            drop(edkv_timer::trace::span(3, trace_id, 0));
         }
         // Keep reading while a write is blocked: the node may be waiting for buffer space for its replies.
         tokio::select! {

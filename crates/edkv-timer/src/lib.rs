@@ -21,7 +21,6 @@
 //! ```
 
 mod busy_poll;
-pub mod trace;
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};

@@ -86,7 +86,7 @@ async fn attend(
     placement: Arc<Placement>,
     busy_poll: Duration,
 ) -> anyhow::Result<()> {
-    let busy_poll = BusyPoll::start(busy_poll * edkv_timer::switch!("X_NULLPOLL", 1) as u32);
+    let busy_poll = BusyPoll::start(busy_poll);
     while let Some(stream) = streams.recv().await {
         spawn_local(converse(stream, placement.clone(), busy_poll.clone()));
     }

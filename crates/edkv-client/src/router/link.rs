@@ -161,7 +161,7 @@ impl Link {
     fn is_crowded(&self, now: Instant) -> bool {
         let since = |sent: Option<&(Awaited, Instant)>| sent.map_or(Duration::ZERO, |&(_, at)| now - at);
         let (oldest, latest) = (since(self.awaited.front()), since(self.awaited.back()));
-        let is_slow = oldest >= SLOW.0 * edkv_timer::switch!("X_SLOW", 1) as u32 && self.awaited.len() >= SLOW.1;
+        let is_slow = oldest >= SLOW.0 && self.awaited.len() >= SLOW.1;
         is_slow && latest < oldest.saturating_sub(self.min_round_trip).max(oldest / WRITES_PER_ROUND_TRIP)
     }
 
@@ -442,7 +442,9 @@ mod tests {
                 link.take_answered(now);
             }
             link.questions.push(Awaited::Nodes);
-            (!link.should_batch(now)).then(|| link.send_questions(&mut Vec::new(), now)).is_some()
+            (!link.should_batch(&mut Pace::new(Duration::ZERO), now))
+                .then(|| link.send_questions(&mut Vec::new(), now))
+                .is_some()
         });
         writes.collect()
     }

@@ -21,7 +21,6 @@ const LONGEST_REST: Duration = Duration::from_secs(1);
 /// The pace of all of a client's links.
 pub(super) struct Pace {
     batch_time: Duration,
-    origin: Instant,
     window_began: Option<Instant>,
     /// The calls that have been made in this window, and whether any was in flight together with another.
     calls: u32,
@@ -51,17 +50,7 @@ impl Spacing {
 impl Pace {
     pub(super) fn new(batch_time: Duration) -> Self {
         let (window_began, calls, have_overlapped, is_busy, waits, overrun, rests_until) = Default::default();
-        Self {
-            batch_time,
-            origin: Instant::now(),
-            window_began,
-            calls,
-            have_overlapped,
-            is_busy,
-            waits,
-            overrun,
-            rests_until,
-        }
+        Self { batch_time, window_began, calls, have_overlapped, is_busy, waits, overrun, rests_until }
     }
 
     pub(super) fn note_call(&mut self, now: Instant) {
@@ -85,14 +74,7 @@ impl Pace {
 
     /// Whether a `link` should hold back the calls that are due now.
     pub(super) fn should_hold(&mut self, link: &mut Spacing, now: Instant) -> bool {
-        let mut end = link.last_write + self.batch_time;
-        if edkv_timer::switch!("X_GRID", 0) == 1 && self.is_busy {
-            // Each link writes once in each period, at a phase of its own.
-            let period = self.batch_time.as_nanos() as u64;
-            let phase = (link.place as u64 * 40503 % 65536) * period / 65536;
-            let since = (link.last_write - self.origin).as_nanos() as u64 + phase;
-            end = link.last_write + Duration::from_nanos(period - since % period);
-        }
+        let end = link.last_write + self.batch_time;
         let holds = self.is_busy && now < end && Some(now) >= self.rests_until;
         if holds && !std::mem::replace(&mut link.is_holding, true) {
             self.waits.push(Reverse((end, link.place)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ed_raft::Time;
 
-use super::tuning::{BATCH_INTERVAL, COST_OF_A_THREAD, SCALE_DOWN_AFTER, TARGET_UTILIZATION};
+use super::tuning::{BATCH_INTERVAL, COST_OF_A_THREAD, SCALE_DOWN_AFTER, TARGET_UTILIZATION, WARY_FOR};
 
 /// The share of its time that a thread has worked, over about its last three reports.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +41,10 @@ pub struct Scaler {
     standing_by: usize,
     /// When the threads that are not needed may be taken out of use.
     kept_until: Time,
+    /// Until then, a need for more threads shows that the last step down was a mistake.
+    on_trial_until: Time,
+    /// Until then, the pool does not expect that fewer threads will have less work.
+    wary_until: Time,
 }
 
 impl Scaler {
@@ -50,7 +54,8 @@ impl Scaler {
     /// A scaler for a pool of `threads`, of which one is in use.
     pub fn new(threads: usize) -> Self {
         let threads = vec![Utilization::default(); threads];
-        Self { other_work: threads.clone(), threads, in_use: 1, standing_by: 0, kept_until: Time::ZERO }
+        let [kept_until, on_trial_until, wary_until] = [Time::ZERO; 3];
+        Self { other_work: threads.clone(), threads, in_use: 1, standing_by: 0, kept_until, on_trial_until, wary_until }
     }
 
     /// Like [`Self::report`], for work that is not the pool's. Such work leaves less room on its thread, but cannot be spread.
@@ -67,9 +72,10 @@ impl Scaler {
     /// The fewest threads that have room for the pool's work.
     fn needed(&self, now: Time) -> usize {
         let mut work: f32 = self.threads.iter().map(|thread| thread.as_of(now)).sum();
+        let saving = if now < self.wary_until { 0.0 } else { COST_OF_A_THREAD };
         let last = (1..).zip(&self.other_work).position(|(threads, other)| {
             work -= (TARGET_UTILIZATION - other.as_of(now)).max(0.0);
-            work <= COST_OF_A_THREAD * self.in_use.saturating_sub(threads) as f32
+            work <= saving * self.in_use.saturating_sub(threads) as f32
         });
         last.map_or(self.threads.len(), |last| last + 1).max(self.standing_by)
     }
@@ -79,14 +85,16 @@ impl Scaler {
         self.threads[thread] = self.threads[thread].followed_by(share, now);
         let needed = self.needed(now);
         let longest = now + SCALE_DOWN_AFTER;
-        if needed >= self.in_use {
+        if needed > self.in_use && now < self.on_trial_until {
+            (self.in_use, self.kept_until, self.wary_until) = (needed, longest, now + WARY_FOR);
+        } else if needed >= self.in_use {
             // Each thread in use has a cost, so one that was needed only for a moment is kept only briefly.
             let earned = if needed > self.in_use { now } else { self.kept_until.max(now) };
             (self.in_use, self.kept_until) = (needed, longest.min(earned + 3 * Self::REPORT_EVERY));
         } else if now >= self.kept_until {
             // The others will report that work from now on, and it must not count twice meanwhile.
             self.threads[needed..].fill(Utilization { share: 0.0, at: now });
-            (self.in_use, self.kept_until) = (needed, longest);
+            (self.in_use, self.kept_until, self.on_trial_until) = (needed, longest, longest);
         }
     }
 
@@ -145,6 +153,17 @@ mod tests {
         }
         assert_eq!(scaler.in_use(), 1);
         assert_eq!(after(&mut scaler, &mut now, Scaler::REPORT_EVERY, 0.68), 1);
+    }
+
+    #[test]
+    fn a_load_that_wavers_about_a_limit_keeps_its_threads_until_it_falls() {
+        let (mut scaler, mut now) = (Scaler::new(4), Time::ZERO);
+        let wavering = [1.4, 1.4, 1.6].into_iter().cycle().take(200);
+        let mut in_use =
+            Vec::from_iter(wavering.map(|cores| after(&mut scaler, &mut now, 5 * Scaler::REPORT_EVERY, cores)));
+        in_use.dedup();
+        assert!(in_use.len() <= 4 && in_use.ends_with(&[3]), "{in_use:?}");
+        assert_eq!(after(&mut scaler, &mut now, SCALE_DOWN_AFTER * 3 / 2, 1.3), 2);
     }
 
     #[test]

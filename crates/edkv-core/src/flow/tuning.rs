@@ -104,14 +104,12 @@ pub const SLEEPLESS: f32 = 0.9;
 /// that changes threads may lose a round trip.
 pub const SCALE_DOWN_AFTER: Duration = Duration::from_secs(2);
 
+/// A pool that has had to take back a thread within [`SCALE_DOWN_AFTER`] needs more room to give one up, for this long.
+/// Each such mistake lets requests queue for milliseconds, and a load that is near a limit would repeat it all the time.
+pub const WARY_FOR: Duration = Duration::from_secs(60);
+
 /// A loop should spend at most this share of its time on running commands, which no batching makes cheaper.
 pub const MOST_RUNNING: f32 = 0.5;
-
-/// A loop that spends this share of its time on commands has only short rests, and waking would take most of each. It
-/// needs that time to catch up after a hiccup, so it polls for (below) this long before it sleeps.
-pub const POLL_ABOVE: f32 = 0.35;
-/// See [`POLL_ABOVE`]. This is about what a sleep costs the loop and whoever wakes it, in a virtual machine.
-pub const POLL_FOR: Duration = Duration::from_micros(60);
 
 /// One poll of a connection counts as work for this long at most. One that took longer was probably kept off its core.
 pub const LONGEST_POLL: Duration = Duration::from_millis(1);

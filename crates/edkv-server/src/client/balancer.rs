@@ -133,6 +133,14 @@ mod tests {
     }
 
     #[test]
+    fn a_thread_that_goes_out_of_use_gives_heavy_connections_to_those_with_room() {
+        let (mut scaler, now) = (Scaler::new(4), Time::ZERO + SCALE_DOWN_AFTER);
+        [0.4, 0.7, 0.5, 0.4].into_iter().enumerate().for_each(|(thread, load)| scaler.report(thread, load, now));
+        let mut plan = Plan::new(&scaler, 3, now);
+        assert_eq!([0.2, 0.2].map(|share| plan.place(share)), [Some(0), Some(2)]);
+    }
+
+    #[test]
     fn light_connections_leave_a_heavy_one_and_it_stays_put() {
         let mut model = Model::new(&[0.85, 0.02, 0.02, 0.02]);
         model.run(SCALE_DOWN_AFTER, 1.0);

@@ -49,7 +49,6 @@ const EVICTED: &[u8] = b"-OOM closing this connection, because clients have used
 pub(super) struct Connection {
     /// Dropped first, so that the session has closed when the client sees the socket close.
     runner: Runner,
-    pub(super) trace_id: u32,
     stream: Stream,
     input: ReadBuffer,
     account: Arc<Account>,
@@ -116,8 +115,6 @@ impl Connection {
         session.caller.list_inbox(session.inbox());
         Ok(Box::new(Self {
             runner: Runner::new(context, session, pacer),
-            trace_id: edkv_timer::trace::hash(&stream.socket().local_addr()?.to_string())
-                | u32::from(stream.socket().peer_addr()?.port()),
             stream,
             input,
             account,

@@ -45,11 +45,6 @@ impl Mailbox {
         task.into_iter().for_each(Waker::wake);
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        let (mail, _) = &*self.0.lock();
-        mail.woken.is_empty() && mail.arrived.is_empty()
-    }
-
     /// Swaps what has come for `mail`, which must be empty.
     pub(super) fn take(&self, mail: &mut Mail) {
         std::mem::swap(&mut self.0.lock().0, mail);

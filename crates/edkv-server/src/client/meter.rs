@@ -33,7 +33,6 @@ impl Meter {
             self.served_at = ended;
         }
         self.needed += needed;
-        total.running += turn.running.min(LONGEST_POLL);
         total.avoidable += worked - needed;
         total.unhurried += if turn.is_hurried { Duration::ZERO } else { worked };
     }

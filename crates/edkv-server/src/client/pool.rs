@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use ed_raft::Time;
-use edkv_core::flow::tuning::{POLL_FOR, TURN};
+use edkv_core::flow::tuning::TURN;
 use edkv_core::flow::{Scaler, WriteRate, Writers};
 use slab::Slab;
 use tokio::task::{unconstrained, yield_now};
@@ -19,7 +19,7 @@ use super::mailbox::{Mail, Mailbox};
 use super::meter::Meter;
 use super::queues::{Class, Pass, Queues};
 use crate::clock;
-use crate::threads::{ClientTime, EventLoop, Loads, count_client_time, count_polling, may_poll};
+use crate::threads::{ClientTime, EventLoop, Loads, count_client_time};
 
 /// A command that runs for long weighs as much as the puts that could have run instead.
 const NANOS_FOR_A_BYTE: u64 = 20;
@@ -101,11 +101,7 @@ impl Clients {
             }
             last_pass = now;
             self.pass(now);
-            if !self.queues.is_empty() {
-                yield_now().await;
-            } else if !(may_poll() && poll_for_mail(mailbox).await) {
-                mailbox.wait().await;
-            }
+            if self.queues.is_empty() { mailbox.wait().await } else { yield_now().await }
         }
     }
 
@@ -140,7 +136,6 @@ impl Clients {
 
     /// Serves `first`, and with it those of its class that should fit in the turn. Returns the time afterwards.
     fn serve_cohort(&mut self, first: Box<Client>, pass: &Pass, began: Time, time: &mut ClientTime) -> Time {
-        let trace_began = edkv_timer::trace::now();
         let (mut ends, mut cohort) = (began + first.took, ArrayVec::<_, MOST_IN_A_COHORT>::from_iter([first]));
         while !cohort.is_full()
             && let Some(next) = self.queues.pop_along(pass, |next, turn_ends| ends + next.took / 2 < turn_ends)
@@ -161,7 +156,6 @@ impl Clients {
         let (now, running) = (clock::boot_time(), turns.iter().map(|(_, turn)| turn.running).sum());
         let io_each = (now - began).saturating_sub(running) / ran as u32;
         for (mut client, (next, turn)) in cohort.drain(..).zip(&turns) {
-            edkv_timer::trace::event(4, client.connection.trace_id, trace_began, edkv_timer::trace::now());
             client.took = io_each + turn.running;
             client.meter.count(turn, client.took, now, time);
             self.after_turn(client, *next, turn, now);
@@ -180,9 +174,6 @@ impl Clients {
             self.clients.remove(key);
         } else if let Some(to) = client.meter.take_share(now).and_then(|share| self.plan.place(share)) {
             self.clients.remove(key);
-            if turn.bytes > 1500 {
-                edkv_timer::trace::note("m");
-            }
             self.pool.mailboxes[to].send(client.connection);
         } else if next == Next::GoOn {
             self.enqueue(client, now);
@@ -190,18 +181,4 @@ impl Clients {
             self.clients[key] = Some(client);
         }
     }
-}
-
-/// Polls the loop's sockets for up to [`POLL_FOR`]. Returns whether there is mail.
-async fn poll_for_mail(mailbox: &Mailbox) -> bool {
-    let (began, mut in_vain) = (clock::boot_time(), Duration::ZERO);
-    while in_vain < POLL_FOR {
-        yield_now().await;
-        if !mailbox.is_empty() {
-            break;
-        }
-        in_vain = clock::boot_time() - began;
-    }
-    count_polling(in_vain.min(POLL_FOR));
-    in_vain < POLL_FOR
 }

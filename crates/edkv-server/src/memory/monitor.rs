@@ -30,14 +30,8 @@ pub(crate) fn monitor_for_ever(
         memory.update_ceiling();
         let shares = memory.shares();
         let is_short = (memory.allocator.resident_bytes)() > shares.heap() || shares.fragmented > 0;
-        if is_short || released_at.elapsed() >= TRIM_EVERY * edkv_timer::switch!("X_TRIM", 1) as u32 {
-            let (t, r) = (Instant::now(), (memory.allocator.resident_bytes)() as i64);
+        if is_short || released_at.elapsed() >= TRIM_EVERY {
             (if is_short { memory.allocator.release } else { memory.allocator.trim })();
-            edkv_timer::trace::note(&format!(
-                "TRIM{}ms{}M",
-                t.elapsed().as_millis(),
-                (r - (memory.allocator.resident_bytes)() as i64) >> 20
-            ));
             released_at = Instant::now();
         }
         if !defrag.step(memory.fragmented_bytes(), shard_count()) {

@@ -101,7 +101,6 @@ pub(crate) struct LockedShard<'a> {
     holder: Holder,
     /// `None` only while this is dropped.
     shard: Option<MappedMutexGuard<'a, Shard>>,
-    _span: Option<edkv_timer::trace::Span>,
 }
 
 /// Who holds a replica's lock, and so when the replica's usage is charged.
@@ -244,7 +243,7 @@ impl Replicas {
                 Holder::Command
             }
         };
-        Some(LockedShard { replicas: self, urgency: shard.urgency(), holder, _span: None, shard: Some(shard) })
+        Some(LockedShard { replicas: self, urgency: shard.urgency(), holder, shard: Some(shard) })
     }
 
     #[inline(never)]
@@ -402,7 +401,7 @@ impl Replicas {
         self.prepare(&mut shard, backlog);
         self.note_use(cell, &shard);
         shard.catch_up();
-        Some(LockedShard { replicas: self, urgency: shard.urgency(), holder: Holder::Other, _span: Some(edkv_timer::trace::span(7, cell.shard.id(), 10)), shard: Some(shard) })
+        Some(LockedShard { replicas: self, urgency: shard.urgency(), holder: Holder::Other, shard: Some(shard) })
     }
 
     /// Runs `visit` on a replica, and charges its memory exactly. Schedules nothing.
@@ -412,7 +411,6 @@ impl Replicas {
         (mut guard, backlog): LockedCell,
         visit: impl FnOnce(&mut Shard) -> T,
     ) -> Option<T> {
-        let _span = edkv_timer::trace::span(7, self.cells[number].shard.id(), 10);
         let shard = guard.as_deref_mut()?;
         shard.prefetch();
         self.prepare(shard, backlog);

@@ -89,10 +89,6 @@ impl<T, Job> ShardLock<T, Job> {
         self.want()
     }
 
-    pub(crate) fn id(&self) -> u32 {
-        std::ptr::from_ref(self) as usize as u32
-    }
-
     /// Takes the lock only if it is free, and does not take the backlog.
     #[inline(always)]
     pub(crate) fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
@@ -123,7 +119,6 @@ impl<T, Job> ShardLock<T, Job> {
 
     #[cold]
     fn wait(&self, spin: Duration) -> MutexGuard<'_, T> {
-        let _span = edkv_timer::trace::span(5, self.id(), 5);
         as_lock_wait(|| self.spin(spin).unwrap_or_else(|| self.value.lock()))
     }
 

@@ -21,12 +21,10 @@ pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log, feed_space: FeedS
         maintain(jobs, &mut log, &mut monitor, false)?;
         storage.log.take(&mut batch, &mut tokens, monitor.max_wait());
         let began = Instant::now();
-        let span = edkv_timer::trace::span(8, batch.len() as u32, 20);
         while is_disk_full(log.write([&batch]))? {
             maintain(jobs, &mut log, &mut monitor, true)?;
             std::thread::sleep(FULL_DISK_PAUSE);
         }
-        drop(span);
         if batch.is_empty() {
             log.rest()?;
             continue;

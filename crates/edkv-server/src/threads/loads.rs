@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use ed_raft::Time;
-use edkv_core::flow::tuning::{COST_OF_A_THREAD, POLL_ABOVE, SLEEPLESS, TARGET_UTILIZATION};
+use edkv_core::flow::tuning::{SLEEPLESS, TARGET_UTILIZATION};
 use edkv_core::flow::{Scaler, Utilization, beat};
 use parking_lot::Mutex;
 
@@ -25,15 +25,10 @@ struct Period {
     clients: ClientTime,
     replication: Duration,
     asleep: Duration,
-    /// The time in which the loop [polled](may_poll) in vain. It counts as sleep.
-    polling: Duration,
     lock_waits: Duration,
     parked_at: Time,
     /// The utilization of this thread, or of all the node's cores if that is higher.
     utilization: Utilization,
-    /// The share of [`ClientTime::running`].
-    running: Utilization,
-    may_poll: bool,
 }
 
 impl Period {
@@ -43,16 +38,14 @@ impl Period {
 }
 
 thread_local! {
-    static SEAT: RefCell<Seat> = RefCell::default();
+    static SEAT: RefCell<Seat> = const { RefCell::new(Seat::new("edkv-core")) };
     static PERIOD: RefCell<Period> = RefCell::new(Period::begin(clock::boot_time()));
 }
 
-/// The time that a loop has spent on clients, and parts of it that may overlap.
+/// The time that a loop has spent on clients, and two parts of it that may overlap.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ClientTime {
     pub(crate) total: Duration,
-    /// The time in commands.
-    pub(crate) running: Duration,
     /// What larger batches would have saved. Batches grow by themselves once requests queue.
     pub(crate) avoidable: Duration,
     /// The time for requests that waited for no round.
@@ -87,7 +80,6 @@ impl Loads {
     pub(crate) fn count(&self, number: usize, now: Time, clients: ClientTime) {
         PERIOD.with_borrow_mut(|period| {
             period.clients.total += clients.total;
-            period.clients.running += clients.running;
             period.clients.avoidable += clients.avoidable;
             period.clients.unhurried += clients.unhurried;
             if now - period.began >= Scaler::REPORT_EVERY {
@@ -100,45 +92,26 @@ impl Loads {
     fn report(&self, number: usize, now: Time, period: &Period) -> Period {
         let next = Period::begin(now);
         let share = |time: Duration| time.div_duration_f32(now - period.began);
-        let [thread, process] =
-            [0, 1].map(|which| (next.cpu[which] - period.cpu[which]).saturating_sub(period.polling));
+        let [thread, process] = [0, 1].map(|which| next.cpu[which] - period.cpu[which]);
         // Falling asleep and waking are not work, dear as they are: a busier loop does less of both.
-        let awake = (now - period.began).saturating_sub(period.asleep + period.polling);
+        let awake = (now - period.began).saturating_sub(period.asleep);
         let weight = weight(share(awake), share(thread));
         let replication = weight * share(period.replication.min(awake));
-        let mut workers = self.workers.lock();
-        let before = workers.in_use();
-        workers.report(self.loops - 1 - number, replication * 75.0 / edkv_timer::switch!("X_WU", 75) as f32, now);
-        if workers.in_use() != before {
-            edkv_timer::trace::note(&format!("w{}", workers.in_use()));
-        }
-        drop(workers);
+        self.workers.lock().report(self.loops - 1 - number, replication, now);
         let mut scaler = self.scaler.lock();
-        let before = scaler.in_use();
         let has_clients = number < scaler.in_use() || !period.clients.total.is_zero();
         let clients = weight * share(awake.saturating_sub(period.replication + period.clients.avoidable));
         scaler.report_other_work(number, replication, now);
-        scaler.report(
-            number,
-            if has_clients { clients * 75.0 / edkv_timer::switch!("X_CU", 75) as f32 } else { 0.0 },
-            now,
-        );
-        if scaler.in_use() != before {
-            edkv_timer::trace::note(&format!("c{}", scaler.in_use()));
-        }
+        scaler.report(number, if has_clients { clients } else { 0.0 }, now);
         drop(scaler);
-        if self.cores > 1 && edkv_timer::switch!("X_SEAT", 1) == 1 {
+        if self.cores > 1 {
             let waiting = awake.saturating_sub(thread + period.lock_waits);
             SEAT.with_borrow_mut(|seat| seat.review(share(thread), share(waiting)));
         }
-        let running = period.running.followed_by(share(period.clients.running), now);
-        let may_poll = running.as_of(now) > POLL_ABOVE * edkv_timer::switch!("X_PA", 100) as f32 / 100.0
-            && replication < COST_OF_A_THREAD
-            && SEAT.with_borrow(Seat::is_taken);
         let unhurried = &mut self.unhurried.lock()[number];
         *unhurried = unhurried.followed_by(share(period.clients.unhurried), now);
         let utilization = period.utilization.followed_by(share(thread).max(share(process) / self.cores as f32), now);
-        Period { utilization, running, may_poll, ..next }
+        Period { utilization, ..next }
     }
 
     /// The loop that runs `worker`.
@@ -168,7 +141,6 @@ pub(crate) async fn count_as_replication<T>(task: impl Future<Output = T>) -> T 
     let mut task = pin!(task);
     let timed = poll_fn(|cx| {
         let began = clock::boot_time();
-        let _span = edkv_timer::trace::span(6, 0, 10);
         let poll = task.as_mut().poll(cx);
         PERIOD.with_borrow_mut(|period| period.replication += clock::boot_time() - began.max(period.began));
         poll
@@ -182,15 +154,6 @@ pub(crate) fn count_lock_wait(wait: Duration) {
         period.clients.avoidable += wait;
         period.lock_waits += wait;
     });
-}
-
-/// Whether the calling loop should poll for a moment before it sleeps: it is nearly full, and has a core to itself.
-pub(crate) fn may_poll() -> bool {
-    PERIOD.with_borrow(|period| period.may_poll)
-}
-
-pub(crate) fn count_polling(time: Duration) {
-    PERIOD.with_borrow_mut(|period| period.polling += time);
 }
 
 pub(super) fn on_park() {

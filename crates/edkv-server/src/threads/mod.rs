@@ -11,9 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_local;
 
-pub(crate) use self::loads::{
-    ClientTime, Loads, count_as_replication, count_lock_wait, count_polling, is_saturated, may_poll,
-};
+pub(crate) use self::loads::{ClientTime, Loads, count_as_replication, count_lock_wait, is_saturated};
 pub(crate) use self::time_slice::{TimeSlice, count_client_time, replication_lag};
 
 /// A thread's scheduler time slice. Linux's default of about 3 ms is three times a put's whole latency budget, and in a
@@ -49,9 +47,7 @@ pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'st
     let run = move || {
         // A thread inherits the seat of the one that starts it.
         seat::roam();
-        if edkv_timer::switch!("X_SLICE", 1) == 1 {
-            slice.request();
-        }
+        slice.request();
         work();
     };
     std::thread::Builder::new().name(name).spawn(run).map(drop)

@@ -17,14 +17,19 @@ const CROWDED: f32 = 0.15;
 const PERIODS: u32 = 3;
 
 /// The calling thread's seat, if it has one.
-#[derive(Default)]
 pub(super) struct Seat {
+    /// What each claim's name begins with.
+    prefix: &'static str,
     /// A socket that is never used. Only one loop on the machine can hold its name, whichever node that loop belongs to.
     claim: Option<OwnedFd>,
     periods_for_a_change: u32,
 }
 
 impl Seat {
+    pub(super) const fn new(prefix: &'static str) -> Self {
+        Self { prefix, claim: None, periods_for_a_change: 0 }
+    }
+
     /// Call this with the shares of each period for which the thread was `running`, and `waiting` for a core.
     pub(super) fn review(&mut self, running: f32, waiting: f32) {
         let wants_change = (running > BUSY && waiting < CROWDED) != self.is_taken();
@@ -36,7 +41,7 @@ impl Seat {
         match self.claim.take() {
             Some(_) => roam(),
             // Another loop may have the core, or a sandbox may refuse. Either only costs latency.
-            None => self.claim = take(sched_getcpu()).ok(),
+            None => self.claim = take(self.prefix, sched_getcpu()).ok(),
         }
     }
 
@@ -45,12 +50,12 @@ impl Seat {
     }
 }
 
-fn take(core: usize) -> io::Result<OwnedFd> {
+fn take(prefix: &str, core: usize) -> io::Result<OwnedFd> {
     if core >= CpuSet::MAX_CPU {
         return Err(io::ErrorKind::Unsupported.into());
     }
     let claim = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-    rustix::net::bind(&claim, &SocketAddrUnix::new_abstract_name(format!("edkv-core-{core}").as_bytes())?)?;
+    rustix::net::bind(&claim, &SocketAddrUnix::new_abstract_name(format!("{prefix}-{core}").as_bytes())?)?;
     let mut only = CpuSet::new();
     only.set(core);
     sched_setaffinity(None, &only)?;
@@ -60,4 +65,52 @@ fn take(core: usize) -> io::Result<OwnedFd> {
 /// Lets the calling thread run wherever the process's main thread may.
 pub(super) fn roam() {
     _ = sched_getaffinity(Some(rustix::process::getpid())).and_then(|all| sched_setaffinity(None, &all));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cores() -> u32 {
+        sched_getaffinity(None).unwrap().count()
+    }
+
+    /// The tests have names of their own, since real nodes may be running on every core.
+    fn seat_for(test: &str) -> Seat {
+        Seat::new(format!("edkv-test-{}-{test}", std::process::id()).leak())
+    }
+
+    fn is_taken_after(seat: &mut Seat, periods: u32, running: f32, waiting: f32) -> bool {
+        (0..periods).for_each(|_| seat.review(running, waiting));
+        seat.is_taken()
+    }
+
+    #[test]
+    fn a_loop_keeps_to_one_core_only_while_it_is_busy_and_undisturbed() {
+        let (mut seat, all) = (seat_for("alone"), cores());
+        for (running, waiting) in [(0.05, 0.0), (0.5, 0.4)] {
+            assert!(!is_taken_after(&mut seat, 10 * PERIODS, running, waiting));
+            assert!(is_taken_after(&mut seat, PERIODS, 0.6, 0.0) && cores() == 1);
+            assert!(is_taken_after(&mut seat, PERIODS - 1, running, waiting));
+            assert!(!is_taken_after(&mut seat, 1, running, waiting) && cores() == all);
+        }
+    }
+
+    #[test]
+    fn no_two_loops_have_the_same_seat() {
+        let (mut first, mut second) = (seat_for("two"), seat_for("two"));
+        assert!(is_taken_after(&mut first, PERIODS, 0.6, 0.0));
+        assert!(!is_taken_after(&mut second, PERIODS, 0.6, 0.0));
+        drop(first);
+        assert!(is_taken_after(&mut second, PERIODS, 0.6, 0.0));
+    }
+
+    #[test]
+    fn a_thread_that_a_seated_loop_starts_may_use_every_core() {
+        let (mut seat, all, (report, reported)) = (seat_for("parent"), cores(), std::sync::mpsc::channel());
+        assert!(is_taken_after(&mut seat, PERIODS, 0.6, 0.0));
+        crate::threads::spawn("child".into(), crate::threads::Slice::BACKGROUND, move || report.send(cores()).unwrap())
+            .unwrap();
+        assert_eq!(reported.recv(), Ok(all));
+    }
 }

@@ -36,8 +36,6 @@ const MAX_STARTS_PER_CLIENT: usize = 16;
 /// After the last request has been started, how often to check whether all have ended.
 const CLOSING_TURN: Duration = Duration::from_millis(20);
 
-thread_local!(static ZERO: Cell<Option<Instant>> = const { Cell::new(None) });
-
 struct Sent {
     request: Request,
     started_at: Duration,
@@ -69,16 +67,8 @@ struct OpenLoop {
 /// Sends this thread's share of the traffic, whose warm-up begins at `start`, and waits for the last answer.
 pub(super) async fn run(generator: Rc<Generator>, start: Instant) -> anyhow::Result<()> {
     let load = generator.load.clone();
-    ZERO.set(Some(start));
-    edkv_timer::trace::note("go");
-    if let Ok(dir) = std::env::var("X_TRACE") {
-        std::fs::write(dir + "/go", "")?;
-    }
-    let pacer = Pacer::new(
-        edkv_timer::switch!("X_GSLEEP", 2) == 1
-            || edkv_timer::switch!("X_GSLEEP", 2) == 2
-                && load.rate / (load.generators() as f64) < load.clients.costs_like(load.driver).busy_poll_rate(),
-    )?;
+    let pacer =
+        Pacer::new(load.rate / (load.generators() as f64) < load.clients.costs_like(load.driver).busy_poll_rate())?;
     let mut schedule = Schedule::new(&load, generator.index);
     let searchers = (generator.index..load.workload.dispatch.flat_out.unwrap_or(0)).step_by(load.generators());
     let searchers: Vec<_> = searchers.map(|it| spawn_local(search_flat_out(generator.clone(), it, start))).collect();
@@ -193,15 +183,6 @@ async fn perform(generator: Rc<Generator>, request: Request, start: Instant) {
 fn record(generator: &Generator, Ended { request, started_at, outcome }: Ended, now: Duration) {
     let Load { workload, keys, gaps, chain, .. } = &*generator.load;
     let (key, lateness, took) = (&keys.all[request.key], started_at - request.due, now - request.due);
-    if request.op == Op::Put && took.as_micros() as u64 > edkv_timer::switch!("X_OVER", 900) && fastrand::u8(..8) == 0 {
-        let (ended, shard) = (edkv_timer::trace::now(), &generator.load.layout.shards[usize::from(key.shard)]);
-        if ended > 0 {
-            let zero = ended - ZERO.get().unwrap().elapsed().as_nanos() as u64;
-            let at = |time: Duration| zero + time.as_nanos() as u64;
-            let arg = edkv_timer::trace::hash(&shard.address) | lateness.as_micros().min(65535) as u32;
-            edkv_timer::trace::event(1, arg, at(request.due), at(now));
-        }
-    }
     let latency = if took > workload.timeout { Err(Miss::unknown("timed out")) } else { outcome.map(|()| took) };
     if latency.is_ok() {
         gaps[usize::from(key.shard)].answered(now.saturating_sub(workload.warm_up_time()));

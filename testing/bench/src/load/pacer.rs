@@ -28,9 +28,7 @@ impl Pacer {
             self.alarm.forget();
             self.timer.fire_after(wait);
             self.alarm.fired().await?;
-            if edkv_timer::switch!("X_ORDER", 1) == 1 {
-                go_last().await;
-            }
+            go_last().await;
             return Ok(());
         }
         loop {

@@ -45,9 +45,6 @@ impl Report {
             PERCENTILES.iter().try_for_each(|&(_, fraction)| write!(f, "{:>10}", row.latencies.quantile(fraction)))?;
             writeln!(f, "{:>10} at {} s", row.worst_second.0, row.worst_second.1)?;
         }
-        let seconds =
-            self.stats.puts().into_iter().flatten().map(|(_, it)| format!(" {:.1}", it.quantile(0.99).millis()));
-        writeln!(f, "seconds{}", String::from_iter(seconds))?;
         let parts = [
             ("of which sent late", &self.stats.lateness),
             ("a sync without its get", &self.stats.sync_alone),
