@@ -194,9 +194,6 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
     threads::spawn("memory".into(), Slice::BACKGROUND, move || monitor_for_ever(memory, shard_count, relocate))?;
     threads::spawn("huge-pages".into(), Slice::BACKGROUND, options.allocator.prepare_huge_pages)?;
     threads::spawn("garbage".into(), Slice::BACKGROUND, || memory.free_for_ever())?;
-    if std::env::var("X").is_ok_and(|it| it == "usher") {
-        threads::spawn("usher".into(), Slice::BACKGROUND, threads::usher::usher_for_ever)?;
-    }
     let start_loop = |number| EventLoop::start(format!("loop-{number}"), Slice::URGENT);
     let loops = (0..options.threads.get()).map(start_loop).collect::<Result<Vec<_>, _>>()?;
     let received = leak(peer::ReceivedBytes::default());

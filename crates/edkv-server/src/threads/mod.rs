@@ -3,7 +3,6 @@
 mod loads;
 mod seat;
 mod time_slice;
-pub(crate) mod usher;
 
 use std::io;
 use std::time::Duration;
@@ -49,7 +48,7 @@ pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'st
         // A thread inherits the seat of the one that starts it.
         seat::roam();
         slice.request();
-        if slice.0 == Slice::BACKGROUND.0 { usher::keep_off_seats(work) } else { work() }
+        work();
     };
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }

@@ -51,33 +51,15 @@ impl Seat {
 }
 
 fn take(prefix: &str, core: usize) -> io::Result<OwnedFd> {
-    if std::env::var("X").is_ok_and(|it| it == "roam") || core >= CpuSet::MAX_CPU {
+    if core >= CpuSet::MAX_CPU {
         return Err(io::ErrorKind::Unsupported.into());
     }
-    let claim = claim(prefix, core)?;
+    let claim = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    rustix::net::bind(&claim, &SocketAddrUnix::new_abstract_name(format!("{prefix}-{core}").as_bytes())?)?;
     let mut only = CpuSet::new();
     only.set(core);
     sched_setaffinity(None, &only)?;
     Ok(claim)
-}
-
-fn claim(prefix: &str, core: usize) -> io::Result<OwnedFd> {
-    let claim = rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-    rustix::net::bind(&claim, &SocketAddrUnix::new_abstract_name(format!("{prefix}-{core}").as_bytes())?)?;
-    Ok(claim)
-}
-
-/// The cores that are no loop's seat.
-pub(super) fn free_cores() -> Option<CpuSet> {
-    let (all, mut free) = (all_cores()?, CpuSet::new());
-    (0..CpuSet::MAX_CPU)
-        .filter(|&core| all.is_set(core) && claim("edkv-core", core).is_ok())
-        .for_each(|core| free.set(core));
-    Some(free)
-}
-
-pub(super) fn all_cores() -> Option<CpuSet> {
-    sched_getaffinity(Some(rustix::process::getpid())).ok()
 }
 
 /// Lets the calling thread run wherever the process's main thread may.
