@@ -33,6 +33,8 @@ Three generators that shared four cores with the null server fell about a second
 
 ## Packets
 
+[A later page](1050-where-a-slow-put-spends-its-time.md) shortens the wait, and has all links share one pace.
+
 At Kestrel's load each connection carries 25,000 calls a second, under three to a packet. To put more in, a link must wait. tokio's timers round up to a millisecond, and a `timerfd` would tie the client to Linux.
 So only a busy link waits, and its next call ends the wait. One generator, with a quarter of Kestrel's load, and servers that did not spin:
 

@@ -147,6 +147,7 @@ Each page begins where the one before fell short.
 - 109 [Priorities on a busy thread](109-priorities-on-a-busy-thread.md): writers take turns, and a backlog waits for replication.
 - 770 [Loops that do everything](770-loops-that-do-everything.md): one pool of threads, turns for classes of connections, and a beat. Naps gained nothing.
 - 960 [Clients on the first loops, workers on the last](960-clients-first-workers-last.md): a loop kept itself in use, and four cores fall short mostly by the machine.
+- 1050 [Where a slow put spends its time](1050-where-a-slow-put-spends-its-time.md): a trace, a core for each busy loop, and pauses between releases of memory. Polling lost. Partly supersedes 802.
 - 084 [Overload in the simulator](084-overload-in-the-simulator.md): flow control over narrow links, the 2.2 s stall again, and five things that it had wrong.
 - 098 [Pacing to the slower follower](098-pacing-to-the-slower-follower.md): why a follower stayed behind under a flood, and what it costs to wait for one.
 - 110 [Going home in a flood](110-going-home-in-a-flood.md): handovers and snapshots behind full links, and a load that stayed paced for ever.
