@@ -80,7 +80,8 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - 956 [Keeping the huge pages](956-keeping-the-huge-pages.md): releases had split nearly all of them.
 - 742 [Small and huge sorted sets](742-small-and-huge-sorted-sets.md): packed up to 128 members, and prefetched beyond. Its tree and prefetching are superseded by 970.
 - 970 [Prefetching elements](970-prefetching-elements.md): half of a leader's `GEOADD`, but little of a follower's, or of `HSET`.
-- 971 [Patches of long strings, and every type beside Valkey](971-patches-and-the-types-beside-valkey.md): only while the feed is off. Lists, `APPEND` and `BITOP` are **still slower**.
+- 971 [Patches of long strings, and every type beside Valkey](971-patches-and-the-types-beside-valkey.md): only while the feed is off. Lists, `APPEND` and `BITOP` are **still slower**. 1012 supersedes its figures.
+- 1012 [Packed leaves, short scores, and room to grow](1012-packed-leaves-short-scores-and-room-to-grow.md): small sorted sets meet their target for memory. Lists and sets are **still slower** than a Valkey with no log.
 - 107 [The layout of a sorted set](107-sorted-set-layout.md): a B+ tree searched as a quadtree, edited in place, and undone by the inverse change.
 - 005 [Writing new segments over old ones](005-writing-new-segments-over-old-ones.md): a flush is cheaper if no file grows.
 - 004 [Pacing checkpoints](004-pacing-checkpoints.md): evenly, so that shards do not all write theirs together.
@@ -97,6 +98,7 @@ Each line below gives what was chosen. Pages marked † were written afterwards,
 - 791 [Lagging checkpoints slow the log](791-lagging-checkpoints-slow-the-log.md): to flow control, they are a slower disk.
 - 792 [A node that is loading](792-a-node-that-is-loading.md): it redirects at once, and its replicas start together.
 - 955 [What a flush costs](955-what-a-flush-costs.md): only their number can fall, so they wait while nobody else does.
+- 1040 [What a put costs after its reply](1040-after-the-reply.md): a budget by stage, three cliffs, and why larger batches gain little.
 - 957 [Reading a checkpoint once](957-reading-a-checkpoint-once.md): a start loads each while verifying it.
 - 722 [Only the leader cuts a feed](722-only-the-leader-cuts-a-feed.md): and only for a shortage that has cost writes.
 - 723 [Asking the hypervisor](723-asking-the-hypervisor.md): a mapped counter shows a restore, and nothing cheap shows a pause.
@@ -132,6 +134,8 @@ Roughly in the order in which it happened.
 - 053 [Three ideas that gained nothing](053-three-ideas-that-gained-nothing.md): direct writes, smaller pieces of checkpoint, and collapsing pages.
 - 760 [From a read to its replies](760-from-a-read-to-its-replies.md): parse once, an exact credit, copies that stall, and locks that make prefetches wait.
 - 940 [Cohorts and streaks](940-cohorts-and-streaks.md): connections that run together, one lock for neighbours in a pipeline, and why fewer locks gained little.
+- 1030 [A budget for a command](1030-a-budget-for-a-command.md): instructions by stage, why they were not the cost, and a gain of a tenth where we wanted half.
+- 1031 [The build's profile](1031-the-builds-profile.md): fat LTO gains 3% and a profile 6%, and we use neither.
 
 ## Overload, and the loss of a zone
 
@@ -143,6 +147,7 @@ Each page begins where the one before fell short.
 - 109 [Priorities on a busy thread](109-priorities-on-a-busy-thread.md): writers take turns, and a backlog waits for replication.
 - 770 [Loops that do everything](770-loops-that-do-everything.md): one pool of threads, turns for classes of connections, and a beat. Naps gained nothing.
 - 960 [Clients on the first loops, workers on the last](960-clients-first-workers-last.md): a loop kept itself in use, and four cores fall short mostly by the machine.
+- 1050 [Where a slow put spends its time](1050-where-a-slow-put-spends-its-time.md): a trace, a core for each busy loop, and pauses between releases of memory. Polling lost. Partly supersedes 802.
 - 084 [Overload in the simulator](084-overload-in-the-simulator.md): flow control over narrow links, the 2.2 s stall again, and five things that it had wrong.
 - 098 [Pacing to the slower follower](098-pacing-to-the-slower-follower.md): why a follower stayed behind under a flood, and what it costs to wait for one.
 - 110 [Going home in a flood](110-going-home-in-a-flood.md): handovers and snapshots behind full links, and a load that stayed paced for ever.
@@ -239,6 +244,9 @@ Each page begins where the one before fell short.
 - 101 [Counting commands](101-counting-commands.md): once for each run of a session, with the clock reads that were there already.
 - 113 [Earlier figures](113-earlier-figures.md): the performance page as it was, for `0a9bd3e`, `836008f` and `bae0dd9`.
 - 114 [The final figures, weighed](114-the-final-figures-weighed.md): what is worse than at `0699a59`, and why it stays.
+- 1060 [The megacity at full size](1060-the-megacity-at-full-size.md): the hot shard's lock, a thousand clients' retries, and the first valid runs. Partly supersedes 965.
+- 1061 [Large restarts, and a shared disk](1061-large-restarts-and-a-shared-disk.md): 30 million keys through a restart and a crash, and what remains of a thousand nodes.
+- 1065 [A disk for each node](1065-a-disk-for-each-node.md): which stalls after a return are ours, and which the shared machine's.
 - 965 [A thousand clients on one machine](965-a-thousand-clients-on-one-machine.md): fewer ticks and lookups, what lone puts cost, and the megacity at half its size.
 - 891 [The second pass, measured](891-the-second-pass-measured.md): a fifth fewer cores, 2,048 shards near the budget, and why five times Redis is not shown. Partly supersedes 691.
 - 691 [The new data path, measured](691-the-new-data-path-measured.md): half the cores, twice the put p99, and the figures of `f5411079`.
@@ -255,6 +263,7 @@ Each page begins where the one before fell short.
 - 015 [Checking ed-raft exhaustively](015-checking-ed-raft-exhaustively.md): a model checker on the real code, at small sizes.
 - 016 [Checking a store that may lose puts](016-checking-a-store-that-may-lose-puts.md): losses are inferred from reads, and not taken from the store.
 - 1011 [Collections in torture](1011-collections-in-torture.md): an element is a key that is written once.
+- 1010 [Seven files for a type](1010-seven-files-for-a-type.md): a part decides, and the shard acts. The simulator's worlds are **not split**.
 - 096 [Tiers of tests](096-tiers-of-tests.md): `cargo test` needs only Rust, and every other test names the task that runs it.
 - 404 [Mutants are hooks](404-mutants-are-hooks.md): one build for all of them, and moving code breaks none.
 - 490 [Speed and CI's time after the safety work](490-where-things-stand-after-the-safety-work.md): in budget on a quiet host, and 18 minutes is missed.
@@ -266,6 +275,7 @@ Each page begins where the one before fell short.
 - 1003 [A frozen node's clients](1003-a-frozen-nodes-clients.md): the watchdog resets their connections.
 - 1020 [Splitting a shard](1020-splitting-a-shard.md): every voter bears the child from its own log, and the child serves only once the placement lists it.
 - 1025 [What clients see of a split](1025-what-clients-see-of-a-split.md): a receipt that counts cuts, streams that end with an error, and asking the leader for its slots.
+- 1075 [Attacking splits](1075-attacking-splits.md): six faults, five of them between a split and the placement that lists it.
 - 038 [Why `slow` failed, and why faults did not bite](038-why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - 094 [Earlier names](094-earlier-names.md): we took the field's word wherever it has one. A table translates the older pages.
 - 108 [A stranger's trial](108-a-strangers-trial.md): what a new reader tripped on in an election, a new command and the README.

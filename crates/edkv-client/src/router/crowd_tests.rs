@@ -2,16 +2,22 @@
 
 use std::time::{Duration, Instant};
 
-use edkv_wire::{NodeInfo, ShardInfo};
+use edkv_wire::{ErrorReply, NodeInfo, ShardInfo};
 use tokio::sync::oneshot;
 
 use super::watch::tests::with_a_get_for_each;
-use super::{LinkId, Router};
+use super::{LinkId, Router, ShardQueue};
+use crate::Cause;
 use crate::call::{Access, Call, Request, Shape};
 
 const MILLI: Duration = Duration::from_millis(1);
 const ANSWER: &str = "*2\r\n$-1\r\n$7\r\nf-0-1-1\r\n";
 const REFUSAL: &str = "-TRYAGAIN handing over\r\n";
+
+fn get(now: Instant) -> Call {
+    let request = Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read);
+    Call::new(request, 0, now + 60_000 * MILLI, oneshot::channel().0, None)
+}
 
 /// A client of one shard.
 struct Client {
@@ -40,8 +46,7 @@ impl Client {
         for _ in 0..millis {
             *now += MILLI;
             for _ in 0..self.calls_per_milli {
-                let request = Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read);
-                router.submit(Call::new(request, 0, *now + 60_000 * MILLI, oneshot::channel().0, None), *now);
+                router.submit(get(*now), *now);
             }
             router.wants_fast_retry().then(|| router.retry(*now));
             router.next_tick().is_some_and(|at| at <= *now).then(|| router.tick(*now));
@@ -63,6 +68,23 @@ fn a_light_client_sits_out_a_handover_with_a_few_packets_and_no_question() {
 }
 
 #[test]
+fn a_redirection_and_the_new_leaders_one_refusal_cost_no_pause() {
+    let pauses = |redirects: &[bool]| {
+        let mut queue = ShardQueue::new();
+        queue.join(get(Instant::now()), usize::MAX);
+        Vec::from_iter(redirects.iter().map(|&redirects| {
+            let moved = ErrorReply::Moved { slot: 0, address: "n1".into() };
+            let call = queue.next_to_send().unwrap();
+            queue.requeue(call, Cause::Node(if redirects { moved } else { ErrorReply::TryAgain("not now".into()) }));
+            std::mem::take(&mut queue.backing_off)
+        }))
+    };
+    assert_eq!(pauses(&[false, false, true, false, false]), [false, true, false, false, true]);
+    assert_eq!(pauses(&[true, true]), [false, true]);
+    assert_eq!(pauses(&[true, false].repeat(20)).last(), Some(&true), "an endless handover is no progress");
+}
+
+#[test]
 fn a_light_client_asks_after_a_leader_that_refuses_for_longer() {
     assert!(Client::after_a_calm_second(1, MILLI / 10).run(45, REFUSAL).concat().contains("ED.SHARDS"));
 }
@@ -80,6 +102,16 @@ fn only_a_light_client_near_its_node_sends_its_backlog_in_pieces() {
     };
     let [light, heavy, distant] = [(1, MILLI / 10), (4, MILLI / 10), (1, MILLI)].map(largest_packet);
     assert!(light == 8 && heavy > 50 && distant > 50, "{light} {heavy} {distant}");
+}
+
+#[test]
+fn a_light_client_clears_its_backlog_although_its_near_node_has_become_slow() {
+    let mut client = Client::after_a_calm_second(1, MILLI / 10);
+    client.run(100, REFUSAL);
+    // The node answers only every 20 ms.
+    let packets = Vec::from_iter((0..25).flat_map(|_| [client.run(19, ""), client.run(1, ANSWER)].concat()));
+    let unsent = 600 - packets.concat().matches("ED.GET").count();
+    assert!(unsent <= 20, "{unsent} calls are still waiting");
 }
 
 #[test]

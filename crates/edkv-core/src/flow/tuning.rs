@@ -104,6 +104,10 @@ pub const SLEEPLESS: f32 = 0.9;
 /// that changes threads may lose a round trip.
 pub const SCALE_DOWN_AFTER: Duration = Duration::from_secs(2);
 
+/// A pool that has had to take back a thread within [`SCALE_DOWN_AFTER`] needs more room to give one up, for this long.
+/// Each such mistake lets requests queue for milliseconds, and a load that is near a limit would repeat it all the time.
+pub const WARY_FOR: Duration = Duration::from_secs(60);
+
 /// A loop should spend at most this share of its time on running commands, which no batching makes cheaper.
 pub const MOST_RUNNING: f32 = 0.5;
 

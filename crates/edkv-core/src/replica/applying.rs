@@ -74,6 +74,11 @@ impl Shard {
         !self.is_undoing && self.replica.is_applied()
     }
 
+    /// Applies every committed entry that can be applied, however much work that is.
+    pub(crate) fn apply_committed(&mut self) {
+        self.update_store(Work::UNLIMITED);
+    }
+
     /// Like [`Self::export`], and keeps the writes that commit afterwards for the backup too.
     pub fn export_with_trail(&mut self) -> Option<(Export, Trail)> {
         let export = self.export()?;
@@ -147,8 +152,8 @@ impl Shard {
     }
 
     /// Sets what the placement says of this shard's splits. Set the mandate afterwards.
-    pub fn set_split_order(&mut self, order: Option<Order>, kinship: Kinship) {
-        self.splitting.kinship = kinship;
+    pub fn set_split_order(&mut self, order: Option<Order>, kinship: Kinship, listed_shards: u32) {
+        (self.splitting.kinship, self.splitting.listed_shards) = (kinship, listed_shards);
         if self.splitting.set_order(order) {
             self.schedule(Urgency::Immediate);
         }

@@ -13,6 +13,7 @@ use edkv_core::flow::tuning::{SLEEPLESS, TARGET_UTILIZATION};
 use edkv_core::flow::{Scaler, Utilization, beat};
 use parking_lot::Mutex;
 
+use super::seat::Seat;
 use crate::clock;
 
 /// What a loop has counted since its last report.
@@ -24,6 +25,7 @@ struct Period {
     clients: ClientTime,
     replication: Duration,
     asleep: Duration,
+    lock_waits: Duration,
     parked_at: Time,
     /// The utilization of this thread, or of all the node's cores if that is higher.
     utilization: Utilization,
@@ -36,6 +38,7 @@ impl Period {
 }
 
 thread_local! {
+    static SEAT: RefCell<Seat> = const { RefCell::new(Seat::new("edkv-core")) };
     static PERIOD: RefCell<Period> = RefCell::new(Period::begin(clock::boot_time()));
 }
 
@@ -101,6 +104,10 @@ impl Loads {
         scaler.report_other_work(number, replication, now);
         scaler.report(number, if has_clients { clients } else { 0.0 }, now);
         drop(scaler);
+        if self.cores > 1 {
+            let waiting = awake.saturating_sub(thread + period.lock_waits);
+            SEAT.with_borrow_mut(|seat| seat.review(share(thread), share(waiting)));
+        }
         let unhurried = &mut self.unhurried.lock()[number];
         *unhurried = unhurried.followed_by(share(period.clients.unhurried), now);
         let utilization = period.utilization.followed_by(share(thread).max(share(process) / self.cores as f32), now);
@@ -143,7 +150,10 @@ pub(crate) async fn count_as_replication<T>(task: impl Future<Output = T>) -> T 
 
 /// Counts a `wait` for a shard's lock. More loops would only lengthen those.
 pub(crate) fn count_lock_wait(wait: Duration) {
-    PERIOD.with_borrow_mut(|period| period.clients.avoidable += wait);
+    PERIOD.with_borrow_mut(|period| {
+        period.clients.avoidable += wait;
+        period.lock_waits += wait;
+    });
 }
 
 pub(super) fn on_park() {

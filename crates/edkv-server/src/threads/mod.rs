@@ -1,6 +1,7 @@
 //! Starts threads and their event loops, and sets their scheduler time slices.
 
 mod loads;
+mod seat;
 mod time_slice;
 
 use std::io;
@@ -44,6 +45,8 @@ impl Slice {
 
 pub(crate) fn spawn(name: String, slice: Slice, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     let run = move || {
+        // A thread inherits the seat of the one that starts it.
+        seat::roam();
         slice.request();
         work();
     };
@@ -62,7 +65,11 @@ impl EventLoop {
     pub(crate) fn start(name: String, slice: Slice) -> io::Result<Self> {
         let (sender, mut jobs) = mpsc::unbounded_channel::<Box<dyn FnOnce() + Send>>();
         let mut builder = Builder::new_current_thread();
-        builder.enable_all().on_thread_park(loads::on_park).on_thread_unpark(loads::on_unpark);
+        builder
+            .enable_all()
+            .on_thread_start(seat::roam)
+            .on_thread_park(loads::on_park)
+            .on_thread_unpark(loads::on_unpark);
         let (report, failure) = std::sync::mpsc::channel();
         spawn(name, slice, move || match builder.build_local(Default::default()) {
             Err(error) => drop(report.send(error)),
