@@ -5,9 +5,9 @@
 //! its own copy.
 
 use edkv_wire::{SlotMap, Version};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 
-use crate::{ClusterId, History, Node, NodeState, Placement, RemovedNode, Settings, ShardPlacement};
+use crate::{ClusterId, History, MAX_SHARDS, Node, NodeState, Placement, RemovedNode, Settings, ShardPlacement};
 
 /// A placement in the layout before [`Version::LAYOUT`]. It can only be read, and turned into a [`Placement`].
 #[derive(Deserialize)]
@@ -22,6 +22,7 @@ pub struct OldPlacement {
     settings: Settings,
     nodes: Vec<OldNode>,
     removed: Vec<OldRemovedNode>,
+    #[serde(deserialize_with = "possible_shards")]
     shards: Vec<OldShard>,
     meta_group: OldShard,
 }
@@ -62,6 +63,15 @@ struct OldShard {
     joining: Vec<u32>,
     leaving: Vec<u32>,
     revision: u64,
+}
+
+/// The slots must be divided among the shards.
+fn possible_shards<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<OldShard>, D::Error> {
+    let shards = Vec::deserialize(deserializer)?;
+    match (1..=MAX_SHARDS as usize).contains(&shards.len()) {
+        true => Ok(shards),
+        false => Err(de::Error::custom(format!("no cluster has {} shards", shards.len()))),
+    }
 }
 
 impl From<OldPlacement> for Placement {
@@ -126,5 +136,23 @@ impl From<OldShard> for ShardPlacement {
     fn from(OldShard { home_zone, replicas, joining, leaving, revision }: OldShard) -> Self {
         // Only the replicas know whether a recovery has given the group another history.
         Self { home_zone, replicas, joining, leaving, floor: None, revision, history: History::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn an_impossible_number_of_shards_is_refused() {
+        let file = include_str!("../../edkv/tests/samples/version-2/data/cluster_meta");
+        let mut json: Value = serde_json::from_str(file.lines().last().unwrap()).unwrap();
+        let are_read = [0, 1, MAX_SHARDS, MAX_SHARDS + 1].map(|shards| {
+            json["shards"] = vec![json["meta_group"].clone(); shards as usize].into();
+            OldPlacement::deserialize(&json).map(Placement::from).is_ok()
+        });
+        assert_eq!(are_read, [false, true, true, false]);
     }
 }
