@@ -331,7 +331,7 @@ mod tests {
 
         #[test]
         fn a_change_has_postcards_bytes_even_when_damaged(
-            kind in (0..17u64).prop_filter_map("a kind", |code| Kind::of_code(code).inspect(|it| assert_eq!(*it as u64, code))),
+            kind in (0..35u64).prop_filter_map("a kind", |code| Kind::of_code(code).inspect(|it| assert_eq!(*it as u64, code))),
             key in vec(any::<u8>(), 0..200),
             expiry in any::<Option<(u64, u8)>>(),
             body_len in prop_oneof![0..300usize, 16_380..16_390usize],

@@ -252,6 +252,10 @@ mod tests {
         }
     }
 
+    fn check_memory(all: &Elements) {
+        assert!(all.memory() <= 4 * all.data_size() + (16 << 10), "{} for {}", all.memory(), all.data_size());
+    }
+
     fn compare(all: &Elements, model: &Model) -> usize {
         let (mut written, mut write) = (Vec::new(), all.writer());
         while write(&mut written) {}
@@ -261,7 +265,7 @@ mod tests {
             assert_eq!((all.rank(key), all.partition_point(|name| name < key.name)), (rank, rank));
             assert_eq!([all.get(key), all.nth(rank)], [Some(&element[..]); 2]);
         }
-        assert!(all.memory() <= 4 * all.data_size() + (16 << 10), "{} for {}", all.memory(), all.data_size());
+        check_memory(all);
         if model.is_empty() { 0 } else { check(&all.root).0 }
     }
 
@@ -294,5 +298,28 @@ mod tests {
             }
         }
         assert_eq!(clones.iter().map(|(all, model)| compare(all, model)).max(), Some(3));
+    }
+
+    #[test]
+    fn removing_any_range_leaves_a_balanced_tree() {
+        let elements = Vec::from_iter((0..70_000).map(|number| element(number, 1)));
+        let (whole, mut random) = (Elements::of(elements.iter().map(Vec::as_slice)), fastrand::Rng::with_seed(2));
+        assert_eq!(check(&whole.root).0, 4);
+        for _ in 0..300 {
+            let (mut all, mut model) = (whole.clone(), Vec::from_iter(elements.iter().map(Vec::as_slice)));
+            while !model.is_empty() {
+                check(&all.root);
+                check_memory(&all);
+                assert!(all.at(0..all.len()).eq(model.iter().copied()));
+                // Ranges that leave only a few elements at an end make the deepest chains of lone children.
+                let mut kept =
+                    |most: usize| if random.bool() { random.usize(..=most.min(3)) } else { random.usize(..=most) };
+                let start = kept(model.len() - 1);
+                let end = model.len() - kept(model.len() - 1 - start);
+                all.remove_ranks(start..end);
+                model.drain(start..end);
+            }
+            assert_eq!(all.len(), 0);
+        }
     }
 }
