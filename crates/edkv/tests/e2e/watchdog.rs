@@ -142,6 +142,9 @@ fn a_frozen_nodes_clients_are_reset_and_their_requests_never_run() -> Result<()>
         cluster.wait_ready()?;
     }
     assert_eq!(node.pid(), pid);
+    for other in cluster.nodes() {
+        assert!(!has_used_a_death_notice(other)?, "a freeze was taken for a death");
+    }
     assert_eq!(Router::new(&cluster).call(&["GET", "trip"])?, Router::new(&cluster).call(&["GET", "missing"])?);
     Router::new(&cluster).check(&records)
 }

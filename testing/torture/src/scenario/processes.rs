@@ -89,7 +89,7 @@ fn kill_thrice(harness: &mut Harness, node: &Node) -> Result<u64> {
     )?;
     harness.revive()?;
 
-    node.pause();
+    node.pause_sparing_watchdog();
     harness.hold(format!("{} is paused for its lease", node.id()), WithoutMajority::Nobody, harness.lease)?;
     harness.kill_by(node, Node::kill_sparing_watchdog)?;
     harness.fail_over_and_revive(node, "is killed, and its death notice comes late")?;
