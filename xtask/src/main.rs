@@ -176,7 +176,7 @@ fn fuzz(mut targets: Vec<String>, seconds: u32) -> Result<()> {
         let mut fuzzer = cargo("+nightly fuzz run --fuzz-dir testing/fuzz -s none -a");
         fuzzer.args([target, "--", &format!("-max_total_time={seconds}")]);
         match target.as_str() {
-            "resp" | "script" => fuzzer.arg(format!("-dict=testing/fuzz/{target}.dict")).run(),
+            "resp" | "script" | "session" => fuzzer.arg(format!("-dict=testing/fuzz/{target}.dict")).run(),
             "store_commands" => {
                 fuzzer.args(["-dict=testing/fuzz/commands.dict", "-max_len=300", "-len_control=0"]).run()
             }

@@ -11,7 +11,9 @@ use edkv_store::{COMMANDS, Context, Growth, MustWait, Store};
 use edkv_wire::resp::{Reply, Writer};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let (mut leader, mut follower, mut log) = (shard::with_feed(1), shard::with_feed(2), Vec::new());
+    // Only a store without a feed logs patches of strings.
+    let new_store = if input.len().is_multiple_of(2) { shard::with_feed } else { Store::new };
+    let (mut leader, mut follower, mut log) = (new_store(1), new_store(2), Vec::new());
     let mut now_ms = 1;
     [&mut leader, &mut follower].into_iter().for_each(shard::add_keys);
     for (index, line) in (1..=32).zip(input.split(|&byte| byte == b'\n')) {

@@ -4,6 +4,8 @@
 //! Half of the inputs are *forged*: the checksums are recomputed after the damage, so that the damage reaches the
 //! parsers.
 
+#![allow(dead_code, reason = "some fuzzers edit directories of their own")]
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
@@ -42,11 +44,8 @@ fn healthy(sector_bytes: Option<u16>) -> (MemDisk, MemDisk, State) {
     (disk, tmpfs, state)
 }
 
-/// Edits the files whose names start with `prefix`, forges them if asked, and opens the directory twice.
-pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
-    // No forger knows of sectors.
-    let (disk, tmpfs, healthy) = &HEALTHY[usize::from(forge.is_none() && edits.len().is_multiple_of(2))];
-    let (disk, tmpfs) = (disk.copy(), tmpfs.copy());
+/// Edits the files whose names start with `prefix`, and forges them if asked.
+pub fn edit(disk: &MemDisk, prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
     let mut files: Vec<_> = disk.files().into_iter().filter(|(name, _)| name.starts_with(prefix)).collect();
     for (file, at, removed, added) in edits {
         let file = usize::from(*file) % files.len();
@@ -58,6 +57,14 @@ pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
         forge.into_iter().for_each(|forge| forge(&name, &mut bytes));
         disk.put_file(&name, bytes);
     }
+}
+
+/// [Edits](edit) a healthy directory, and opens it twice.
+pub fn check(prefix: &str, edits: &Edits, forge: Option<fn(&str, &mut [u8])>) {
+    // No forger knows of sectors.
+    let (disk, tmpfs, healthy) = &HEALTHY[usize::from(forge.is_none() && edits.len().is_multiple_of(2))];
+    let (disk, tmpfs) = (disk.copy(), tmpfs.copy());
+    edit(&disk, prefix, edits, forge);
 
     let (mut log, first) = match start(&disk, &tmpfs, 2) {
         Err(Error::NewerFormat(_) | Error::UnknownEntry(_)) if forge.is_some() => return,

@@ -36,6 +36,9 @@ fn first_keys() -> Effect {
     let words = |count: usize| String::from_iter((0..count).map(|n| format!(" {n}")));
     let mut lines = vec![
         "SET a v EX 9".to_owned(),
+        // This has room to grow, is long enough to be padded, and its length soon needs another byte.
+        "SETRANGE A 16378 x".into(),
+        "APPEND A y".into(),
         "PFADD p 1 2 3".into(),
         format!("PFADD P{}", words(3000)),
         "MSET {l}1 5 {l}2 4".into(),
@@ -48,6 +51,8 @@ fn first_keys() -> Effect {
         format!("RPUSH L{}", words(60)),
     ];
     lines.extend((0..60).map(|n| format!("ED.GEOADD z PX {} {} {} {n}", 1 + 20 * n, n % 9, n / 9)));
+    // One more member converts this set.
+    lines.push((0..128).fold("ZADD Z".into(), |line, n| format!("{line} {:e} {n}", (-2f64).powi(n / 2 - 1))));
     lines.extend((0..8).flat_map(|n| ["e", "E"].map(|key| format!("HSETEX {key} PX {} FIELDS 1 {n} 7", 1 + 60 * n))));
     for (key, entries) in [("x", 3), ("X", 50)] {
         lines.extend((1..=entries).map(|ms| format!("XADD {key} {ms} f v")));

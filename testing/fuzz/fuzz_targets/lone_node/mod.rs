@@ -1,0 +1,188 @@
+//! A node that has the only replicas of two shards, for sessions to run on. Its flushes reach no disk.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::sync::{Arc, LazyLock, OnceLock};
+use std::task::Waker;
+use std::time::Duration;
+
+use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
+use edkv_core::errand::{Answer, Errand};
+use edkv_core::node::{Conditions, Round};
+use edkv_core::replica::{FirstReplica, Now, Shard, Start, create_replicas};
+use edkv_log::{FreshnessMarker, MemDisk, Options, Owner};
+use edkv_push::Hub;
+use edkv_script::{Clocks, Scripts};
+use edkv_session::{Caller, Command, Flags, Node, Permissions, Right, Table, reply_row, tracking_rows};
+use edkv_store::FeedSetting;
+use edkv_wire::SlotMap;
+
+static SLOTS: LazyLock<SlotMap> = LazyLock::new(|| SlotMap::even(2));
+static TABLE: LazyLock<Table<LoneNode>> = LazyLock::new(|| {
+    Table::new([Command::with_subcommands("client", Flags::NONE, tracking_rows().into_iter().chain([reply_row()]))])
+});
+
+pub struct LoneNode {
+    /// In one cell, so that a session that takes a second lock panics.
+    shards: RefCell<Vec<Shard>>,
+    now: Cell<Now>,
+    scripts: Scripts,
+    hub: Arc<Hub>,
+}
+
+/// A client with every right.
+pub struct Anybody(pub u64, pub Permissions);
+
+impl LoneNode {
+    pub fn start() -> Self {
+        let (disk, tmpfs, owner) = (MemDisk::new(), MemDisk::new(), Owner { cluster: "fuzz".into(), node: 0 });
+        let open = |seed| {
+            edkv_log::open(Arc::new(disk.clone()), FreshnessMarker::on(&tmpfs), &owner, Options::default(), seed)
+        };
+        let first = |shard| FirstReplica { shard, voters: vec![NodeId(0)], chunks: Vec::new(), is_restored: false };
+        create_replicas(&mut open(1).unwrap().0, HistoryId(1), SLOTS.shards().map(first)).unwrap();
+        let (log, hub, now) = (open(2).unwrap().1, Hub::new(0), Now { time: Time::ZERO, unix_ms: 1000 });
+        let start = |shard| {
+            let boot = Boot { disk_incarnation: 1, loss: None, seed: 1 };
+            let start = Start { shard, node: NodeId(0), config: Config::default(), boot, hash_seed: Some(1) };
+            let mut shard = Shard::recover(start, Some(&log), || now).unwrap();
+            shard.share_hub(hub.clone());
+            shard.set_home(NodeId(0));
+            shard.configure_feed(FeedSetting { keep: 1 << 20, version: 1 });
+            shard
+        };
+        let shards = RefCell::new(SLOTS.shards().map(start).collect());
+        let node = Self { shards, now: now.into(), scripts: Scripts::new(Clocks::SYSTEM, 0), hub };
+        while !node.shards.borrow().iter().all(|shard| shard.is_serving(node.now()) && shard.store().feed().is_on()) {
+            node.run_round(100);
+        }
+        node
+    }
+
+    /// Polls and flushes both shards, after `millis`.
+    pub fn run_round(&self, millis: u64) {
+        let now = Now { time: self.now().time + Duration::from_millis(millis), unix_ms: self.now().unix_ms + millis };
+        self.now.set(now);
+        for shard in self.shards.borrow_mut().iter_mut() {
+            let conditions = Conditions {
+                now,
+                resources: Default::default(),
+                load: Default::default(),
+                replicas: 2,
+                is_catching_up: false,
+                may_transfer: false,
+                received_from: &mut |_| 0,
+            };
+            let mut round = Round::default();
+            round.poll(shard, conditions);
+            round.deliver(shard.number(), |_, _| unreachable!("there is no peer"));
+            round.tokens.into_iter().for_each(|(_, token)| shard.flushed(now, token));
+        }
+    }
+}
+
+impl Node for LoneNode {
+    type Caller = Anybody;
+    type Locked<'a> = RefMut<'a, Shard>;
+
+    fn table() -> &'static Table<Self> {
+        &TABLE
+    }
+
+    fn scripts(&self) -> &Scripts {
+        &self.scripts
+    }
+
+    fn hub(&self) -> &Hub {
+        &self.hub
+    }
+
+    fn now(&self) -> Now {
+        self.now.get()
+    }
+
+    fn coarse_time(&self) -> Time {
+        self.now().time
+    }
+
+    fn shard_of(&self, slot: u16) -> u32 {
+        SLOTS.shard_of(slot)
+    }
+
+    fn first_slot(&self, shard: u32) -> u16 {
+        *SLOTS.slots_of(shard).start()
+    }
+
+    fn feed_name(&self, shard: u32, history: u64) -> String {
+        edkv_wire::feed_name(&SLOTS, shard, history)
+    }
+
+    fn lock(&self, shard: u32) -> Option<RefMut<'_, Shard>> {
+        RefMut::filter_map(self.shards.borrow_mut(), |shards| shards.get_mut(shard as usize)).ok()
+    }
+
+    fn peek<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
+        self.shards.borrow().get(shard as usize).map(look)
+    }
+
+    fn redirection(&self, _: u32, _: Now) -> Refusal {
+        Refusal::NotLeader(None)
+    }
+
+    fn address_to_ask(&self, _: u32, _: Option<NodeId>) -> Option<String> {
+        None
+    }
+
+    fn client_address(&self, _: NodeId) -> Option<String> {
+        None
+    }
+
+    fn every_shard_if_held(&self) -> Option<Vec<u32>> {
+        Some(SLOTS.shards().collect())
+    }
+
+    fn cannot_elect(&self, _: u32) -> bool {
+        false
+    }
+
+    fn shards_mastered(&self, _: Now) -> Vec<u32> {
+        SLOTS.shards().collect()
+    }
+
+    fn shards_covered(&self, now: Now) -> Vec<u32> {
+        self.shards_mastered(now)
+    }
+
+    fn other_leader(&self, _: u32, _: Now) -> Option<NodeId> {
+        None
+    }
+
+    fn led_elsewhere_since(&self, _: u32, _: Now) -> Option<Time> {
+        None
+    }
+
+    fn send_errand(&self, _: NodeId, _: u32, _: Errand, _: Waker) -> Arc<OnceLock<Answer>> {
+        unreachable!("there is no peer")
+    }
+}
+
+impl Caller for Anybody {
+    fn id(&self) -> u64 {
+        self.0
+    }
+
+    fn has(&self, _: Right) -> bool {
+        true
+    }
+
+    fn permissions(&self) -> &Permissions {
+        &self.1
+    }
+
+    fn may_have_given_up(&mut self, _: &Shard) -> bool {
+        false
+    }
+
+    fn free_bytes(&self) -> usize {
+        usize::MAX
+    }
+}
