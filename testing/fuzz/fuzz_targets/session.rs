@@ -4,6 +4,7 @@
 
 #![no_main]
 
+#[path = "../../../crates/edkv-session/tests/lulls/lone_node.rs"]
 mod lone_node;
 
 use edkv_session::{Permissions, Session};

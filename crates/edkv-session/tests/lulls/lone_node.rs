@@ -1,4 +1,4 @@
-//! A node that has the only replicas of two shards, for sessions to run on. Its flushes reach no disk.
+//! A node that has the only replicas of two shards, for sessions to run on. Its flushes reach no disk. A fuzzer uses it too.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -7,33 +7,37 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
 use edkv_core::errand::{Answer, Errand};
-use edkv_core::node::{Conditions, Round};
+use edkv_core::node::{Conditions, Resources, Round};
 use edkv_core::replica::{FirstReplica, Now, Shard, Start, create_replicas};
 use edkv_log::{FreshnessMarker, MemDisk, Options, Owner};
 use edkv_push::Hub;
 use edkv_script::{Clocks, Scripts};
-use edkv_session::{Caller, Command, Flags, Node, Permissions, Right, Table, reply_row, tracking_rows};
+use edkv_session::{Caller, Command, Flags, Lull, Node, Permissions, Right, Table, reply_row, tracking_rows};
 use edkv_store::FeedSetting;
 use edkv_wire::SlotMap;
+
+const UNCOUNTED_BYTES: u64 = 16 << 10;
 
 static SLOTS: LazyLock<SlotMap> = LazyLock::new(|| SlotMap::even(2));
 static TABLE: LazyLock<Table<LoneNode>> = LazyLock::new(|| {
     Table::new([Command::with_subcommands("client", Flags::NONE, tracking_rows().into_iter().chain([reply_row()]))])
 });
 
-pub struct LoneNode {
+pub(crate) struct LoneNode {
     /// In one cell, so that a session that takes a second lock panics.
     shards: RefCell<Vec<Shard>>,
     now: Cell<Now>,
     scripts: Scripts,
     hub: Arc<Hub>,
+    pub(crate) clock_readings: Cell<usize>,
+    pub(crate) limit_readings: Cell<usize>,
 }
 
 /// A client with every right.
-pub struct Anybody(pub u64, pub Permissions);
+pub(crate) struct Anybody(pub(crate) u64, pub(crate) Permissions);
 
 impl LoneNode {
-    pub fn start() -> Self {
+    pub(crate) fn start() -> Self {
         let (disk, tmpfs, owner) = (MemDisk::new(), MemDisk::new(), Owner { cluster: "fuzz".into(), node: 0 });
         let open = |seed| {
             edkv_log::open(Arc::new(disk.clone()), FreshnessMarker::on(&tmpfs), &owner, Options::default(), seed)
@@ -51,7 +55,14 @@ impl LoneNode {
             shard
         };
         let shards = RefCell::new(SLOTS.shards().map(start).collect());
-        let node = Self { shards, now: now.into(), scripts: Scripts::new(Clocks::SYSTEM, 0), hub };
+        let node = Self {
+            shards,
+            now: now.into(),
+            scripts: Scripts::new(Clocks::SYSTEM, 0),
+            hub,
+            clock_readings: 0.into(),
+            limit_readings: 0.into(),
+        };
         while !node.shards.borrow().iter().all(|shard| shard.is_serving(node.now()) && shard.store().feed().is_on()) {
             node.run_round(100);
         }
@@ -59,7 +70,7 @@ impl LoneNode {
     }
 
     /// Polls and flushes both shards, after `millis`.
-    pub fn run_round(&self, millis: u64) {
+    pub(crate) fn run_round(&self, millis: u64) {
         let now = Now { time: self.now().time + Duration::from_millis(millis), unix_ms: self.now().unix_ms + millis };
         self.now.set(now);
         for shard in self.shards.borrow_mut().iter_mut() {
@@ -76,6 +87,7 @@ impl LoneNode {
             round.poll(shard, conditions);
             round.deliver(shard.number(), |_, _| unreachable!("there is no peer"));
             round.tokens.into_iter().for_each(|(_, token)| shard.flushed(now, token));
+            shard.take_usage();
         }
     }
 }
@@ -101,6 +113,7 @@ impl Node for LoneNode {
     }
 
     fn coarse_time(&self) -> Time {
+        self.clock_readings.update(|count| count + 1);
         self.now().time
     }
 
@@ -108,16 +121,30 @@ impl Node for LoneNode {
         SLOTS.shard_of(slot)
     }
 
-    fn first_slot(&self, shard: u32) -> u16 {
-        *SLOTS.slots_of(shard).start()
+    fn slots(&self) -> SlotMap {
+        SLOTS.clone()
     }
 
-    fn feed_name(&self, shard: u32, history: u64) -> String {
-        edkv_wire::feed_name(&SLOTS, shard, history)
+    fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
+        shard == ancestor
     }
 
     fn lock(&self, shard: u32) -> Option<RefMut<'_, Shard>> {
         RefMut::filter_map(self.shards.borrow_mut(), |shards| shards.get_mut(shard as usize)).ok()
+    }
+
+    fn lock_to_serve(&self, shard: u32, _: Now, may_write: bool, lull: &mut Lull) -> Option<RefMut<'_, Shard>> {
+        let mut shard = self.lock(shard)?;
+        if may_write && lull.calm.is_none() {
+            self.limit_readings.update(|count| count + 1);
+            lull.calm =
+                Resources { memory: Some(Default::default()), ..Default::default() }.give_for_command(&mut shard);
+        }
+        Some(shard)
+    }
+
+    fn unlock(mut shard: RefMut<'_, Shard>) -> bool {
+        (shard.usage_drift() > UNCOUNTED_BYTES).then(|| shard.take_usage()).is_none()
     }
 
     fn peek<T>(&self, shard: u32, look: impl FnOnce(&Shard) -> T) -> Option<T> {
