@@ -276,6 +276,7 @@ Each page begins where the one before fell short.
 - 1020 [Splitting a shard](1020-splitting-a-shard.md): every voter bears the child from its own log, and the child serves only once the placement lists it.
 - 1025 [What clients see of a split](1025-what-clients-see-of-a-split.md): a receipt that counts cuts, streams that end with an error, and asking the leader for its slots.
 - 1075 [Attacking splits](1075-attacking-splits.md): six faults, five of them between a split and the placement that lists it.
+- 1080 [Attacking the last speed work](1080-attacking-the-last-speed-work.md): a backlog that never drained, two weakened tests, and five more fuzzers.
 - 038 [Why `slow` failed, and why faults did not bite](038-why-slow-failed.md): a lane that sent faster than it listened, and scripts that relied on luck.
 - 094 [Earlier names](094-earlier-names.md): we took the field's word wherever it has one. A table translates the older pages.
 - 108 [A stranger's trial](108-a-strangers-trial.md): what a new reader tripped on in an election, a new command and the README.

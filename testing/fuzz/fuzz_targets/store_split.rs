@@ -1,23 +1,24 @@
-//! Any keys, and then any bytes as decisions about splits. Each key must end up whole in the half that has its slot.
+//! Any keys, and then two splits at any slots. Each key must end up whole in the half that has its slot.
 
 #![no_main]
 
 mod shard;
 
 use edkv_store::{Context, Decision, Growth, Store, lookup};
-use edkv_wire::slot;
+use edkv_wire::{SLOTS, Split, slot};
 
 /// A name, how many keys to make from it, and the length of their values.
 type Keys = (String, u8, u8);
 
-libfuzzer_sys::fuzz_target!(|input: ([(Vec<u8>, bool); 2], Vec<Keys>)| {
-    let ((decisions, keys), mut store) = (input, shard::with_feed(1));
+libfuzzer_sys::fuzz_target!(|input: ([(u16, bool); 2], Vec<Keys>)| {
+    let ((splits, keys), mut store) = (input, shard::with_feed(1));
     (1..=8).zip(keys).for_each(|(index, keys)| add(&mut store, index, keys));
-    for (body, follows_child) in decisions {
-        let effect = postcard::to_stdvec(&(Decision::Decline(0).to_effect()[0], "", None::<u64>, body)).unwrap();
-        let Some(decision) = Decision::in_effect(&effect) else { continue };
+    for (at, follows_child) in splits {
+        let (first, last) = store.splits().slots().into_inner();
+        let split = Split { parent: 0, child: 1, first, at: at % SLOTS, last, order: 1, epoch: 1, index: 9 };
+        let Some(decision) = Decision::in_effect(&Decision::Split(split).to_effect()) else { continue };
         let before = shard::checked_contents(&mut store);
-        let (Some(mut child), Decision::Split(split)) = (store.decide(decision), decision) else { continue };
+        let mut child = store.decide(decision).unwrap();
         let halves = (shard::checked_contents(&mut store), shard::checked_contents(&mut child));
         assert_eq!(halves, before.into_iter().partition(|(key, ..)| slot(key) < split.at));
         if follows_child {
