@@ -3,7 +3,7 @@
 2027-01-08
 
 Through a large node's restart, sync p99 was 150 to 280 ms. **Most of that is the one disk that all nodes share in a benchmark.** The other nodes log flushes of over 100 ms while the node starts.
-We changed nothing for it, and did not confirm it on separate disks. All runs are on 32 otherwise idle virtual cores, and no answer was wrong.
+We changed nothing for it, and [later confirmed it on separate disks](1065-a-disk-for-each-node.md). All runs are on 32 otherwise idle virtual cores, and no answer was wrong.
 
     edkv bench --start --warm-up 2s --shards 2048 --nodes-per-zone 3 --keys 30000000 --puts 350000 --generators 6 --pin \
         --data /dev/shm --faults 10s:restart:a0,30s:crash:b1,45s:return:b1

@@ -246,7 +246,7 @@ Each page begins where the one before fell short.
 - 114 [The final figures, weighed](114-the-final-figures-weighed.md): what is worse than at `0699a59`, and why it stays.
 - 1060 [The megacity at full size](1060-the-megacity-at-full-size.md): the hot shard's lock, a thousand clients' retries, and the first valid runs. Partly supersedes 965.
 - 1061 [Large restarts, and a shared disk](1061-large-restarts-and-a-shared-disk.md): 30 million keys through a restart and a crash, and what remains of a thousand nodes.
-- 1065 [A disk for each node](1065-a-disk-for-each-node.md): which stalls after a return are ours, and which the shared machine's.
+- 1065 [A disk for each node](1065-a-disk-for-each-node.md): the stalled flushes were the shared disk's, and a tunnel cannot carry the megacity. Partly supersedes 1061.
 - 965 [A thousand clients on one machine](965-a-thousand-clients-on-one-machine.md): fewer ticks and lookups, what lone puts cost, and the megacity at half its size.
 - 891 [The second pass, measured](891-the-second-pass-measured.md): a fifth fewer cores, 2,048 shards near the budget, and why five times Redis is not shown. Partly supersedes 691.
 - 691 [The new data path, measured](691-the-new-data-path-measured.md): half the cores, twice the put p99, and the figures of `f5411079`.
