@@ -278,3 +278,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1002 [A short log took long to replay](1002-a-short-log-took-long-to-replay.md)
 - 1004 [An unused turn held other shards](1004-an-unused-turn-held-other-shards.md)
 - 1041 [Followers put off flushes that somebody waited for](1041-followers-put-off-awaited-flushes.md)
+- 1086 [Clients met shards that their maps lacked](1086-clients-met-shards-that-their-maps-lacked.md)

@@ -5,7 +5,7 @@ import socket
 import threading
 import time
 import unittest
-from contextlib import suppress
+from contextlib import closing, suppress
 from unittest import mock
 
 import edkv
@@ -122,6 +122,19 @@ class ANewShard(unittest.TestCase):
             # The slots of these keys are 5061 and 12182.
             self.assertEqual((client.shard_count, client.shard_of("bar"), client.shard_of("foo")), (2, 1, 0))
             self.assertEqual(client.shard_of(client.key_for_shard(1)), 1)
+
+
+class FeedTasks(unittest.TestCase):
+    def test_a_task_that_dies_fails_every_later_call(self) -> None:
+        position = edkv.FeedPosition.parse("0:1-0:key")
+        with (
+            edkv.Client(Cluster(self).seed, timeout=PATIENCE, reply_timeout=PATIENCE, suspect_after=PATIENCE) as client,
+            mock.patch("edkv._feed.AsyncFeed._claim_all"),
+            mock.patch("edkv._feed.Line.read", side_effect=IndexError),
+            closing(client.feed(position)) as feed,
+        ):
+            for _ in range(2):
+                self.assertRaises(IndexError, feed.next, PATIENCE)
 
 
 class Views(unittest.TestCase):

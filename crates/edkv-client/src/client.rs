@@ -17,7 +17,7 @@ use crate::router::{Cluster, MAX_WAITING_LINKS, Map, Router};
 use crate::scope::Ticket;
 use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver, seeds};
 
-/// How long a receipt's shard may take to appear in the map, and how often the client asks meanwhile.
+/// How long a receipt's shard may be missing from the map before the leaders are asked, and how often the client looks.
 const NEW_SHARD_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(2));
 
 /// A client of one cluster. Clones share connections, and may be used from any task or thread.
@@ -250,27 +250,37 @@ impl Client {
         }
         let (client, (caller, outcome)) = (self.clone(), oneshot::channel());
         self.pools().runtime.spawn(async move {
-            client.look_for(receipt.shard, began).await;
-            _ = caller.send(client.ask_known_shard(receipt, name, shape, Some, began).await);
+            _ = caller.send(match client.look_for(receipt.shard, began).await {
+                Ok(()) => client.ask_known_shard(receipt, name, shape, Some, began).await,
+                Err(error) => Err(error),
+            });
         });
         Pending { outcome, convert, shard: receipt.shard, access: Access::Shard, write: None, observer: None }
     }
 
-    /// Waits a little for a shard that the map lacks, since a split may have made it.
-    pub(crate) async fn look_for(&self, shard: u32, began: Instant) {
-        let (soon, deadline) = (Instant::now() + NEW_SHARD_WAIT.0, self.deadline(began));
-        let is_hopeful = |now| now < deadline && (now < soon || self.0.router.lock().has_heard_from(shard));
-        while self.shard_count() <= shard && is_hopeful(Instant::now()) {
-            self.0.router.lock().look_for_new_shards(None, Instant::now());
-            tokio::time::sleep(NEW_SHARD_WAIT.1).await;
+    /// Waits for a shard that the map lacks, since a split may have made it. Any node's list may be old, so only the
+    /// leaders can show that there is no such shard.
+    pub(crate) async fn look_for(&self, shard: u32, began: Instant) -> Result<(), Error> {
+        if shard >= edkv_wire::SLOTS.into() {
+            return Err(Error::no_such_shard(shard));
         }
-    }
-
-    /// The error for a shard that the map lacks.
-    pub(crate) fn lack_of(&self, shard: u32) -> Error {
-        match self.0.router.lock().has_heard_from(shard) {
-            true => Error::Unavailable { shard, cause: crate::Cause::NoLeader },
-            false => Error::no_such_shard(shard),
+        let listed = async {
+            while self.shard_count() <= shard {
+                if Instant::now() >= self.deadline(began) {
+                    return Err(Error::Unavailable { shard, cause: crate::Cause::NoLeader });
+                }
+                self.0.router.lock().look_for_new_shards(None, Instant::now());
+                tokio::time::sleep(NEW_SHARD_WAIT.1).await;
+            }
+            Ok(())
+        };
+        let is_disproved = async {
+            tokio::time::sleep(NEW_SHARD_WAIT.0).await;
+            self.last_shard().await.is_ok_and(|last| last < shard)
+        };
+        tokio::select! {
+            outcome = listed => outcome,
+            true = is_disproved => Err(Error::no_such_shard(shard)),
         }
     }
 
@@ -283,7 +293,7 @@ impl Client {
         began: Instant,
     ) -> Pending<T> {
         let Some(key) = self.key_for_shard(receipt.shard) else {
-            return Pending::failed(self.lack_of(receipt.shard));
+            return Pending::failed(Error::no_such_shard(receipt.shard));
         };
         let text = receipt.text();
         let args = [name, key.as_bytes(), text.as_bytes(), b"TIMEOUT", self.0.sync_timeout_ms.as_bytes()];

@@ -47,6 +47,18 @@ impl Client {
         Ok(shards.len() as u32)
     }
 
+    /// The highest number of any shard, as the leaders say.
+    pub(crate) async fn last_shard(&self) -> Result<u32, Error> {
+        let (map, ask, mut last) = (self.slots(), |slots: Slots| (self.owner_in(&slots), slots), 0);
+        let mut asked = Vec::from_iter(map.shards().map(|shard| ask(map.slots_of(shard))));
+        while let Some((owner, slots)) = asked.pop() {
+            let owner = owner.await?;
+            last = last.max(owner.shard);
+            asked.extend(owner.rest_of(&slots).map(ask));
+        }
+        Ok(last)
+    }
+
     /// Makes `call` with a key of each shard, and returns each result with the key's owner afterwards. The calls for the
     /// shards that the client knows start at once.
     pub(crate) fn on_every_shard<T, F: Fn(&str) -> Pending<T>>(

@@ -14,7 +14,7 @@ from ._election import Election
 from ._errors import Lost, Rejected, Unavailable, Unknown
 from ._feed import AsyncFeed, Prefixes
 from ._map import Map
-from ._owners import on_every_shard
+from ._owners import look_for, on_every_shard
 from ._pipeline import Pipelines
 from ._pool import Pool
 from ._reads import AsyncReads
@@ -232,7 +232,7 @@ class AsyncClient(WriteCommands, Pipelines):
     async def _find_shards(self, receipts: Iterable[Receipt]) -> None:
         """Looks for any of the receipts' shards that the map lacks, since a split may have made them."""
         if (last := max((it.shard for it in receipts), default=0)) >= self.shard_count:
-            await self._map.find(last, time.monotonic() + self._timeout)
+            await look_for(self, last)
 
     def _mark_call(self, key: Data) -> Call[Receipt]:
         return Call(["ED.MARK", key], Receipt.parse)

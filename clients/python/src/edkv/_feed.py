@@ -22,7 +22,7 @@ from typing import TYPE_CHECKING, Self
 from ._changes import Batch, Changes, Cursor, FeedId, FeedPosition, Snapshot, Split
 from ._errors import Rejected
 from ._line import Line
-from ._owners import Owner, owners_in
+from ._owners import Owner, look_for, owners_in
 from ._runtime import Semaphore, Work
 from ._snapshot import take_snapshot
 from ._types import Data, encode
@@ -85,7 +85,7 @@ class AsyncFeed:
             for of_leader in by_leader.values():
                 self._spawn(partial(self._look_after_together, of_leader))
             for shard in (self._wanted or set()) - ranges.keys() - self._claims.keys():
-                self._insist(partial(self._miss, shard))
+                self._insist(partial(self._find, shard))
 
     async def __aenter__(self) -> Self:
         return self
@@ -145,6 +145,9 @@ class AsyncFeed:
         async def run() -> None:
             try:
                 await work()
+            except Exception as error:  # noqa: BLE001 (`next` keeps raising it, since the task's shards have stopped)
+                while not self._is_closed:
+                    await self._offer([error])
             finally:
                 with self._lock:
                     del self._interrupts[work]
@@ -168,8 +171,10 @@ class AsyncFeed:
     def _wants(self, shard: int) -> bool:
         return self._wanted is None or shard in self._wanted
 
-    async def _miss(self, shard: int) -> None:
-        raise Rejected(f"this cluster has no shard {shard}")
+    async def _find(self, shard: int) -> None:
+        if not await look_for(self._client, shard):
+            raise Rejected(f"this cluster has no shard {shard}")
+        self._look_after([self._client._map.slots().ranges[shard]])
 
     def _look_after(self, ranges: Iterable[range]) -> None:
         for slots in ranges:

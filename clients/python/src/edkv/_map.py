@@ -10,8 +10,6 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
-from redis.crc import REDIS_CLUSTER_HASH_SLOTS
-
 from ._errors import Unavailable
 from ._pool import GiveUp, Pool, Unanswered
 from ._runtime import Args, Runtime
@@ -29,8 +27,6 @@ PERIODIC_REFRESH_INTERVAL = 60.0
 """The full lists are fetched this often even when nothing is wrong. Clients are not told when followers are
 replaced, and a client that knew only the former followers would have no node to ask when the leader died.
 """
-NEW_SHARD_WAIT = 1.0
-"""How long a receipt's shard may take to appear in the map, if that shard has never answered this client."""
 SEEDS_AT_ONCE = 3
 """The most seeds that are queried at once when the client falls back on its seeds."""
 
@@ -59,8 +55,6 @@ class Map:
         self._lock = threading.Lock()
         self._next_refresh: dict[int, float] = {}
         self._fully_refreshed_at = time.monotonic()
-        self._heard_from = 0
-        """The highest shard that has answered before it was in the map."""
         self._next_seeds = itertools.cycle(random.sample(seeds, len(seeds)))
         self._seeds_at_once, self._seeds_asked_at = min(SEEDS_AT_ONCE, len(seeds)), -math.inf
         self._stuck_since: dict[int, float] = {}
@@ -120,22 +114,19 @@ class Map:
             await self.ask_ids(node, until)
             await self._learn_from(node, None, {}, until)
 
-    async def hear_from_new_shard(self, shard: int, node: str, until: float) -> None:
-        self._heard_from = max(self._heard_from, shard)
+    async def hear_from_new_shard(self, node: str, until: float) -> None:
         if self._claim_full_refresh(REFRESH_INTERVAL):
             await self._learn_from(node, None, {}, until)
 
-    async def find(self, shard: int, until: float) -> None:
-        """Fetches the whole map until it has `shard`. Raises only if the shard is sure to exist."""
-        soon = min(until, time.monotonic() + NEW_SHARD_WAIT)
-        while self.shard_count() <= shard < REDIS_CLUSTER_HASH_SLOTS:
-            if shard > self._heard_from and time.monotonic() >= soon:
-                return
+    async def find(self, shard: int, until: float) -> bool:
+        """Fetches the whole map until it has `shard`. Returns False if the time `until` comes first."""
+        while self.shard_count() <= shard:
             if time.monotonic() >= until:
-                raise Unavailable(f"no node has listed the new shard {shard}")
+                return False
             await self._learn_from(random.choice(list(self._addresses.values())), None, {}, until)
             if self.shard_count() <= shard:
                 await self._runtime.sleep(REFRESH_INTERVAL)
+        return True
 
     async def ask_ids(self, node: str, until: float) -> None:
         await self._pool.ask_ids(self._dial(node), self._is_too_long, until)

@@ -4,18 +4,23 @@ Only a shard's leader is sure of the shard's slots, and a shard never gains one.
 slots that its key's leader names afterwards.
 """
 
+import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
-from redis.crc import key_slot
+from redis.crc import REDIS_CLUSTER_HASH_SLOTS, key_slot
 
 from ._call import Call
-from ._errors import Rejected
+from ._errors import Rejected, Unavailable
 
 if TYPE_CHECKING:
     from ._client import AsyncClient
 
 T = TypeVar("T")
+
+NEW_SHARD_WAIT = 1.0
+"""How long a shard may be missing from the map before the leaders are asked."""
 
 
 class Owner(NamedTuple):
@@ -66,6 +71,26 @@ async def on_every_shard(
         done += zip(owners, results)
         ranges = [rest for owner, slots in zip(owners, ranges) for rest in owner.rest_of(slots)]
     return done
+
+
+async def look_for(client: "AsyncClient", shard: int) -> bool:
+    """Waits for a shard that the map lacks. Returns False if there is no such shard, which only the leaders can show,
+    since any node's list may be old.
+    """
+
+    async def nothing(keys: list[bytes]) -> list[bytes]:
+        return keys
+
+    if not 0 <= shard < REDIS_CLUSTER_HASH_SLOTS:
+        return False
+    soon, until = time.monotonic() + NEW_SHARD_WAIT, time.monotonic() + client._timeout
+    if soon < until and not await client._map.find(shard, soon):
+        with suppress(Rejected, Unavailable):
+            if all(owner.shard < shard for owner, _ in await on_every_shard(client, nothing)):
+                return False
+    if not await client._map.find(shard, until):
+        raise Unavailable(f"no node has listed shard {shard}")
+    return True
 
 
 def _parse(reply: Any) -> Owner:

@@ -233,7 +233,7 @@ class Router:
             if receipt and self._cluster.is_news(receipt):
                 await self._map.ask_ids(leader, attempt.until)
             if receipt and receipt.shard >= len(self._map.shards):
-                await self._map.hear_from_new_shard(receipt.shard, leader, attempt.until)
+                await self._map.hear_from_new_shard(leader, attempt.until)
         if attempt.in_order and any(call.is_pending() for call in calls):
             _fail_overtaken(calls)
         if not isinstance(replies[-1], Exception):

@@ -83,7 +83,8 @@ impl Line {
     async fn run(mut self, mut joining: mpsc::UnboundedReceiver<Member>) {
         let (client, address, mut refreshed_at) = (self.source.client.clone(), self.address.clone(), Instant::now());
         loop {
-            let Some(shard) = self.members.values().next().map(|member| member.shard) else {
+            // A feed may hear of a split before the map does, so go by the shard that the map has for the stream.
+            let Some(shard) = self.members.keys().next().map(|stream| client.shard_of(stream)) else {
                 self.connection = None;
                 let Some(member) = joining.recv().await else { return };
                 self.admit(member);

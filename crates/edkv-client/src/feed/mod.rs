@@ -185,7 +185,7 @@ impl Feed {
                 ended = self.reader.join_next() => return Err(match ended {
                     Some(Err(failed)) if failed.is_panic() => std::panic::resume_unwind(failed.into_panic()),
                     Some(_) => Error::Unavailable { shard: 0, cause: Cause::Closed },
-                    None => Error::rejected("this feed follows no shard".to_owned()),
+                    None => Error::rejected("this feed follows no shard, or has stopped".to_owned()),
                 }),
             };
             self.position.cursors.extend(std::mem::take(&mut *self.skips.cursors.lock()));

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Instant;
 
 use edkv_wire::{ErrorReply, FeedId, FeedSplit, key_in};
 use parking_lot::Mutex;
@@ -43,8 +44,8 @@ struct Claim {
 enum Job {
     LookAfter(Slots),
     Follow(u32, Cursor),
-    /// Keeps reporting a shard that the caller has named, and the cluster lacks.
-    Miss(u32),
+    /// Looks for a shard that the caller has named, and the map lacks.
+    Find(u32),
 }
 
 /// Ends only if a line has panicked.
@@ -53,7 +54,7 @@ pub(super) async fn run(source: Source, outlet: Outlet, wanted: Option<BTreeSet<
     let (source, snapshots, (lines, claims)) = (Arc::new(source), Semaphore::new(MAX_SNAPSHOTS), Default::default());
     let reader = Arc::new(Reader { source, outlet, lines, snapshots, wanted, claims, jobs });
     let is_missing = |shard: &&u32| !map.shards().contains(shard) && !position.cursors.contains_key(shard);
-    reader.wanted.iter().flatten().filter(is_missing).for_each(|&shard| reader.start(Job::Miss(shard)));
+    reader.wanted.iter().flatten().filter(is_missing).for_each(|&shard| reader.start(Job::Find(shard)));
     for (shard, cursor) in position.cursors.into_iter().filter(|&(shard, _)| reader.wants(shard)) {
         reader.claims.lock().entry(shard).or_default().stream = cursor.stream.clone();
         reader.start(Job::Follow(shard, cursor));
@@ -87,9 +88,10 @@ impl Reader {
         match job {
             Job::Follow(shard, cursor) => self.follow(shard, cursor).await?,
             Job::LookAfter(slots) => self.look_after(slots).await,
-            Job::Miss(shard) => loop {
-                self.outlet.offer(Err(Error::no_such_shard(shard))).await;
-            },
+            Job::Find(shard) => {
+                self.insist(|| self.source.client.look_for(shard, Instant::now())).await;
+                self.look_after(self.source.client.slots().slots_of(shard)).await;
+            }
         }
         Some(())
     }

@@ -22,8 +22,6 @@ const LOOK_EVERY: (Duration, Duration) = (Duration::from_millis(5), Duration::fr
 pub(super) struct Growth {
     draining: Option<Draining>,
     next_look: Option<Instant>,
-    /// The highest shard that has answered before it was in the map.
-    heard_from: u32,
 }
 
 struct Draining {
@@ -34,15 +32,9 @@ struct Draining {
 }
 
 impl Router {
-    /// Whether `shard` is sure to exist, although it may not be in the map.
-    pub(crate) fn has_heard_from(&self, shard: u32) -> bool {
-        shard <= self.growth.heard_from
-    }
-
     /// Asks for the list of shards: from the node that has `answered` for a new one, or else from any.
-    pub(crate) fn look_for_new_shards(&mut self, answered: Option<(NodeId, u32)>, now: Instant) {
-        let (node, shard) = answered.unwrap_or_else(|| (self.map.random_node(), 0));
-        self.growth.heard_from = self.growth.heard_from.max(shard);
+    pub(crate) fn look_for_new_shards(&mut self, answered: Option<NodeId>, now: Instant) {
+        let node = answered.unwrap_or_else(|| self.map.random_node());
         if self.growth.draining.is_none() && self.growth.next_look.is_none_or(|at| now >= at) {
             self.growth.next_look = Some(now + LOOK_EVERY.0 + LOOK_EVERY.1 * self.map.shard_count() as u32);
             self.immediate_link(node, now).refresh(false, None);
@@ -56,7 +48,7 @@ impl Router {
             let has_shrunk =
                 |it: &ShardInfo| known.shards().contains(&it.shard) && it.slots.len() < known.slots_of(it.shard).len();
             if rows.iter().any(has_shrunk) {
-                self.look_for_new_shards(from.map(|node| (node, 0)), now);
+                self.look_for_new_shards(from, now);
             }
             return;
         };

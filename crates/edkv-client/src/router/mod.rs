@@ -348,8 +348,8 @@ impl Router {
                 let is_redirected = matches!(reply, Err(ErrorReply::Moved { .. }));
                 let answered_by = reply.as_ref().ok().and_then(|it| it.receipt).map(|it| it.shard);
                 self.conclude(call, id.node, reply);
-                if let Some(shard) = answered_by.filter(|&shard| shard as usize >= self.map.shard_count()) {
-                    self.look_for_new_shards(Some((id.node, shard)), now);
+                if answered_by.is_some_and(|shard| shard as usize >= self.map.shard_count()) {
+                    self.look_for_new_shards(Some(id.node), now);
                 }
                 // A node that has returned is suspect until it answers a greeting, which need not wait for a tick.
                 if let Some(home) = is_redirected.then(|| self.map.suspect_leader(queue.shard())).flatten() {

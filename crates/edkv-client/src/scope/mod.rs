@@ -136,10 +136,7 @@ impl Scope {
         if let Some(last) = plan.shards.iter().map(|it| it.from.shard).max()
             && last >= self.client.shard_count()
         {
-            self.client.look_for(last, called_at).await;
-            if last >= self.client.shard_count() {
-                return Err(self.client.lack_of(last));
-            }
+            self.client.look_for(last, called_at).await?;
         }
         let syncs: Vec<_> =
             plan.shards.iter().map(|part| (part, self.client.sync_since(part.from, called_at))).collect();

@@ -127,6 +127,14 @@ impl Fake {
         (shard.leader, shard.epoch) = (Some(id.into()), shard.epoch + 1);
     }
 
+    /// Gives the last slot of `parent` to a new shard.
+    pub(crate) fn split(&self, parent: usize) {
+        let shards = &mut self.world.lock().shards;
+        let (first, last) = shards[parent].slots.clone().into_inner();
+        shards[parent].slots = first..=last - 1;
+        shards.push(ShardInfo { shard: shards.len() as u32, slots: last..=last, ..shards[parent].clone() });
+    }
+
     /// Makes every node report that the shard has no leader.
     pub(crate) fn depose(&self, shard: usize) {
         self.world.lock().shards[shard].leader = None;
@@ -275,6 +283,7 @@ impl World {
         let mut out = Writer::default();
         match asked.args[0].as_str() {
             "AUTH" | "ED.HOLD" => out.ok(),
+            "ED.SLOTS" if self.always.contains_key("ED.SLOTS") => out.raw(self.always["ED.SLOTS"].as_bytes()),
             // Answer as a node too old to know the command would.
             "ED.ID" | "ED.IDS" | "ED.TICKET" | "ED.DEADLINE" | "ED.SLOTS" => out.error("ERR unknown command"),
             "ED.RESUME" => {

@@ -8,5 +8,6 @@ mod calls;
 mod data_calls;
 mod drivers;
 mod fake;
+mod feeds;
 mod scenarios;
 mod scopes;
