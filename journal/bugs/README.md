@@ -279,3 +279,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1004 [An unused turn held other shards](1004-an-unused-turn-held-other-shards.md)
 - 1041 [Followers put off flushes that somebody waited for](1041-followers-put-off-awaited-flushes.md)
 - 1086 [Clients met shards that their maps lacked](1086-clients-met-shards-that-their-maps-lacked.md)
+- 1087 [A follower did not say that it lacked memory](1087-a-follower-did-not-say-that-it-lacked-memory.md)

@@ -144,6 +144,11 @@ impl Inspection<'_> {
             }
             Err(Refusal::NotLeader(Some(_))) => match replica.disk_state().status {
                 Status::Verified(_) if self.is_ready => return None,
+                // A follower that is left behind is offered no snapshot.
+                _ if self.gate.lacks_memory_to_catch_up() => {
+                    "this replica lacks the memory to catch up, so stop no other node yet; if this lasts, \
+                     raise max_memory, delete keys, or move shards off the node"
+                }
                 Status::Empty | Status::Damaged => {
                     "this replica is being rebuilt from its leader; stop no other node yet"
                 }

@@ -544,6 +544,28 @@ fn a_shard_takes_new_keys_while_one_followers_memory_is_full() {
 }
 
 #[test]
+fn a_follower_that_is_left_behind_says_that_it_lacks_memory() {
+    let mut group = Group::new();
+    let problem = |group: &Group| group.shards[2].status(group.now, |_| None).problem;
+    group.shards[2].set_budget(Budget { free_for_keys: 50_000, ..Budget::default() });
+    group.shards[2].set_shortage(Shortage { free_for_keys: Some(50_000), ..Shortage::default() });
+    group.wait();
+    assert_eq!(problem(&group), None);
+
+    group.set(0, b"k", &LARGE).unwrap();
+    // A host renews the report, and with it the shard's size, before each poll.
+    group.shards[0].set_shortage(Shortage::default());
+    (0..5).for_each(|_| group.wait());
+    assert_eq!(group.shards[2].store().len(), 0);
+    assert!(problem(&group).is_some_and(|it| it.contains("raise max_memory")), "{:?}", problem(&group));
+
+    group.shards[2].set_budget(Budget::default());
+    group.shards[2].set_shortage(Shortage::default());
+    group.wait();
+    assert_eq!((group.shards[2].store().len(), problem(&group)), (1, None));
+}
+
+#[test]
 fn a_full_follower_that_was_left_behind_commits_the_tail_when_the_other_fails() {
     let mut group = Group::new();
     group.shards[2].set_shortage(Shortage { free_for_keys: Some(0), ..Shortage::default() });

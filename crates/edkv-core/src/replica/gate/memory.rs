@@ -182,6 +182,13 @@ impl Gate<'_> {
         most.is_some_and(|most| self.data_bytes() > most) && self.can_spare_memory_of(id)
     }
 
+    /// A follower's side of [`Self::is_left_behind_for_memory`]: whether its leader's keys would not fit here.
+    pub(in crate::replica) fn lacks_memory_to_catch_up(&self) -> bool {
+        let leaders = self.replica.leader().and_then(|id| self.reports.data_bytes_of(id));
+        let most = self.data_bytes().saturating_add(self.budget.free_for_keys);
+        self.incoming.is_none() && leaders.is_some_and(|bytes| bytes > most)
+    }
+
     /// Whether member `id` should not lead, because another would take more keys. A leader stays until it is quite full.
     pub(in crate::replica) fn is_too_full_to_lead(&self, id: NodeId) -> bool {
         let least = if id == self.replica.id() { FULL_BELOW_BYTES } else { 2 * FULL_BELOW_BYTES };
