@@ -249,6 +249,7 @@ Each page begins where the one before fell short.
 - 1065 [A disk for each node](1065-a-disk-for-each-node.md): the stalled flushes were the shared disk's, and a tunnel cannot carry the megacity. Partly supersedes 1061.
 - 965 [A thousand clients on one machine](965-a-thousand-clients-on-one-machine.md): fewer ticks and lookups, what lone puts cost, and the megacity at half its size.
 - 891 [The second pass, measured](891-the-second-pass-measured.md): a fifth fewer cores, 2,048 shards near the budget, and why five times Redis is not shown. Partly supersedes 691.
+- 1085 [The final figures, and a busy host](1085-the-final-figures-and-a-busy-host.md): 3.3 times Redis over a minute, what pinned loops gain and cost, and the runs that the host spoiled. Partly supersedes 891.
 - 691 [The new data path, measured](691-the-new-data-path-measured.md): half the cores, twice the put p99, and the figures of `f5411079`.
 - 800 [A race over every slot](800-a-race-over-every-slot.md): the comparison with Valkey had loaded 3 shards of 64.
 - 051 [A thousand nodes on one machine](051-a-thousand-nodes-on-one-machine.md): what an idle node costs, a relay that starved, and elections on slow disks.
