@@ -202,3 +202,20 @@ fn a_process_that_starts_with_its_clock_ahead_confirms_no_step() {
     pass(Target::Sleep, 527, 1);
     pass(Target::ForgottenSteps, 1068, 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a new leader doubts right clocks")]
+fn a_new_leader_whose_threads_are_late_knows_the_exact_time() {
+    let report = run(Target::Recovery, 4_410_004_715, false);
+    assert!(report.violations.is_empty(), "known issue: a new leader doubts right clocks: {report}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the model expects an entry for an unchanged deadline")]
+fn the_model_lets_a_field_get_the_deadline_that_it_already_has() {
+    let report = run(Target::FieldExpiry, 4_410_000_382, false);
+    assert!(
+        report.violations.is_empty(),
+        "known issue: the model expects an entry for an unchanged deadline: {report}"
+    );
+}
