@@ -20,3 +20,9 @@ Two more faults were found by reading. A feed of a named shard that the map lack
 | **Ask the leaders** | Chosen. It costs an `ED.SLOTS` for each shard, but only after that second. |
 
 Both clients now reject the receipt only if the leaders of all slots name lower shards. Otherwise they keep looking, and end with `Unavailable`.
+
+## On starved cores
+
+With these fixes, twelve runs of the short scenario shared twelve cores with a build. That is a third of what CI gives a run. Every promise held in all twelve, but eleven failed "A split fails no call", with 101 to 47,370 failed calls.
+The doubling took about ten times as long as in the two runs above, which had passed that check. We ran no control on the old code.
+A leader may drain for a whole lease in each attempt, and the scenario's lease is 3 s, so two attempts would outlast a call. That is a guess.
