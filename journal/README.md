@@ -272,6 +272,7 @@ Each page begins where the one before fell short.
 - 980 [A second reading, after the features](980-a-second-reading-after-the-features.md): a verdict on each changed test, and on seven limits.
 - 990 [A second reading, after the work on speed](990-a-second-reading-after-the-speed-work.md): two bugs, and a verdict on each changed test.
 - 1000 [Six limits and two trades](1000-six-limits-and-two-trades.md): a last search for fixes of the faults that lose a put or answer wrongly.
+- 1090 [The last checks, and CI's time](1090-the-last-checks.md): torture at full load, a fresh sweep, and three steps that left cores idle.
 - 1001 [Long round trips kept shards away](1001-long-round-trips-kept-shards-away.md): homes yielded to a queue of packets, and no late follower was fit.
 - 1003 [A frozen node's clients](1003-a-frozen-nodes-clients.md): the watchdog resets their connections.
 - 1020 [Splitting a shard](1020-splitting-a-shard.md): every voter bears the child from its own log, and the child serves only once the placement lists it.
