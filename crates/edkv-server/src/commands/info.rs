@@ -182,8 +182,9 @@ fn latencies(call: &Call, _: &Counts, fields: &mut Fields) {
     });
 }
 
-fn errors(_: &Call, counts: &Counts, fields: &mut Fields) {
-    for (kind, count) in &counts.errors {
+fn errors(call: &Call, counts: &Counts, fields: &mut Fields) {
+    let sees_values = call.caller.client.permissions.is_unrestricted();
+    for (kind, count) in if sees_values { counts.errors.clone() } else { counts.errors_without_values() } {
         fields.add(format_args!("errorstat_{kind}"), format_args!("count={count}"));
     }
 }

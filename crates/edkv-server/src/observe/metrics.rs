@@ -202,7 +202,8 @@ impl Collector for ClientFigures {
                 self.counts.commands.iter().map(|(name, it)| (vec![("command", (*name).to_owned())], read(it)));
             encode(&mut encoder, (name, kind, help), samples)?;
         }
-        let errors = self.counts.errors.iter().map(|(kind, &count)| (vec![("error", kind.clone())], count as f64));
+        let errors =
+            self.counts.errors_without_values().into_iter().map(|(kind, count)| (vec![("error", kind)], count as f64));
         encode(&mut encoder, ("errors", COUNTER, "Error replies, by their first word"), errors)
     }
 }

@@ -10,6 +10,10 @@ use edkv_store::Lookups;
 use parking_lot::{Mutex, MutexGuard};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
+/// The first words of edkv's own errors.
+const OWN_ERRORS: &str = "ASK BUSYGROUP BUSYKEY CLUSTERDOWN CROSSSLOT DISKFULL ERR EXECABORT INVALIDOBJ LOADING LOST MOVED \
+                          NOAUTH NOGROUP NOPERM NOPROTO NOSCRIPT NOTBUSY OOM READONLY SPLIT STALE TIMEOUT TRYAGAIN \
+                          UNKNOWN WRONGCLUSTER WRONGPASS WRONGTYPE";
 
 #[derive(Default)]
 pub(crate) struct Traffic {
@@ -26,7 +30,7 @@ pub(crate) struct ThreadCounts(Mutex<Counts>);
 pub(crate) struct Counts {
     /// Bounded by the table of commands.
     pub(crate) commands: Vec<(&'static str, CommandCounts)>,
-    /// Error replies, by their first word. That word never comes from a client, which bounds the map.
+    /// Error replies, by their first word. A script may have made that word from a value.
     pub(crate) errors: BTreeMap<String, u64>,
     pub(crate) lookups: Lookups,
     pub(crate) input_bytes: u64,
@@ -121,6 +125,16 @@ impl Counts {
             None if !has_room && kind != "ERR" => self.count_errors("ERR", count),
             None => drop(self.errors.insert(kind.to_owned(), count)),
         }
+    }
+
+    /// The errors, for a reader who may not see every value. A word that is not edkv's own counts as `ERR`.
+    pub(crate) fn errors_without_values(&self) -> BTreeMap<String, u64> {
+        let mut errors = BTreeMap::new();
+        for (kind, count) in &self.errors {
+            *errors.entry(OWN_ERRORS.split(' ').find(|own| own == kind).unwrap_or("ERR").to_owned()).or_default() +=
+                count;
+        }
+        errors
     }
 
     pub(crate) fn calls(&self) -> u64 {
