@@ -4,7 +4,7 @@
 //! use edkv_acl::{AnyCommand, KeyAccess, User};
 //!
 //! let user = User::default().with(&["on", ">sesame", "%R~trip:*", "+@read"], &AnyCommand)?;
-//! assert!(user.accepts(b"sesame"));
+//! assert!(user.accepts(&edkv_acl::PasswordHash::of(b"sesame")));
 //! let allows = |access| user.selectors()[0].allows_key(b"trip:7", access, &mut Default::default());
 //! assert!(allows(KeyAccess::Read) && !allows(KeyAccess::Write));
 //! # Ok::<(), edkv_acl::BadRule>(())

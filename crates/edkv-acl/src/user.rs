@@ -92,8 +92,8 @@ impl User {
     }
 
     /// Whether `password` logs in.
-    pub fn accepts(&self, password: &[u8]) -> bool {
-        (self.passwords.contains(&PasswordHash::of(password)) || self.is_open) && self.is_on
+    pub fn accepts(&self, password: &PasswordHash) -> bool {
+        (self.passwords.contains(password) || self.is_open) && self.is_on
     }
 
     /// The user's main permissions, and then those that were given in parentheses.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use ed_raft::Refusal;
-use edkv_store::{Scan, TooMuchWork, Work};
+use edkv_store::{Actor, Scan, TooMuchWork, Work};
 use edkv_wire::Receipt;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -57,7 +57,7 @@ pub struct Page {
     pub size: usize,
     /// Whether the step went on from its cursor, and did not begin again.
     pub has_resumed: bool,
-    /// What must be durable before the page is shown, if the user is a durable user.
+    /// What must be durable before the page is shown.
     pub unsettled: Option<Receipt>,
     /// The shard's last slot, or any later one if the shard has never been split.
     pub last_slot: u16,
@@ -92,14 +92,19 @@ impl ScanStep {
             [&self.pattern, &self.type_name].map(|word| word.as_ref().map(|word| word.as_slice()));
         let (scan, mut keys) = (Scan { pattern, type_name, count: self.count }, Vec::new());
         let found = |key: &[u8]| keys.push(ByteBuf::from(key));
-        Ok(Answer::Page(Page::read(shard, now, self.cursor, &scan, &self.user, &mut { Work::LIMIT }, found)?, keys))
+        let user = Actor { name: &self.user, is_durable: false };
+        Ok(Answer::Page(Page::read(shard, now, self.cursor, &scan, user, &mut { Work::LIMIT }, found)?, keys))
     }
 }
 
 /// What must be durable before `user` is told of all the keys that `shard` has now, if anything.
-pub fn unsettled_for(user: &str, shard: &Shard, now: Now) -> Option<Receipt> {
-    let is_at_risk = shard.store().has_durable_user(user) && !shard.replica().is_all_committed();
-    is_at_risk.then(|| shard.mark(now).ok()).flatten()
+pub fn unsettled_for(user: Actor, shard: &Shard, now: Now) -> Option<Receipt> {
+    let mark = shard.mark(now).ok().filter(|_| !shard.replica().is_all_committed())?;
+    if user.is_durable || shard.store().has_durable_user(user.name) {
+        Some(mark)
+    } else {
+        shard.store().speculative_durable_write().map(|index| Receipt { index, ..mark })
+    }
 }
 
 impl Answer {
@@ -123,7 +128,7 @@ impl Page {
         now: Now,
         cursor: u64,
         scan: &Scan,
-        user: &str,
+        user: Actor,
         work: &mut Work,
         found: impl FnMut(&[u8]),
     ) -> Result<Self, Refusal> {

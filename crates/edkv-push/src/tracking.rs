@@ -92,11 +92,6 @@ impl Tracker {
         });
     }
 
-    /// Call after that command.
-    pub fn end_own_writes(&self) {
-        OWN_WRITES.take();
-    }
-
     /// Invalidates `key` for this tracker alone. Its client then keeps no reply about `key` that is under way.
     pub fn invalidate(&self, key: &[u8]) {
         self.inbox.invalidate(Some(&key.into()));
@@ -195,6 +190,12 @@ impl Tracking {
             readers.insert(place, Arc::downgrade(tracker));
             *bytes += BYTES_PER_READER;
         }
+    }
+
+    /// Ends what [`Tracker::note_own_write`] has begun. Call after the command, or before its writes are noted if it has
+    /// met an expiry: no client knows of that by itself.
+    pub fn end_own_writes(&self) {
+        OWN_WRITES.take();
     }
 
     /// Call when `key` has been written, before the write's reply.

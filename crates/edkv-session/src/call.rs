@@ -185,6 +185,13 @@ impl<N: Node> Call<'_, N> {
     }
 }
 
+impl Stop {
+    /// The error, which may have to be withheld. Fails with a suspension.
+    pub(crate) fn into_error(self) -> Result<Box<ErrorReply>> {
+        if let Self::Error(error) = self { Ok(error) } else { Err(self) }
+    }
+}
+
 impl From<ErrorReply> for Stop {
     fn from(error: ErrorReply) -> Self {
         Self::Error(Box::new(error))

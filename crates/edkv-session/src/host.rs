@@ -191,10 +191,6 @@ pub struct Observed<'a> {
     pub args: Args<'a>,
     /// The keys among `args`.
     pub keys: Args<'a>,
-    /// Whether `args` tell of no other key. A script's may.
-    pub tells_only_of_keys: bool,
-    /// Whether `args` have channels.
-    pub has_channels: bool,
     /// Whether the command came to the replica address.
     pub is_on_replica: bool,
     /// The request's size on the wire.

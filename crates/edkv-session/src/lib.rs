@@ -32,11 +32,12 @@ mod session;
 
 pub use edkv_acl::KeyAccess;
 
-pub use self::acl::{Denial, Grant, Permissions};
+pub use self::acl::{Denial, Grant, Permissions, Subject};
 pub use self::call::{
     Args, Call, Result, Stop, bad_input, number, quoted, unknown_subcommand, wrong_arity_of_subcommand,
 };
 pub use self::commands::slots::{count_keys_by_slot, count_keys_in_slot, keys_in_slot};
+pub use self::commands::withheld::conclude_on_shards;
 pub use self::dispatch::{BRIEF_HOLD, Command, Flags, Function, Lookahead, Lull, Part, Requests, Table, as_admin};
 pub use self::host::{Attempt, Audited, Caller, Node, Observed, Right};
 pub use self::push::silence::reply_row;

@@ -36,6 +36,7 @@
 // A new data type must fail to compile wherever it is not yet handled.
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
+mod actor;
 mod buffer;
 mod ceiling;
 mod commands;
@@ -62,6 +63,7 @@ mod watch;
 mod watched_slots;
 mod work;
 
+pub use actor::Actor;
 pub use commands::arguments::check_database;
 pub use commands::{COMMANDS, Category, Spec, fits_arity, lookup};
 pub use durable_keys::DurableRule;

@@ -1,7 +1,7 @@
 //! What a client asks of a shard, and what comes of it. A plain command, a script and a `MULTI` are each a [`Request`].
 
 use ed_raft::{Refusal, Time};
-use edkv_store::{Blocked, CommandError, HashedKey, Lookups, Spec, Store, Transaction, Watch, Work};
+use edkv_store::{Actor, Blocked, CommandError, HashedKey, Lookups, Spec, Store, Transaction, Watch, Work};
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, Receipt};
 
@@ -17,8 +17,8 @@ pub struct Request<'a, 'client> {
     pub work: Work,
     /// How fast the client has been writing, if flow control applies to the request.
     pub writer: Option<&'client mut WriteRate>,
-    /// The name of the client's user.
-    pub user: &'client str,
+    /// The client's user.
+    pub user: Actor<'client>,
     /// Is set if the request runs. Passing it back within the outcome stalled the processor at each copy.
     pub ran: &'client mut Ran,
 }

@@ -3,7 +3,7 @@
 use ed_raft::{ENTRY_WEIGHT, HistoryId, Index, NodeId, Refusal, Replica, Term, Time};
 use ed_raft::{field, prefetch_at, prefetch_to_write};
 use edkv_store::{
-    Context, Growth, HashedKey, MustWait, Rollback, Scan, Store, TooMuchWork, Transaction, Watch, Watched, Work,
+    Actor, Context, Growth, HashedKey, MustWait, Rollback, Scan, Store, TooMuchWork, Transaction, Watch, Watched, Work,
 };
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, Receipt};
@@ -124,7 +124,7 @@ impl Shard {
         now: Now,
         program: Program,
         work: Work,
-        user: &str,
+        user: Actor,
         ran: &mut Ran,
         out: &mut Writer,
     ) -> Result<Outcome, Unserved> {
@@ -239,6 +239,9 @@ impl Shard {
                 work: 0,
             };
             return Ok(rollback);
+        }
+        if outcome.has_met_expiry {
+            self.audience.tracking_hub().inspect(|hub| hub.tracking.end_own_writes());
         }
         let ((receipt, effect_bytes), memory_after) = (self.propose(now), self.store.memory());
         self.lead().ledger.note_growth(memory_before, memory_after, effect_bytes);

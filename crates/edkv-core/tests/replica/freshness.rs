@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edkv_core::replica::{DataCommand, Program, Ran, Request, Unserved};
-use edkv_store::Work;
+use edkv_store::{Actor, Work};
 use edkv_wire::resp::Writer;
 
 use crate::group::Group;
@@ -20,7 +20,7 @@ impl Group {
             program: Program::One(command, &args, None),
             work: Work::LIGHT,
             writer: None,
-            user: "default",
+            user: Actor { name: "default", is_durable: false },
             ran: &mut ran,
         };
         self.shards[node as usize].catch_up();

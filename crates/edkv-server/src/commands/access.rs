@@ -121,8 +121,7 @@ impl Login {
             denials::record(denied, format!("addr={}", self.who.address));
             return Err(refusal("WRONGPASS invalid username-password pair or user is disabled."));
         };
-        (self.rights, self.who, self.grant) =
-            (directory.rights(grant.name()), self.who.named(grant.name()), grant.clone());
+        (self.rights, self.who, self.grant) = (directory.rights(grant.name()), self.who.named(grant.name()), grant);
         Ok(())
     }
 
@@ -148,8 +147,8 @@ impl Login {
 
 pub(super) fn rows() -> Vec<Command> {
     vec![
-        Command::new("auth", -2, Flags::NONE, auth).family("connection"),
-        Command::new("hello", -1, Flags::NONE, hello).family("connection"),
+        Command::new("auth", -2, Flags::LAST_IN_MULTI, auth).family("connection"),
+        Command::new("hello", -1, Flags::LAST_IN_MULTI, hello).family("connection"),
         Command::new("reset", 1, Flags::IMMEDIATE, reset).family("connection"),
     ]
 }

@@ -54,12 +54,11 @@ pub(crate) async fn follow_users(context: &'static Context) {
 /// Gives a connection its user's latest rules, or closes it if the user is gone or off, or may no longer monitor.
 /// Call this after each login too, since the users may have changed during that.
 pub(super) fn bring_up_to_date(context: &Context, client: &Client) {
-    let has_changed =
-        client.permissions.update(|earlier| match context.security.logins.directory().grant(earlier.name()) {
-            Some(latest) if latest.continues(earlier) => latest.clone(),
-            _ if earlier.is_logged_in() => Grant::nobody().into(),
-            _ => earlier.clone(),
-        });
+    let has_changed = client.permissions.update(|earlier| match context.security.logins.directory().latest(earlier) {
+        Some(latest) => latest,
+        None if earlier.is_logged_in() => Grant::nobody().into(),
+        None => earlier.clone(),
+    });
     if has_changed {
         let (grant, is_monitor) = (client.permissions.grant(), client.labels.lock().is_monitor);
         let may_stay = grant.is_logged_in() && (!is_monitor || may_run(&grant, "monitor"));

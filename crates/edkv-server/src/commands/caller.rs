@@ -141,6 +141,12 @@ impl Caller {
         self.audit_detail = detail.to_string();
     }
 
+    /// The client, for the logs. A login that came before its user has changed its name since.
+    fn who(&self) -> Who {
+        let grant = self.client.permissions.grant();
+        if grant.is_logged_in() { self.login.who.named(grant.name()) } else { self.login.who }
+    }
+
     /// `input` starts with a request that has been answered.
     #[inline]
     pub(super) fn log_if_slow(&self, input: &[u8], now: Now, took: Duration) {
@@ -200,7 +206,7 @@ impl edkv_session::Caller for Caller {
     }
 
     fn audit(&mut self, name: &'static str, what: Audited) {
-        let (who, detail) = (self.login.who, std::mem::take(&mut self.audit_detail));
+        let (who, detail) = (self.who(), std::mem::take(&mut self.audit_detail));
         match what {
             Audited::Forbidden => self
                 .note_denial(&Denial { command: name, reason: "command", object: name.replace(' ', "|") }, "toplevel"),
@@ -224,9 +230,9 @@ impl edkv_session::Caller for Caller {
     fn note_denial(&mut self, denial: &Denial, context: &'static str) {
         let (Denial { command, reason, object }, mut info) = (denial.clone(), String::new());
         let detail = if reason == "command" { String::new() } else { format!("on a {reason}") };
-        audit::record(Topic::Forbidden(command), self.login.who, detail);
+        audit::record(Topic::Forbidden(command), self.who(), detail);
         client::describe(&self.client, clock::now().time, &mut info);
-        let user = self.login.grant.name().to_owned();
+        let user = self.who().user.to_string();
         denials::record(Denied { reason, context, object, user }, info.trim_end().to_owned());
     }
 

@@ -32,14 +32,14 @@ struct RedisShard<'p> {
 
 pub(super) fn rows() -> Vec<Command> {
     let subcommands = [
-        Command::new("cluster countkeysinslot", 3, Flags::NONE, count_keys_in_slot),
-        Command::new("cluster getkeysinslot", 4, Flags::DATA, keys_in_slot),
+        Command::new("cluster countkeysinslot", 3, Flags::NO_MULTI, count_keys_in_slot),
+        Command::new("cluster getkeysinslot", 4, Flags::DATA | Flags::NO_MULTI, keys_in_slot),
         Command::new("cluster info", 2, Flags::NONE, cluster_info),
         Command::new("cluster keyslot", 3, Flags::NONE, key_slot),
         Command::new("cluster myid", 2, Flags::NONE, my_id),
         Command::new("cluster nodes", 2, Flags::NONE, cluster_nodes),
         Command::new("cluster shards", 2, Flags::NONE, cluster_shards),
-        Command::new("cluster slot-stats", -4, Flags::NONE, super::statistics::slot_stats),
+        Command::new("cluster slot-stats", -4, Flags::NO_MULTI, super::statistics::slot_stats),
         Command::new("cluster slots", 2, Flags::NONE, cluster_slots),
     ];
     vec![

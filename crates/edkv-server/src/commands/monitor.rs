@@ -2,13 +2,13 @@
 
 use std::time::UNIX_EPOCH;
 
-use edkv_session::{Args, Caller as _, Flags, KeyAccess, Observed, Result};
+use edkv_session::{Args, Caller as _, Flags, Node, Observed, Result, Subject};
 
 use super::slowlog::without_secrets;
-use super::{Call, Command, Session};
+use super::{Call, Command, Context, Session};
 use crate::observe::clients::Client;
-use crate::observe::monitors::{Line, Monitors, Seen, Subject};
-use crate::observe::slowlog::{abridge, keep_keys};
+use crate::observe::monitors::{Line, Monitors, Seen};
+use crate::observe::slowlog::abridge;
 
 /// A longer request is shortened as in the slow log.
 const MAX_WHOLE_BYTES: usize = 16 << 10;
@@ -33,14 +33,8 @@ pub(super) fn show(monitors: &Monitors, client: &Client, command: &Observed) {
     let args = without_secrets(command.flags, command.args.iter().copied());
     let is_whole = command.request_bytes <= MAX_WHOLE_BYTES;
     let args = if is_whole { args.map(<[u8]>::to_vec).collect() } else { abridge(args, command.args.len()) };
-    let subject = match command {
-        Observed { has_channels: true, .. } => Subject::Channels,
-        Observed { flags, .. } if !flags.has(Flags::DATA) => Subject::Keys(Vec::new()),
-        Observed { tells_only_of_keys: true, keys, .. } => {
-            keep_keys(keys.to_vec()).map_or(Subject::AnyKey, Subject::Keys)
-        }
-        _ => Subject::AnyKey,
-    };
+    let subject =
+        Context::table().named(command.args[0]).map_or(Subject::Anything, |row| Subject::of(row, command.args));
     monitors.offer(Seen {
         unix_time: UNIX_EPOCH.elapsed().unwrap_or_default(),
         address: client.address,
@@ -61,11 +55,7 @@ fn write_lines(session: &mut Session) -> bool {
     let is_free = session.unsent().is_empty() && !session.has_waits() && !session.is_finished(false);
     let Some(ticks) = session.caller.monitor.as_ref().filter(|_| is_free).map(|it| it.take()) else { return false };
     let permissions = session.caller.permissions().clone();
-    let may_see = |line: &&Line| match &line.subject {
-        Subject::Keys(keys) => keys.iter().all(|key| permissions.allows_key(key, KeyAccess::Read)),
-        Subject::AnyKey => permissions.allows_all_keys(KeyAccess::Read),
-        Subject::Channels => permissions.is_unrestricted(),
-    };
+    let may_see = |line: &&Line| line.subject.is_visible_with(&permissions);
     let (start, out) = (session.out().len(), session.out());
     ticks.iter().flat_map(|lines| lines.iter()).filter(may_see).for_each(|line| out.simple(&line.text));
     // Without memory for the lines, the monitor goes without them.

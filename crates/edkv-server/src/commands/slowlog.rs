@@ -4,12 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use edkv_core::replica::Now;
-use edkv_session::{Args, Flags, KeyAccess, Node, Result, bad_input, number, wrong_arity_of_subcommand};
+use edkv_session::{Args, Flags, Node, Result, Subject, bad_input, number, wrong_arity_of_subcommand};
 use edkv_wire::resp::{Limits, RequestParser};
 
 use super::{Call, Command, Context};
 use crate::observe::clients::Client;
-use crate::observe::slowlog::{Entry, MAX_ENTRIES, SlowLog, abridge, keep_keys};
+use crate::observe::slowlog::{Entry, MAX_ENTRIES, SlowLog, abridge};
 
 const DEFAULT_COUNT: usize = 10;
 
@@ -36,12 +36,8 @@ pub(super) fn add(slowlog: &SlowLog, client: &Client, input: &[u8], now: Now, to
     let mut parser = RequestParser::new(Limits::default());
     let Ok(Some(request)) = parser.parse(input) else { return };
     let Some(command) = request.args.get(0).and_then(|name| Context::table().named(name)) else { return };
-    let keys = match command.has(Flags::DATA) {
-        true => command.keys_told(&Vec::from_iter(request.args.iter())).and_then(keep_keys),
-        false => Some(Vec::new()),
-    };
     slowlog.add(Entry {
-        keys,
+        subject: Subject::of(command, &Vec::from_iter(request.args.iter())),
         unix_seconds: now.unix_ms / 1000,
         took,
         args: abridge(without_secrets(command.flags, request.args.iter()), request.args.len()),
@@ -59,10 +55,7 @@ fn get(call: &mut Call, args: Args) -> Result {
         _ => return Err(wrong_arity_of_subcommand(args)),
     };
     let (mut entries, permissions) = (call.node.metrics.slowlog.latest(MAX_ENTRIES), &call.caller.client.permissions);
-    entries.retain(|(_, entry)| match &entry.keys {
-        Some(keys) => keys.iter().all(|key| permissions.allows_key(key, KeyAccess::Read)),
-        None => permissions.allows_all_keys(KeyAccess::Read),
-    });
+    entries.retain(|(_, entry)| entry.subject.is_visible_with(permissions));
     entries.truncate(count);
     call.require_permit(entries.len() > DEFAULT_COUNT)?;
     call.write_long_reply(|out| {

@@ -122,7 +122,7 @@ pub(super) fn slot_stats(call: &mut Call, args: Args) -> Result {
         }
         rows.truncate(limit);
     }
-    call.write_long_reply(|out| {
+    let write = |out: &mut edkv_wire::resp::Writer| {
         out.array(rows.len());
         for (slot, figures) in rows {
             out.array(2);
@@ -133,7 +133,8 @@ pub(super) fn slot_stats(call: &mut Call, args: Args) -> Result {
                 out.int(figure as i64);
             }
         }
-    })
+    };
+    edkv_session::conclude_on_shards(call, |call| call.write_long_reply(write))
 }
 
 fn slot(word: &[u8]) -> Result<u16> {

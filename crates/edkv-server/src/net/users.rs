@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use edkv_acl::{ADMIN, BadRule, Catalog, DEFAULT, Entry, PasswordHash, User, Users};
+use edkv_acl::{ADMIN, BadRule, Catalog, DEFAULT, Entry, PasswordHash, User, Users, check_name};
 use edkv_session::Grant;
 
 /// The limits that a node's files put on a built-in user, whatever its rules say. Other users have both rights.
@@ -76,16 +76,31 @@ impl Directory {
 
     /// The user that this name and password log in as.
     ///
-    /// A node that has never had a password or a user accepts any, so that clients can be given theirs first.
-    pub(crate) fn log_in(&self, name: &[u8], password: &[u8]) -> Option<&Arc<Grant>> {
+    /// A node that has never had a password or a user accepts any, so that clients can be given theirs first. Such a
+    /// login is [checked](Self::latest) once there is a user of its name.
+    pub(crate) fn log_in(&self, name: &[u8], password: &[u8]) -> Option<Arc<Grant>> {
         if self.own == OwnPasswords::default() && self.stored.version == 0 {
-            return self.guest();
+            let (guest, claimed) = (self.guest()?, check_name(name).ok().filter(|&name| name != DEFAULT));
+            return Some(
+                claimed.map_or(guest.clone(), |name| guest.claimed_by(name, PasswordHash::of(password)).into()),
+            );
         }
         // Redis clients send the name `default` when they have no other.
         let admin = self.grant(ADMIN).filter(|_| name == DEFAULT.as_bytes());
         // Beside an admin password, a wrong one must not log in with fewer rights in silence.
         let named = self.grant(name).filter(|grant| admin.is_none() || !grant.user().is_open);
-        admin.into_iter().chain(named).find(|grant| grant.user().accepts(password))
+        admin.into_iter().chain(named).find(|grant| grant.user().accepts(&PasswordHash::of(password))).cloned()
+    }
+
+    /// The grant of a connection that has logged in with `earlier`, unless the connection must be closed.
+    pub(crate) fn latest(&self, earlier: &Arc<Grant>) -> Option<Arc<Grant>> {
+        let same_user = self.grant(earlier.name()).filter(|it| it.continues(earlier));
+        let Some((name, password)) = earlier.claim() else { return same_user.cloned() };
+        match self.grant(name) {
+            Some(claimed) => claimed.user().accepts(password).then(|| claimed.clone()),
+            None if same_user?.user() == earlier.user() => Some(earlier.clone()),
+            None => Some(same_user?.claimed_by(name, *password).into()),
+        }
     }
 
     /// What to store for the user `name` after `rules`.

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use edkv_session::Subject;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -59,13 +60,6 @@ pub(crate) struct Seen {
     /// Without anything that might be a password.
     pub(crate) args: Vec<Vec<u8>>,
     pub(crate) subject: Subject,
-}
-
-/// What a command tells of. A monitor sees the command only if its user may read all of that.
-pub(crate) enum Subject {
-    Keys(Vec<Vec<u8>>),
-    AnyKey,
-    Channels,
 }
 
 /// A [`Seen`] command, as a monitor gets it.

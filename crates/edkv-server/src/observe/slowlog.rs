@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use edkv_session::Subject;
 use parking_lot::Mutex;
 
 pub(crate) const MAX_ENTRIES: usize = 128;
@@ -32,8 +33,7 @@ pub(crate) struct Entry {
     pub(crate) took: Duration,
     /// From [`abridge`].
     pub(crate) args: Vec<Vec<u8>>,
-    /// The keys that a user must be allowed to read, to see the entry. `None` stands for all keys.
-    pub(crate) keys: Option<Vec<Vec<u8>>>,
+    pub(crate) subject: Subject,
     pub(crate) address: SocketAddr,
     pub(crate) client_name: String,
 }
@@ -75,12 +75,6 @@ impl SlowLog {
     pub(crate) fn reset(&self) {
         self.entries.lock().latest.clear();
     }
-}
-
-/// Copies `keys`, unless they are too many or too long for an entry.
-pub(crate) fn keep_keys(keys: Vec<&[u8]>) -> Option<Vec<Vec<u8>>> {
-    let fit = keys.len() <= MAX_ARGS && keys.iter().all(|key| key.len() <= MAX_ARG_BYTES);
-    fit.then(|| keys.into_iter().map(Vec::from).collect())
 }
 
 /// Copies the start of a request of `count` arguments, and says what was left out in the words that Redis's tools parse.

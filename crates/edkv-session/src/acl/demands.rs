@@ -73,6 +73,8 @@ enum Uses {
     Keys(KeyAccess, KeyAccess),
     /// As `SET`, which reads only with its option `GET`.
     Set,
+    /// As `BITFIELD`, which writes only with `SET` or `INCRBY`.
+    BitFields,
     /// As `SORT`, whose options can read any key.
     Sort,
     /// As `XREAD`, whose stream may be a feed.
@@ -137,6 +139,7 @@ fn categories<N: Node>(command: &Command<N>, parent: &Command<N>) -> Vec<&'stati
 fn uses<N: Node>(command: &Command<N>, name: &str) -> Uses {
     match (name, &command.handler) {
         ("set", _) => Uses::Set,
+        ("bitfield", _) => Uses::BitFields,
         ("sort" | "sort_ro", _) => Uses::Sort,
         ("xread", Handler::Function(_)) => Uses::Feeds,
         ("xread", _) => Uses::Streams,
@@ -174,6 +177,8 @@ impl<N: Node> Command<N> {
                 return args[1..].iter().find_map(|it| unmet(Need::Channel(it, are_patterns)));
             }
             Uses::Set => return unmet(Need::Key(args[1], if has_option(3, b"get") { ReadWrite } else { Write })),
+            Uses::BitFields if has_option(2, b"set") || has_option(2, b"incrby") => (ReadWrite, ReadWrite),
+            Uses::BitFields => (Read, Read),
             Uses::Feeds => return unmet(Need::Command(b"ed.feed")),
             Uses::Streams => {
                 let need = |key| if is_feed_name(key) { Need::Command(b"ed.feed") } else { Need::Key(key, Read) };
@@ -215,11 +220,6 @@ impl<N: Node> Command<N> {
     /// Whether the request has the right number of arguments, for its subcommand too.
     pub fn fits(&self, args: Args) -> bool {
         [self, self.row_for(args)].iter().all(|row| edkv_store::fits_arity(row.arity, args.len()))
-    }
-
-    /// Every key that the request's arguments can tell of, unless they can tell of any, as a script's can.
-    pub fn keys_told<'a>(&self, args: Args<'a>) -> Option<Vec<&'a [u8]>> {
-        (matches!(self.handler, Handler::Data(_)) && self.fits(args)).then(|| self.keys.among(args))
     }
 
     /// The name of the request's command, as rules spell it: `get`, or `client|list`.

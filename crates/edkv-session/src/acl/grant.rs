@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use edkv_acl::{DEFAULT, KeyAccess, Selector, User};
-use edkv_store::Work;
+use edkv_acl::{DEFAULT, KeyAccess, PasswordHash, Selector, User};
+use edkv_store::{Actor, Work};
 
 use super::demands::Need;
 use crate::{Args, Command, Node, quoted};
@@ -15,6 +15,8 @@ pub struct Grant {
     on_since: u64,
     /// False for a user without [`Right::Data`](crate::Right::Data), whatever its rules say.
     sees_data: bool,
+    /// The name and the password of a login that came before the node knew of any user.
+    claim: Option<Box<(String, PasswordHash)>>,
     /// For each selector and each row of the table: whether the command is allowed, unless its second word decides.
     verdicts: OnceLock<Vec<Vec<Option<bool>>>>,
 }
@@ -50,7 +52,24 @@ impl Denial {
 impl Grant {
     /// See [`edkv_acl::Entry::on_since`]. Unless the user `sees_data`, no key or message is sent to it.
     pub fn new(name: &str, user: Arc<User>, on_since: u64, sees_data: bool) -> Self {
-        Self { name: name.into(), user, on_since, sees_data, verdicts: OnceLock::new() }
+        Self { name: name.into(), user, on_since, sees_data, claim: None, verdicts: OnceLock::new() }
+    }
+
+    /// This grant, for a connection whose login as `name` cannot be checked yet.
+    pub fn claimed_by(&self, name: &str, password: PasswordHash) -> Self {
+        let claim = Some(Box::new((name.into(), password)));
+        Self { claim, ..Self::new(&self.name, self.user.clone(), self.on_since, self.sees_data) }
+    }
+
+    /// What [`Self::claimed_by`] was given.
+    pub fn claim(&self) -> Option<&(String, PasswordHash)> {
+        self.claim.as_deref()
+    }
+
+    /// The user, as a shard must know it. A shard may hear of a claimed name's flag before this node does.
+    #[inline]
+    pub(crate) fn actor(&self) -> Actor<'_> {
+        Actor { name: self.claim.as_ref().map_or(&self.name, |claim| &claim.0), is_durable: self.user.is_durable }
     }
 
     /// For a connection that is not logged in.

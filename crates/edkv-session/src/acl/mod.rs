@@ -5,10 +5,12 @@
 //! | `demands` | What each command asks of a user: its categories, and its use of keys and channels |
 //! | `grant` | One user's rules, and the check of a request against them |
 //! | `permissions` | The handle by which other threads read and change a connection's grant |
+//! | `subject` | Which other users may see a request |
 
 mod demands;
 mod grant;
 mod permissions;
+mod subject;
 
 use std::sync::Arc;
 
@@ -17,6 +19,7 @@ use edkv_wire::ErrorReply;
 pub(crate) use self::demands::Demands;
 pub use self::grant::{Denial, Grant};
 pub use self::permissions::Permissions;
+pub use self::subject::Subject;
 use crate::commands::Progress;
 use crate::dispatch::Dialect;
 use crate::{Args, Call, Caller, Command, Node};

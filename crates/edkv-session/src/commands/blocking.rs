@@ -72,8 +72,10 @@ pub(crate) fn run<N: Node>(call: &mut Call<N>, command: DataCommand, args: Args)
         return conclude(call, slot, Answer::Final(start));
     }
     let result = try_once(call, slot, command, args, &mut blocked);
-    if let Err(Stop::Suspend(_)) = result {
-        *call.progress = blocked.map(Progress::Blocked);
+    match (&result, &mut *call.progress) {
+        (Err(Stop::Suspend(_)), Some(Progress::Withheld(read))) => read.blocked = blocked,
+        (Err(Stop::Suspend(_)), progress) => *progress = blocked.map(Progress::Blocked),
+        _ => {}
     }
     result
 }

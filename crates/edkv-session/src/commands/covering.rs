@@ -81,14 +81,15 @@ fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
             (_, Some(_)) if place > first => break,
             (failed, Some(leader)) => {
                 failed.map_or(Ok(()), |_| may_try_again(call, shard))?;
-                return Err(send(call, leader, shard, Errand::scan(within, &scan, call.user.grant.name())));
+                return Err(send(call, leader, shard, Errand::scan(within, &scan, call.user.grant.actor().name)));
             }
         };
         let is_split = !map.shards().contains(&shard) || page.last_slot < *map.slots_of(shard).end();
         if (within != 0 && !page.has_resumed) || is_split {
             return Err(changed());
         }
-        within = page.next.ok_or_else(|| call.out_of_work())?;
+        let Some(next) = page.next else { return conclude_on_shards(call, |call| Err(call.out_of_work())) };
+        within = next;
         looked_at += page.size;
         place += usize::from(within == 0);
         if within != 0 || looked_at >= scan.step_size() || work.should_pause() {
@@ -120,7 +121,7 @@ fn read_page<N: Node>(
 ) -> Result<Page> {
     let (slot, refusals) = (call.node.first_slot(number), call.routing.batch.refusals());
     let (grant, add) = (call.user.grant.clone(), |key: &[u8]| found.add(key));
-    let page = route::read(call, slot, |shard, now| Page::read(shard, now, cursor, scan, grant.name(), work, add));
+    let page = route::read(call, slot, |shard, now| Page::read(shard, now, cursor, scan, grant.actor(), work, add));
     let page = page.map_err(|stop| follow_leader(call, number, refusals, stop))?;
     note_unsettled(call, page.unsettled);
     Ok(page)
@@ -150,7 +151,7 @@ fn flush_all<N: Node>(call: &mut Call<N>, args: Args) -> Result {
             .filter(|it| !splits::has_unlisted_child(call, it))
             .ok_or_else(|| partly_emptied(number))?;
         shard.clear(call.now).map_err(|_| partly_emptied(number))?;
-        note_unsettled(call, unsettled_for(call.user.grant.name(), &shard, call.now));
+        note_unsettled(call, unsettled_for(call.user.grant.actor(), &shard, call.now));
     }
     let outcome = conclude_on_shards(call, |call| call.ok());
     if let Err(Stop::Suspend(_)) = outcome {

@@ -72,7 +72,7 @@ fn error_of<N: Node>(call: &mut Call<N>, outcome: Outcome) -> Result<Option<Box<
     let error = match outcome {
         Outcome::Done => None,
         Outcome::Failed(error) => Some(error),
-        Outcome::OutOfWork => return Err(call.out_of_work()),
+        Outcome::OutOfWork => Some(call.out_of_work().into_error()?),
         Outcome::Blocked(_) => unreachable!("the module `blocking` has made it wait"),
     };
     call.caller.count_lookups(call.ran.lookups);

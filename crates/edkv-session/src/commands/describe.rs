@@ -12,8 +12,17 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![Command::new("command", -1, Flags::SLOW, command).family("connection")]
 }
 
+pub(crate) fn check_subcommand(args: Args) -> Result {
+    match (args.get(1).map(|word| word.to_ascii_lowercase()).as_deref(), args.len()) {
+        (Some(b"count"), 3..) | (Some(b"getkeys"), 2) => Err(wrong_arity_of_subcommand(args)),
+        (None | Some(b"count" | b"docs" | b"getkeys" | b"info" | b"list"), _) => Ok(()),
+        _ => Err(unknown_subcommand(args)),
+    }
+}
+
 /// `COMMAND [COUNT | DOCS | GETKEYS request | INFO [name ...] | LIST [filter]]`
 fn command<N: Node>(call: &mut Call<N>, args: Args) -> Result {
+    check_subcommand(args)?;
     let (out, table) = (call.out(), N::table());
     match (args.get(1).map(|word| word.to_ascii_lowercase()).as_deref(), args.get(2..).unwrap_or_default()) {
         (None | Some(b"info"), []) => {
@@ -31,7 +40,6 @@ fn command<N: Node>(call: &mut Call<N>, args: Args) -> Result {
             }
         }
         (Some(b"count"), []) => out.int(table.rows().len() as i64),
-        (Some(b"count"), _) | (Some(b"getkeys"), []) => return Err(wrong_arity_of_subcommand(args)),
         (Some(b"list"), filter) => {
             let names = names_passing(table.rows(), filter)?;
             out.array(names.len());

@@ -131,7 +131,7 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         splits::check_scan(call, &shard, cursor)?;
     }
     let (next, _) = read_whole_on(call, shard, slot, step)?;
-    let next = next.map_err(|_| call.out_of_work())?;
+    let Ok(next) = next else { return conclude_on_shards(call, |call| Err(call.out_of_work())) };
     found.reply(call, Some(next))
 }
 
@@ -154,7 +154,7 @@ fn keys<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let suspended = match list_more(call, shard, args[1], &mut keys_progress) {
         Ok(()) => Suspended::Yielding,
         Err(Stop::Suspend(suspended)) => suspended,
-        Err(error) => return Err(error),
+        Err(error) => return conclude_on_shards(call, |_| Err(error)),
     };
     *call.progress = Some(Progress::Keys(keys_progress));
     Err(Stop::Suspend(suspended))
@@ -209,7 +209,7 @@ fn read_whole_on<N: Node, T>(
     read: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
 ) -> Result<T> {
     let grant = call.user.grant.clone();
-    let read = |shard: &mut Shard, now| Ok((read(shard, now)?, unsettled_for(grant.name(), shard, now)));
+    let read = |shard: &mut Shard, now| Ok((read(shard, now)?, unsettled_for(grant.actor(), shard, now)));
     let (answer, unsettled) = route::read_on(call, shard, slot, read)?;
     note_unsettled(call, unsettled);
     Ok(answer)

@@ -6,7 +6,7 @@ pub(crate) mod blocking;
 mod connection;
 mod covering;
 pub(crate) mod data;
-mod describe;
+pub(crate) mod describe;
 mod durability;
 pub(crate) mod feed;
 mod keyspace;

@@ -64,7 +64,7 @@ pub(crate) fn run_on<N: Node>(
         return Err(Unserved::ForLeader);
     }
     let (after, work) = (after(call, shard)?, call.work());
-    let request = Request { program, work, writer: None, user: call.user.grant.name(), ran: &mut call.ran };
+    let request = Request { program, work, writer: None, user: call.user.grant.actor(), ran: &mut call.ran };
     match shard.serve_durable(call.now, request, after, call.replies.tail())? {
         // Only a leader wakes the clients that wait for a key.
         Outcome::Blocked(_) => Err(Unserved::ForLeader),
@@ -104,8 +104,9 @@ pub(super) fn scan_shard<N: Node>(
     }
     let step = opened.map(|ran| (ran, shard.store().scan(cursor, scan, &mut work, |key| found.add(key))));
     let (ran, next) = route::leave(call, shard, slot, step)?;
-    found.reply(call, Some(for_client(next.map_err(|_| call.out_of_work())?)))?;
     call.ran = ran;
+    let Ok(next) = next else { return conclude(call, slot, Answer::Error(call.out_of_work().into_error()?)) };
+    found.reply(call, Some(for_client(next)))?;
     conclude(call, slot, Answer::From(start))
 }
 

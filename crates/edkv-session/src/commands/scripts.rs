@@ -74,7 +74,9 @@ fn run_script<N: Node>(call: &mut Call<N>, form: Form, args: Args) -> Result {
         script.clone().and_then(|script| runner.run(script, &invocation, &host, keys, out)).map_err(|it| it.to_string())
     };
     match route::serve(call, slot, writes, Program::Script(interpreter, args))? {
-        Outcome::OutOfWork => Err(stop(call, Failure::OverLimit)),
+        Outcome::OutOfWork => {
+            data::finish(call, slot, start, Outcome::Failed(stop(call, Failure::OverLimit).into_error()?))
+        }
         outcome => {
             if !call.ran.is_undone {
                 call.pushes.outbox.drafts = host.drafts.take();

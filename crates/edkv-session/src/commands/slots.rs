@@ -49,8 +49,6 @@ impl Counted {
         let slots = first..first + len as u16;
         let count = |shard: &mut Shard, now| shard.serving(now).map(|_| shard.store().count_by_slot(slots.clone()));
         let counts = read_mastered(call, number, count)?;
-        // These are statistics, for which not even a durable user waits.
-        call.routing.unsettled.clear();
         self.slots_left = slots.end..=last;
         self.counts.extend(slots.zip(counts));
         Ok(self.slots_left.is_empty())
@@ -82,7 +80,7 @@ impl Listed {
 }
 
 /// The number of keys in each of `slots` whose master this node is, in order. This may suspend the command, which must then
-/// call it again.
+/// call it again. The command must end with [`conclude_on_shards`].
 pub fn count_keys_by_slot<N: Node>(call: &mut Call<N>, slots: RangeInclusive<u16>) -> Result<Vec<(u16, u64)>> {
     super::replica::refuse_whole_node(call)?;
     let mut counted = match call.progress.take() {

@@ -55,6 +55,8 @@ pub(crate) struct Transaction {
     has_failed: bool,
     /// A command was queued for another slot. As in Valkey, `EXEC` reports that, and not the command.
     crosses_slots: bool,
+    /// A command with [`Flags::LAST_IN_MULTI`] has been queued.
+    has_last_command: bool,
     watches: Vec<Watch>,
     /// The shard that has the watches. A split may give their slot to another.
     watched_on: Option<u32>,
@@ -120,6 +122,10 @@ impl Transaction {
 
     pub(crate) fn has_keys(&self) -> bool {
         self.slot.is_some()
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_failed
     }
 
     pub(crate) fn mark_failed(&mut self) {
@@ -190,8 +196,11 @@ fn discard<N: Node>(call: &mut Call<N>, _: Args) -> Result {
 }
 
 fn unwatch<N: Node>(call: &mut Call<N>, _: Args) -> Result {
-    call.transaction.heir.settled_at = Some(call.now.time);
-    call.transaction.end(call.node);
+    // A queued `UNWATCH` has nothing to do: its `EXEC` ends the watches, and needs them until then.
+    if !call.is_in_exec() {
+        call.transaction.heir.settled_at = Some(call.now.time);
+        call.transaction.end(call.node);
+    }
     call.ok()
 }
 
@@ -253,6 +262,12 @@ fn check_for_queue<N: Node>(
     key: Option<&FirstKey>,
 ) -> Result<Action> {
     let cannot_wait = || bad_input("nothing can wait or scan inside MULTI; queue ED.MARK, and sync from it after EXEC");
+    command.check_subcommand(args)?;
+    if command.has(Flags::LAST_IN_MULTI) {
+        call.transaction.has_last_command |= args.len() > 1;
+    } else if call.transaction.has_last_command {
+        return Err(bad_input("no other command may follow AUTH or HELLO inside a transaction; log in before MULTI"));
+    }
     let (action, slot) = match command.handler {
         _ if command.has(Flags::NO_MULTI) && matches!(command.keys, Keys::None) => {
             return Err(bad_input("a MULTI stays within one slot, and this command does not"));
@@ -367,7 +382,8 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
     let Stop::Error(error) = stop else { return Err(stop) };
     let has_mark = steps.iter().any(|step| matches!(step.action, Action::Mark));
     let error = if has_mark { with_receipt(*error, call.ran.mark()).into() } else { error };
-    conclude(call, slot, Answer::Error(error))
+    let is_watched = !call.transaction.watches.is_empty();
+    conclude(call, slot, if is_watched { Answer::FinalError(error) } else { Answer::Error(error) })
 }
 
 /// Runs a transaction that needs no shard.

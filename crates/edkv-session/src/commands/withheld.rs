@@ -5,7 +5,7 @@
 //!   and is then held or redirected like any command. No later command has overtaken it.
 //! - But a read of the connection's own waiting writes waits with those, and shares their errors. Otherwise a pipeline
 //!   that reads its writes would take a round trip for each.
-//! - A durable user's command on whole shards, such as `SCAN`, is suspended until each shard's part is durable.
+//! - A command on whole shards, such as `SCAN`, is suspended until the durable keys of each shard's part are durable.
 
 use ed_raft::{Refusal, Time};
 use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Wait, Withhold};
@@ -13,6 +13,7 @@ use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, Receipt};
 
 use super::Progress;
+use super::blocking::BlockedCommand;
 use crate::dispatch::route;
 use crate::session::waits::{self, DEFAULT_TIMEOUT, Kind};
 use crate::{BRIEF_HOLD, Call, Caller, Flags, Node, Result, Stop, Suspended};
@@ -24,6 +25,8 @@ pub(super) enum Answer {
     /// The same, from a command that must not run again.
     Final(usize),
     Error(Box<ErrorReply>),
+    /// The same, from a command that must not run again.
+    FinalError(Box<ErrorReply>),
 }
 
 /// The answer of a suspended command.
@@ -36,11 +39,13 @@ pub(crate) struct WithheldRead {
     /// False for a flush, the only write that is suspended.
     may_run_again: bool,
     deadline: Time,
+    /// The wait that the answer has ended, which goes on if the answer is lost.
+    pub(super) blocked: Option<Box<BlockedCommand>>,
 }
 
 impl WithheldRead {
     pub(super) fn memory(&self) -> usize {
-        self.answer.as_ref().map_or(0, Writer::memory)
+        self.answer.as_ref().map_or(0, Writer::memory) + self.blocked.as_ref().map_or(0, |it| it.memory)
     }
 }
 
@@ -49,7 +54,7 @@ impl WithheldRead {
 pub(super) fn conclude<N: Node>(call: &mut Call<N>, slot: u16, answer: Answer) -> Result {
     match (call.ran.withhold, answer) {
         (Some(why), answer) => withhold(call, slot, call.ran.receipt, why, answer),
-        (None, Answer::Error(error)) => Err(Stop::Error(error)),
+        (None, Answer::Error(error) | Answer::FinalError(error)) => Err(Stop::Error(error)),
         (None, _) => Ok(()),
     }
 }
@@ -66,7 +71,7 @@ fn withhold<N: Node>(call: &mut Call<N>, slot: u16, receipt: Receipt, why: Withh
             waits::await_durable(call, slot, Kind::DurableWrite, receipt, start);
             return Ok(());
         }
-        (Answer::Error(error), true) => {
+        (Answer::Error(error), true) | (Answer::FinalError(error), _) => {
             let start = call.out().len();
             call.caller.count_late_error(call.command_name(), &error);
             call.out().error(error);
@@ -74,7 +79,10 @@ fn withhold<N: Node>(call: &mut Call<N>, slot: u16, receipt: Receipt, why: Withh
         }
     };
     let (more_receipts, deadline) = (Vec::new(), deadline(call));
-    poll(call, Box::new(WithheldRead { answer, slot, receipt, more_receipts, may_run_again: true, deadline }))
+    poll(
+        call,
+        Box::new(WithheldRead { answer, slot, receipt, more_receipts, may_run_again: true, deadline, blocked: None }),
+    )
 }
 
 fn deadline<N: Node>(call: &Call<N>) -> Time {
@@ -87,15 +95,20 @@ pub(super) fn note_unsettled<N: Node>(call: &mut Call<N>, unsettled: Option<Rece
     call.routing.unsettled.extend(unsettled);
 }
 
-/// Ends a command on whole shards. The reply that `write` gives is withheld until all that was [noted](note_unsettled)
-/// is durable.
-pub(super) fn conclude_on_shards<N: Node>(call: &mut Call<N>, write: impl FnOnce(&mut Call<N>) -> Result) -> Result {
+/// Ends a command on whole shards. The reply or the error that `write` gives is withheld until all that the command has seen
+/// of durable keys is durable.
+pub fn conclude_on_shards<N: Node>(call: &mut Call<N>, write: impl FnOnce(&mut Call<N>) -> Result) -> Result {
     let (start, mut more_receipts) = (call.out().len(), std::mem::take(&mut call.routing.unsettled));
-    write(call)?;
-    let Some(receipt) = more_receipts.pop() else { return Ok(()) };
-    let (answer, slot) = (Ok(call.out().split_off(start)), call.node.first_slot(receipt.shard));
+    let written = write(call);
+    let Some(receipt) = more_receipts.pop() else { return written };
+    let answer = match written {
+        Ok(()) => Ok(call.out().split_off(start)),
+        Err(Stop::Error(error)) if !error.is_refusal() => Err(error),
+        Err(stop) => return Err(stop),
+    };
+    let slot = call.node.first_slot(receipt.shard);
     let (may_run_again, deadline) = (call.command.is_none_or(|it| !it.has(Flags::WRITE)), deadline(call));
-    poll(call, Box::new(WithheldRead { answer, slot, receipt, more_receipts, may_run_again, deadline }))
+    poll(call, Box::new(WithheldRead { answer, slot, receipt, more_receipts, may_run_again, deadline, blocked: None }))
 }
 
 /// Continues the suspended command, whose progress is [`Progress::Withheld`].
@@ -119,7 +132,10 @@ fn poll<N: Node>(call: &mut Call<N>, mut read: Box<WithheldRead>) -> Result {
                 *call.progress = Some(Progress::Withheld(read));
                 return Err(stop);
             }
-            Err(stop) if read.may_run_again => return Err(stop),
+            Err(stop) if read.may_run_again => {
+                *call.progress = read.blocked.map(Progress::Blocked);
+                return Err(stop);
+            }
             Err(_) => {
                 return Err(ErrorReply::Unknown("some shards have not confirmed that they are empty".into()).into());
             }

@@ -5,19 +5,16 @@ use edkv_wire::ErrorReply;
 use super::{Command, Flags, Function};
 use crate::{Args, Audited, Call, Caller, Node, Result, Right, Stop};
 
-/// Returns `command`, if `caller` may run it.
+/// Fails unless the node's own passwords let `caller` run `command`.
 #[inline(always)]
-pub(super) fn authorize<'c, N: Node>(
-    caller: &mut N::Caller,
-    command: &'c Command<N>,
-) -> Result<&'c Command<N>, ErrorReply> {
+pub(super) fn authorize<N: Node>(caller: &mut N::Caller, command: &Command<N>) -> Result<(), ErrorReply> {
     if command.has(Flags::ADMIN) {
         check_admin(caller, command.name)?;
     }
     if command.has(Flags::DATA) && !caller.has(Right::Data) {
         return Err(ErrorReply::Other("NOPERM the password for administration gives no access to keys".into()));
     }
-    Ok(command)
+    Ok(())
 }
 
 fn check_admin(caller: &mut impl Caller, name: &'static str) -> Result<(), ErrorReply> {

@@ -24,15 +24,21 @@ pub(crate) use self::streak::Streak;
 pub use self::table::{Command, Flags, Function, Table};
 pub(crate) use self::table::{Handler, Keys};
 use crate::commands::{Progress, blocking, data, scripts, transaction, withheld};
-use crate::{Args, Call, Caller, Node, Result, Stop, Suspended, acl};
+use crate::{Args, Call, Caller, Node, Result, Stop, Suspended, acl, push};
 
 /// Runs or queues one request, and writes its error if it fails. `args` is not empty.
 #[inline(always)]
 pub(crate) fn dispatch<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result<(), Suspended> {
     call.command = request.command.filter(|command| fits_arity(command.arity, args.len()));
     call.caller.begin_command(call.command_name());
-    let result =
-        if call.pushes.is_used() { run_with_pushes(call, args, request) } else { run_or_queue(call, args, request) };
+    let result = if call.pushes.is_used() {
+        run_with_pushes(call, args, request)
+    } else {
+        admit(call, args, request).and_then(
+            #[inline(always)]
+            |command| run_or_queue(call, command, args, request),
+        )
+    };
     match result {
         Ok(()) => call.caller.count_call(),
         Err(Stop::Error(error)) => fail(call, *error),
@@ -43,21 +49,31 @@ pub(crate) fn dispatch<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed
 
 #[inline(never)]
 fn run_with_pushes<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result {
-    crate::push::around(call, args, |call| run_or_queue(call, args, request))
+    push::around(call, |call| {
+        let command = admit(call, args, request)?;
+        push::tracking::around(call, command, args, |call| run_or_queue(call, command, args, request))
+    })
 }
 
+/// The one check of a request, before anything is noted, queued or run for it: the request names a command, and its
+/// user may send it.
 #[inline(always)]
-fn run_or_queue<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result {
+fn admit<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result<&'static Command<N>> {
     let Some(command) = call.command else {
         return Err(reject(call, args, Table::refuse(request.command, args)).into());
     };
-    if let Err(error) = authorize(call.caller, command) {
-        Err(reject(call, args, error).into())
-    } else if call.user.is_restricted
-        && let Err(error) = acl::check(call, command, args)
-    {
-        Err(reject(call, args, error).into())
-    } else if call.transaction.is_open() && !command.has(Flags::IMMEDIATE) {
+    let verdict = authorize(call.caller, command)
+        .and_then(|()| if call.user.is_restricted { acl::check(call, command, args) } else { Ok(()) })
+        .and_then(|()| match command.handler {
+            Handler::Subcommands => authorize(call.caller, command.row_for(args)),
+            _ => Ok(()),
+        });
+    verdict.map(|()| command).map_err(|error| reject(call, args, error).into())
+}
+
+#[inline(always)]
+fn run_or_queue<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args, request: &Parsed<N>) -> Result {
+    if call.transaction.is_open() && !command.has(Flags::IMMEDIATE) {
         transaction::enqueue(call, command, args, request.key.as_ref())
     } else if matches!(call.progress, Some(Progress::Withheld(_))) {
         withheld::resume(call)
@@ -91,9 +107,7 @@ pub(crate) fn run<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args,
 
 #[inline(never)]
 fn run_subcommand<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args) -> Result {
-    let subcommand = command.subcommand(args)?;
-    authorize(call.caller, subcommand)?;
-    run(call, subcommand, args, None)
+    run(call, command.subcommand(args)?, args, None)
 }
 
 /// Returns the reply to a request that is unknown, malformed or forbidden.

@@ -123,7 +123,7 @@ fn run_as_leader<N: Node>(
     program: Program,
 ) -> Result<Outcome, Unserved> {
     let (work, writer) = (call.work(), writes.then_some(&mut call.routing.write_rate));
-    let request = Request { program, work, writer, user: call.user.grant.name(), ran: &mut call.ran };
+    let request = Request { program, work, writer, user: call.user.grant.actor(), ran: &mut call.ran };
     shard.serve(call.now, request, call.replies.tail())
 }
 

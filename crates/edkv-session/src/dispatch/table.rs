@@ -63,6 +63,9 @@ impl Flags {
     pub const IMMEDIATE: Self = Self(1 << 4);
     /// Takes a time that grows with the size of a value, or the number of keys, shards or clients.
     pub const SLOW: Self = Self(1 << 5);
+    /// With arguments, changes how later commands are run or answered. A `MULTI` runs its commands on keys first, so only
+    /// commands with this flag may be queued after one.
+    pub const LAST_IN_MULTI: Self = Self(1 << 6);
 
     /// Whether `flag` is among these.
     #[inline]
@@ -264,6 +267,16 @@ impl<N: Node> Command<N> {
 
     pub(crate) fn subcommand_named(&self, word: &[u8]) -> Option<&Self> {
         self.subcommands.iter().find(|row| row.name.as_bytes()[self.name.len() + 1..].eq_ignore_ascii_case(word))
+    }
+
+    /// Fails if the command has subcommands, and the request names none of them, or does not fit that one's arity.
+    pub(crate) fn check_subcommand(&self, args: Args) -> Result {
+        match self.handler {
+            Handler::Subcommands => self.subcommand(args).map(drop),
+            Handler::Data(data) => data.spec.check_subcommand(args).map_err(|it| ErrorReply::Other(it.into()).into()),
+            _ if self.name == "command" => commands::describe::check_subcommand(args),
+            _ => Ok(()),
+        }
     }
 
     /// The row for the request's second word. Checks its arity.

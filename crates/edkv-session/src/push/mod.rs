@@ -17,7 +17,7 @@ use self::silence::Silence;
 use self::subscribing::Subscriptions;
 use self::tracking::Caching;
 use crate::commands::Progress;
-use crate::{Args, Call, Caller, KeyAccess, Node, Result, bad_input};
+use crate::{Call, Caller, KeyAccess, Node, Result, Stop, bad_input};
 
 /// A connection that has this much unsent output when a push comes is closed, as in Redis.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
@@ -73,15 +73,20 @@ impl Pushes {
 }
 
 /// Runs a request of a connection that [has used](Pushes::is_used) pushes.
-pub(crate) fn around<N: Node>(call: &mut Call<N>, args: Args, run: impl FnOnce(&mut Call<N>) -> Result) -> Result {
-    silence::around(call, |call| check_and_track(call, args, run))
+pub(crate) fn around<N: Node>(call: &mut Call<N>, run: impl FnOnce(&mut Call<N>) -> Result) -> Result {
+    silence::around(call, |call| {
+        check_listener(call)?;
+        let result = run(call);
+        if !matches!(result, Err(Stop::Suspend(_))) {
+            tracking::end_exception(call);
+        }
+        result
+    })
 }
 
-fn check_and_track<N: Node>(call: &mut Call<N>, args: Args, run: impl FnOnce(&mut Call<N>) -> Result) -> Result {
-    let Some(command) = call.command else {
-        call.pushes.caching.iter_mut().for_each(|caching| caching.end_exception());
-        return run(call);
-    };
+/// Refuses most commands of a connection that [only listens](Call::only_listens).
+fn check_listener<N: Node>(call: &mut Call<N>) -> Result {
+    let Some(command) = call.command else { return Ok(()) };
     let is_allowed = || command.name.ends_with("subscribe") || matches!(command.name, "ping" | "quit" | "reset");
     if call.only_listens() && !is_allowed() {
         return Err(bad_input(format!(
@@ -89,7 +94,7 @@ fn check_and_track<N: Node>(call: &mut Call<N>, args: Args, run: impl FnOnce(&mu
             command.name
         )));
     }
-    tracking::around(call, command, args, run)
+    Ok(())
 }
 
 /// Sends the messages that are due, and writes what is in the inbox. Call this only between two replies.

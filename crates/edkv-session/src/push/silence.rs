@@ -15,14 +15,11 @@ pub(super) enum Silence {
 
 /// The row that the host adds to its subcommands of `CLIENT`.
 pub fn reply_row<N: Node>() -> Command<N> {
-    Command::new("client reply", 3, Flags::NONE, choose)
+    Command::new("client reply", 3, Flags::NO_MULTI, choose)
 }
 
 /// `CLIENT REPLY ON|OFF|SKIP`
 fn choose<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    if call.is_in_exec() {
-        return Err(bad_input("Command 'client|reply' not allowed inside a transaction"));
-    }
     call.pushes.silence = match (&args[2].to_ascii_lowercase()[..], call.pushes.silence) {
         (b"on", _) => Silence::None,
         (b"off", _) | (b"skip", Silence::All) => Silence::All,

@@ -11,7 +11,7 @@ use edkv_wire::resp::{Protocol, Writer};
 use edkv_wire::slot;
 
 use crate::dispatch::Handler;
-use crate::{Args, Call, Command, Flags, KeyAccess, Node, Permissions, Result, Stop, bad_input, number, quoted};
+use crate::{Args, Call, Command, Flags, KeyAccess, Node, Permissions, Result, bad_input, number, quoted};
 
 /// What a prefix takes here and in the node's table, besides two copies of its bytes.
 const BYTES_PER_PREFIX: usize = 160;
@@ -100,18 +100,20 @@ impl Caching {
         self.prefix_bytes
     }
 
-    /// Call after a request that named no command. It has used up a `CLIENT CACHING`, like any other.
-    pub(super) fn end_exception(&mut self) {
-        self.is_exception = false;
-    }
-
     pub(super) fn end(&self, tracking: &Tracking) {
         tracking.end(&self.tracker, self.prefixes.iter().map(|prefix| &**prefix));
     }
 }
 
-/// Runs one request, and tracks the keys that it reads.
-pub(super) fn around<N: Node>(
+/// Call after each request, even a rejected one. The request has used up a `CLIENT CACHING`, unless it is part of a
+/// transaction, or is a `CLIENT` command.
+pub(super) fn end_exception<N: Node>(call: &mut Call<N>) {
+    let lasts = call.command.is_some_and(|command| command.name == "client" || call.transaction.is_open());
+    call.pushes.caching.iter_mut().for_each(|caching| caching.is_exception &= lasts);
+}
+
+/// Runs one request that its user may send, and tracks the keys that it reads.
+pub(crate) fn around<N: Node>(
     call: &mut Call<N>,
     command: &Command<N>,
     args: Args,
@@ -125,7 +127,7 @@ pub(super) fn around<N: Node>(
     let routed = first_key.map(slot).or(call.transaction.slot()).map(|slot| (slot, call.node.shard_of(slot)));
     match command.handler {
         Handler::Data(data) if !call.transaction.is_open() => observer.note(call.node, data.spec, args),
-        _ if command.name == "exec" => {
+        _ if command.name == "exec" && !call.transaction.has_failed() => {
             for step in call.transaction.steps().iter() {
                 if let Action::Run(data) = step.action {
                     observer.note(call.node, data.spec, &step.args());
@@ -140,10 +142,8 @@ pub(super) fn around<N: Node>(
         call.pushes.inbox.invalidate(None);
     }
     if observer.skips_own_writes {
-        observer.tracker.end_own_writes();
+        call.node.hub().tracking.end_own_writes();
     }
-    let is_over = !matches!(result, Err(Stop::Suspend(_))) && !call.transaction.is_open() && command.name != "client";
-    call.pushes.caching.iter_mut().for_each(|caching| caching.is_exception &= !is_over);
     result
 }
 

@@ -207,8 +207,6 @@ fn report<N: Node>(call: &mut Call<N>, args: Args, request_bytes: usize, start: 
         flags: command.flags,
         args,
         keys: &if has_channels { Vec::new() } else { command.keys.among(args) },
-        tells_only_of_keys: command.keys_told(args).is_some(),
-        has_channels,
         is_on_replica: call.is_on_replica(),
         request_bytes,
         reply_bytes: call.replies.bytes_since(start),

@@ -5,12 +5,14 @@ use super::{Call, Error, Result, Spec, read, write};
 use crate::effect::Change;
 use crate::record::Record;
 
+const OF_MEMORY: &[super::Subcommand] = &[("usage", -3, "key [SAMPLES count]", memory_usage)];
+
 pub(super) const COMMANDS: &[Spec] = &[
     write("del", -2, del).keys_at(1, -1, 1),
     write("copy", -3, copy).keys_at(1, 2, 1),
     read("exists", -2, exists).fast().keys_at(1, -1, 1),
-    read("memory", -3, memory_usage).keys_at(2, 2, 1),
-    read("object", -2, super::object::object).keys_at(2, 2, 1),
+    read("memory", -3, |call| call.run_subcommand(OF_MEMORY)).keys_at(2, 2, 1).subcommands(OF_MEMORY),
+    read("object", -2, super::object::object).keys_at(2, 2, 1).subcommands(super::object::SUBCOMMANDS),
     write("rename", 3, rename).keys_at(1, 2, 1),
     write("renamenx", 3, renamenx).fast().keys_at(1, 2, 1),
     read("touch", -2, exists).fast().keys_at(1, -1, 1),
@@ -46,11 +48,8 @@ fn type_name(call: Call) -> Result {
 
 /// `MEMORY USAGE`, the only `MEMORY` subcommand with a key. The size is exact, so `SAMPLES` is ignored.
 fn memory_usage(call: Call) -> Result {
-    let key = call.args[1];
-    if keyword(call.args[0]).as_str() != "usage" {
-        return Err(Error::reply("ERR unknown subcommand: only MEMORY USAGE is supported"));
-    }
-    for option in call.args[2..].chunks(2) {
+    let key = call.args[0];
+    for option in call.args[1..].chunks(2) {
         match option {
             [name, samples] if keyword(name).as_str() == "samples" && integer(samples)? >= 0 => {}
             _ => return Err(Error::SYNTAX),

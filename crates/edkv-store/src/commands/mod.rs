@@ -33,20 +33,22 @@ pub(crate) struct Call<'a, 'store> {
 /// A subcommand's name, its arity, its arguments as `HELP` shows them, and its function.
 pub(crate) type Subcommand = (&'static str, i32, &'static str, fn(Call) -> Result);
 
+/// The one of `subcommands`, or else `HELP`, that the first of `args` names. Checks its arity.
+fn find_subcommand(command: &str, subcommands: &[Subcommand], args: &[&[u8]]) -> Result<Subcommand> {
+    let (word, help): (_, Subcommand) = (arguments::keyword(args[0]), ("help", 2, "", |_| Ok(())));
+    let Some(&found @ (name, arity, ..)) = subcommands.iter().chain([&help]).find(|it| it.0 == word.as_str()) else {
+        let (word, upper) = (shown(args[0]), command.to_uppercase());
+        return Err(Error::Reply(format!("ERR unknown subcommand '{word}'. Try {upper} HELP.").into()));
+    };
+    if fits_arity(arity, 1 + args.len()) { Ok(found) } else { Err(Error::arity(&format!("{command}|{name}"))) }
+}
+
 impl Call<'_, '_> {
     /// Runs the subcommand that the first argument names, with the arguments after it.
     pub(crate) fn run_subcommand(self, subcommands: &[Subcommand]) -> Result {
-        let (name, upper) = (arguments::keyword(self.args[0]), self.name.to_uppercase());
-        let help: Subcommand = ("help", 2, "", |_| Ok(()));
-        let Some(&(name, arity, _, function)) = subcommands.iter().chain([&help]).find(|it| it.0 == name.as_str())
-        else {
-            return Err(Error::Reply(
-                format!("ERR unknown subcommand '{}'. Try {upper} HELP.", shown(self.args[0])).into(),
-            ));
-        };
-        if !fits_arity(arity, 1 + self.args.len()) {
-            return Err(Error::arity(&format!("{}|{name}", self.name)));
-        } else if name == help.0 {
+        let (name, .., function) = find_subcommand(self.name, subcommands, self.args)?;
+        if name == "help" {
+            let upper = self.name.to_uppercase();
             self.out.array(subcommands.len());
             subcommands.iter().for_each(|it| self.out.simple(&format!("{upper} {} {}", it.0.to_uppercase(), it.2)));
         }

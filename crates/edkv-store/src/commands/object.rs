@@ -3,20 +3,22 @@
 use edkv_wire::resp::Writer;
 
 use super::arguments::integer;
-use super::{Call, Error, Result};
+use super::{Call, Error, Result, Subcommand};
 use crate::record::Record;
 use crate::types::Value;
 
 /// Nothing is ever evicted, so no read pays for noting itself.
 const NOT_TRACKED: Error = Error::reply("ERR edkv evicts no keys, so idle time and access frequency are not tracked");
 
+pub(super) const SUBCOMMANDS: &[Subcommand] = &[
+    ("encoding", 3, "key", |call| describe(call, |record, out| out.bulk(encoding(record)))),
+    ("refcount", 3, "key", |call| describe(call, |_, out| out.int(1))),
+    ("freq", 3, "key", refuse),
+    ("idletime", 3, "key", refuse),
+];
+
 pub(super) fn object(call: Call) -> Result {
-    call.run_subcommand(&[
-        ("encoding", 3, "key", |call| describe(call, |record, out| out.bulk(encoding(record)))),
-        ("refcount", 3, "key", |call| describe(call, |_, out| out.int(1))),
-        ("freq", 3, "key", refuse),
-        ("idletime", 3, "key", refuse),
-    ])
+    call.run_subcommand(SUBCOMMANDS)
 }
 
 fn describe(call: Call, write: fn(Record, &mut Writer)) -> Result {

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use edkv_wire::resp::Writer;
 
-use super::{Call, Error, Result, expiry, keys};
+use super::{Call, Error, Result, Subcommand, expiry, find_subcommand, keys};
 use crate::transaction::Transaction;
 use crate::types::{Wanted, hash, list, set, sort, stream, string, zset};
 
@@ -36,6 +36,7 @@ pub struct Spec {
     more_keys_step: usize,
     asks_durable: Option<FromArgs<bool>>,
     pub(crate) wants: Option<Wants>,
+    subcommands: &'static [Subcommand],
     function: fn(Call) -> Result,
 }
 
@@ -117,6 +118,7 @@ pub(crate) const fn read(name: &'static str, arity: i32, function: fn(Call) -> R
         more_keys_step: 1,
         asks_durable: None,
         wants: None,
+        subcommands: &[],
         function,
     }
 }
@@ -152,6 +154,19 @@ impl Spec {
 
     pub(crate) const fn wants(self, wants: Wants) -> Self {
         Self { wants: Some(wants), ..self }
+    }
+
+    pub(crate) const fn subcommands(self, subcommands: &'static [Subcommand]) -> Self {
+        Self { subcommands, ..self }
+    }
+
+    /// If the command has subcommands: the error for `args` that name none, or do not fit that one's arity. `args` must fit
+    /// the command's own arity.
+    pub fn check_subcommand(&self, args: &[&[u8]]) -> std::result::Result<(), String> {
+        match self.subcommands {
+            [] => Ok(()),
+            rows => find_subcommand(self.name, rows, &args[1..]).map(drop).map_err(|error| error.to_string()),
+        }
     }
 
     pub(crate) const fn blocking(self) -> Self {

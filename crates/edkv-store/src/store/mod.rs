@@ -42,6 +42,8 @@ pub struct Store {
     scratch: Scratch,
     /// The last speculative entry that holds a [setting](Kind::is_setting).
     last_setting: u64,
+    /// The last entry of this leader that has changed a durable key, or 0.
+    last_durable_write: u64,
     /// Every unfinished [`Snapshot`] holds a clone.
     snapshots: Arc<()>,
     version: Version,
@@ -81,6 +83,7 @@ impl Store {
             splits: Splits::default(),
             scratch,
             last_setting: 0,
+            last_durable_write: 0,
             snapshots,
             version: Version::FIRST,
         }
@@ -135,6 +138,9 @@ impl Store {
         if outcome.has_effect {
             let effect = self.scratch.effect();
             self.watches.invalidate(effect);
+            if outcome.has_durable_key {
+                self.last_durable_write = context.index;
+            }
             if Kind::is_setting(effect) {
                 self.last_setting = context.index;
                 self.watched_slots.speculate(context.index, effect);
@@ -187,7 +193,12 @@ impl Store {
 
     /// Deletes every key, speculatively: this shard's part of `FLUSHALL`.
     pub fn clear(&mut self, context: Context) -> Result<Outcome, MustWait> {
-        self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.clear())
+        let outcome = self.execute_all(context, &mut Writer::default(), |transaction, _| transaction.clear())?;
+        // Any of the deleted keys may have been a durable key.
+        if outcome.has_effect && !self.durable_rule().patterns.is_empty() {
+            self.last_durable_write = context.index;
+        }
+        Ok(outcome)
     }
 
     /// The Unix millisecond from which [`Self::expire`] may have work. The time can be early, but is never late.
@@ -348,6 +359,7 @@ impl Store {
     /// applies it as on a follower.
     pub fn drop_speculation(&mut self) {
         self.keyspace.drop_speculation();
+        self.last_durable_write = 0;
         self.ceiling.step_down();
         self.watches = Watches::default();
         self.watched_slots.drop_speculation();
@@ -441,6 +453,11 @@ impl Store {
     /// Whether every key is a durable key for `user`.
     pub fn has_durable_user(&self, user: &str) -> bool {
         self.durable_keys.matcher().is_some_and(|rule| rule.has_user(user))
+    }
+
+    /// The last speculative entry that has changed a durable key.
+    pub fn speculative_durable_write(&self) -> Option<u64> {
+        (self.keyspace.oldest_speculation()? <= self.last_durable_write).then_some(self.last_durable_write)
     }
 
     /// Starts to watch `key`.

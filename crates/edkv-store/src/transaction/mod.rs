@@ -18,6 +18,7 @@ pub use self::events::Event;
 use self::events::EventLog;
 pub(crate) use self::limits::{Abort, check_sizes};
 pub use self::limits::{Context, Growth, MustWait, OUT_OF_MEMORY, Rollback};
+use crate::Actor;
 use crate::ceiling::Ceiling;
 use crate::commands::{Error, Spec};
 use crate::durable_keys::{DurableRule, Matcher};
@@ -54,6 +55,8 @@ pub struct Outcome {
     pub has_write: bool,
     /// Whether any key that was read or written matches the [`DurableRule`].
     pub has_durable_key: bool,
+    /// Whether a command has found a key, or an element of one, that had expired.
+    pub has_met_expiry: bool,
     /// See [`Transaction::count_shared_nodes`].
     pub shared_nodes: usize,
     /// Set if the transaction was rolled back, and its whole reply is one error.
@@ -148,6 +151,9 @@ pub struct Transaction<'a> {
     feed: &'a Feed,
     durable_keys: Option<&'a Matcher>,
     has_durable_key: bool,
+    /// What a heavy command has for matching its keys against the rule, so that no rule makes a command too large.
+    work_for_rule: Option<Work>,
+    has_met_expiry: bool,
     /// An argument that has been hashed already.
     hashed: Option<Key<'a>>,
     context: &'a Context,
@@ -202,6 +208,8 @@ impl<'a> Transaction<'a> {
             feed,
             durable_keys,
             has_durable_key: false,
+            work_for_rule: Some(Work::LIMIT),
+            has_met_expiry: false,
             hashed,
             context,
             reply_start,
@@ -269,6 +277,7 @@ impl<'a> Transaction<'a> {
     #[inline]
     pub fn limit_work(&mut self, work: Work) {
         self.work = work;
+        self.work_for_rule = (work.left() >= Work::LIMIT.left()).then_some(work);
     }
 
     /// Refuses any change that a cluster at `version` may not store. Call this before the first command.
@@ -373,6 +382,7 @@ impl<'a> Transaction<'a> {
     fn expire_record(&mut self, kept: Kept, budget: usize) -> usize {
         const ELEMENTS_PER_KEY: usize = 2;
         let (now_ms, record, mut body) = (self.context.now_ms, kept.record(), Vec::new());
+        self.touch(record.key());
         if record.is_expired(now_ms) {
             self.append(self.keyspace.table.key(record.key()), &Change::delete(record.key()));
             return 1;
@@ -473,8 +483,9 @@ impl<'a> Transaction<'a> {
 
     /// Makes every key a durable key, if `user` is a durable user.
     #[inline(always)]
-    pub fn act_for(&mut self, user: &str) {
-        if self.durable_keys.is_some_and(|rule| rule.has_user(user)) && !mutant::on("ignore-a-users-durable-flag") {
+    pub fn act_for(&mut self, user: Actor) {
+        let is_durable = user.is_durable || self.durable_keys.is_some_and(|rule| rule.has_user(user.name));
+        if is_durable && !mutant::on("ignore-a-users-durable-flag") {
             (self.durable_keys, self.has_durable_key) = (None, true);
         }
     }
@@ -483,7 +494,7 @@ impl<'a> Transaction<'a> {
     #[inline]
     fn touch(&mut self, key: &[u8]) {
         if let Some(durable_keys) = self.durable_keys
-            && durable_keys.matches(key, &mut self.work)
+            && durable_keys.matches(key, self.work_for_rule.as_mut().unwrap_or(&mut self.work))
         {
             (self.durable_keys, self.has_durable_key) = (None, true);
         }
@@ -537,7 +548,9 @@ impl<'a> Transaction<'a> {
 
     #[inline(never)]
     fn delete_if_expired(&mut self, key: Key) -> Result<(), Abort> {
-        let is_expired = self.keyspace.table.get(key).is_some_and(|record| record.is_expired(self.context.now_ms));
+        let (record, now_ms) = (self.keyspace.table.get(key), self.context.now_ms);
+        self.has_met_expiry |= record.is_some_and(|record| record.expiries().0 < now_ms);
+        let is_expired = record.is_some_and(|record| record.is_expired(now_ms));
         if is_expired { self.write(Change::delete(key.bytes)) } else { Ok(()) }
     }
 
@@ -649,10 +662,26 @@ impl<'a> Transaction<'a> {
                 None => (self.keep(), None),
             },
         };
-        let Self { depends_on, has_write, has_durable_key, shared_nodes, lookups: Lookups { hits, misses }, .. } =
-            *self;
+        let Self {
+            depends_on,
+            has_write,
+            has_durable_key,
+            has_met_expiry,
+            shared_nodes,
+            lookups: Lookups { hits, misses },
+            ..
+        } = *self;
         let (shared_nodes, lookups) = (shared_nodes.unwrap_or(0), Lookups { hits, misses });
-        Ok(Outcome { has_effect, depends_on, has_write, has_durable_key, shared_nodes, rollback, lookups })
+        Ok(Outcome {
+            has_effect,
+            depends_on,
+            has_write,
+            has_durable_key,
+            has_met_expiry,
+            shared_nodes,
+            rollback,
+            lookups,
+        })
     }
 
     #[cold]

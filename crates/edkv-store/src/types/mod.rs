@@ -335,8 +335,9 @@ impl<'a> Change<'a> {
             Kind::Expiry => work::repack(table.get(key)),
             Kind::Copy => work::repack(table.get(table.key(self.body))) + work::lookup(self.body),
             Kind::Fields | Kind::Set => fields::effect::cost(self.body, table.get(key)),
-            // A field also leaves one place in the index of expiries, and enters another.
-            Kind::ExpiringFields => 2 * fields::effect::cost(self.body, table.get(key)),
+            // A field also leaves one place in the index of expiries, and enters another. A higher charge would refuse
+            // an `HSET` of the documented size.
+            Kind::ExpiringFields => fields::effect::cost(self.body, table.get(key)) * 5 / 4,
             Kind::List | Kind::Stream => ordered::effect::cost(self.body, table.get(key)),
             Kind::Members | Kind::ShortMembers => zset::effect::cost(self.body, table.get(key)),
         }

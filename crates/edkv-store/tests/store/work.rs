@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use edkv_store::{Scan, Store, TooMuchWork, Work};
+use edkv_store::{DurableRule, Scan, Store, TooMuchWork, Work};
 
 use crate::leader::{Leader, contents, split};
 use crate::limits::assert_refused;
@@ -43,6 +43,19 @@ fn commands_of_the_documented_sizes_run() {
     assert!(leader.exec(&["HINCRBY hash count 1"; 1000]).starts_with('['));
     let mut work = Work::LIMIT;
     assert!((0..5000).all(|i| work.pay_for_watch(key(i).as_bytes()).is_ok()));
+}
+
+#[test]
+fn neither_an_expiring_field_nor_a_rule_for_durable_keys_lowers_the_documented_sizes() {
+    let mut leader = Leader::new();
+    let patterns = "*:trip *:fare *:charge".into();
+    leader.store.announce_durable_rule(&DurableRule { version: 1, patterns, users: String::new() });
+    fill_hash(&mut leader, "hash", 300);
+    assert_eq!(leader.run("HEXPIRE hash 1000 FIELDS 1 driver:0:0"), "[1]");
+    let key = |i| format!("{{driver}}:{i:020}");
+    for line in [line("MGET", 25_000, key), line("HSET hash", 4000, |i| format!("{} {i:0100}", key(i)))] {
+        assert!(!leader.run(&line).starts_with("ERR"), "{line:.20}");
+    }
 }
 
 #[test]

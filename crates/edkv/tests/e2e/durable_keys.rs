@@ -24,7 +24,7 @@ fn config(cluster: &Cluster, node: &str, args: &[&str]) -> Result<(Option<i32>, 
     Ok((output.status.code(), String::from_utf8([output.stdout, output.stderr].concat())?))
 }
 
-fn start_with_rule(options: Options) -> Result<Cluster> {
+pub(crate) fn start_with_rule(options: Options) -> Result<Cluster> {
     let cluster = start(options)?;
     let (code, printed) = config(&cluster, "a0", &["set", "durable_keys", RULE, "--timeout=60s"])?;
     ensure!(code == Some(0), "{printed}");
@@ -46,19 +46,19 @@ fn await_committed_rule(cluster: &Cluster) -> Result<()> {
 }
 
 /// Sends `pipeline` on a new connection. Its commands have semicolons between them.
-fn send(node: &Node, pipeline: &str) -> Result<(Connection, usize)> {
+pub(crate) fn send(node: &Node, pipeline: &str) -> Result<(Connection, usize)> {
     let mut connection = node.connect()?;
     connection.send_raw(format!("{}\r\n", pipeline.replace("; ", "\r\n")).as_bytes())?;
     Ok((connection, pipeline.split(';').count()))
 }
 
-fn last_reply((mut connection, count): (Connection, usize)) -> Result<Reply> {
+pub(crate) fn last_reply((mut connection, count): (Connection, usize)) -> Result<Reply> {
     (1..count).try_for_each(|_| connection.receive().map(drop))?;
     connection.receive()
 }
 
 /// A cluster whose leader goes on serving for 8 s without its followers.
-fn patient() -> Options {
+pub(crate) fn patient() -> Options {
     let mut options = Options { shards: 1, ..losing() };
     options.timing.lease = std::time::Duration::from_secs(8);
     options

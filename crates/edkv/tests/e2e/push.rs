@@ -235,6 +235,8 @@ fn every_read_that_a_client_may_have_cached_is_invalidated() -> Result<()> {
         "MULTI; CLIENT TRACKING ON; GET {t}1; EXEC",
         "CLIENT TRACKING ON OPTIN; MULTI; CLIENT CACHING YES; GET {t}1; EXEC",
         "CLIENT TRACKING ON OPTOUT; CLIENT CACHING NO; GET; GET {t}1",
+        "CLIENT TRACKING ON; MULTI; UNWATCH; GET {t}1; EXEC",
+        "MULTI; GET {t}1; UNWATCH; CLIENT TRACKING ON; EXEC",
         "CLIENT TRACKING ON; SORT_RO {t}list GET {t}*",
     ] {
         let mut cacher = subscriber(cluster.node("a0"), &["PING"])?;

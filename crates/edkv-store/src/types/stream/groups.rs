@@ -7,7 +7,7 @@ use crate::commands::{Call, Error, Result, Subcommand, shown};
 use crate::types::ordered::SEARCH_COST;
 use crate::types::ordered::effect::Edits;
 
-const SUBCOMMANDS: &[Subcommand] = &[
+pub(super) const SUBCOMMANDS: &[Subcommand] = &[
     ("create", -5, "key group id|$ [MKSTREAM] [ENTRIESREAD count]", create),
     ("createconsumer", 5, "key group consumer", create_consumer),
     ("delconsumer", 5, "key group consumer", delete_consumer),

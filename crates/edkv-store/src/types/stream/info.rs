@@ -9,7 +9,7 @@ use crate::commands::arguments::{integer, keyword};
 use crate::commands::{Call, Error, Result, Subcommand};
 use crate::types::ordered::SEARCH_COST;
 
-const SUBCOMMANDS: &[Subcommand] = &[
+pub(super) const SUBCOMMANDS: &[Subcommand] = &[
     ("consumers", 4, "key group", consumers),
     ("groups", 3, "key", groups),
     ("stream", -3, "key [FULL [COUNT count]]", stream),

@@ -75,3 +75,29 @@ fn rules_from_an_open_cluster_do_not_open_a_node_that_has_passwords() -> Result<
     expect(&mut log_in(node, "zoe@example.com")?, "ACL DRYRUN default FLUSHALL", "User default has no permissions");
     Ok(())
 }
+
+#[test]
+fn a_queued_login_lends_no_right_to_the_other_queued_commands() -> Result<()> {
+    let cluster = start(single())?;
+    restart_with_passwords(&cluster)?;
+    change(&mut log_in(cluster.node("a0"), "admin")?, "SETUSER guest on >pw -@all")?;
+    for queued in ["AUTH guest pw; ACL LIST", "HELLO 2 AUTH guest pw; ACL LIST", "SET k 1; ACL LIST"] {
+        expect(&mut cluster.node("a0").connect()?, &format!("AUTH old; MULTI; {queued}; EXEC"), "EXECABORT");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_login_from_before_its_user_is_checked_once_that_user_exists() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, mut admin) = (cluster.node("a0"), cluster.node("a0").connect()?);
+    let [mut billing, mut mistaken] = [log_in(node, "billing")?, log_in(node, "analytics")?];
+    change(&mut admin, "SETUSER analytics on >other +@all")?;
+    expect(&mut mistaken, "PING", "closed");
+    change(&mut admin, "SETUSER default -echo")?;
+    expect(&mut billing, "ECHO 1", "NOPERM User default");
+    change(&mut admin, "SETUSER billing on >pw ~trip:* +@all durable")?;
+    expect(&mut billing, "ACL WHOAMI", "billing");
+    expect(&mut billing, "SET driver:1 x", "NOPERM");
+    Ok(())
+}

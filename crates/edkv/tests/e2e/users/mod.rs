@@ -2,6 +2,7 @@
 
 mod built_in;
 mod cluster;
+mod every_command;
 mod like_valkey;
 
 use anyhow::{Context, Result, ensure};
@@ -76,6 +77,8 @@ fn key_patterns_bind_every_way_to_a_key() -> Result<()> {
     expect(&mut eve, "EVAL return(redis.call('get','{t}fare')) 1 {t}own", "ERR ACL failure in script");
     expect(&mut eve, "MULTI; EVAL return(redis.call('get','{t}fare')) 1 {t}own; EXEC", "[ERR ACL failure in script");
     expect(&mut eve, "MGET {t}own {t}seen", "[1 2]");
+    expect(&mut eve, "BITFIELD {t}seen GET u8 0", "[50]");
+    expect(&mut eve, "BITFIELD {t}seen GET u8 0 INCRBY u8 0 1", "NOPERM");
     expect(&mut eve, "ED.SET {t}own 1 DURABLE", "[OK");
     for listing in ["KEYS *", "SCAN 0 COUNT 100", "ED.SCAN t 0 COUNT 100", "SLOWLOG GET -1"] {
         let (hers, whole) = (say(&mut eve, listing)?, say(&mut admin, listing)?);
