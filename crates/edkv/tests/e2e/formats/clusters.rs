@@ -32,16 +32,22 @@ pub(crate) struct Expected {
     /// A key of a shard, a receipt of that shard, and the receipt's fate.
     #[serde(default)]
     receipts: Vec<[String; 3]>,
+    /// Questions about the users' rights, each with its reply.
+    #[serde(default)]
+    rules: Vec<(Vec<Value>, Value)>,
 }
 
 #[derive(Deserialize)]
 struct Key {
     /// As `TYPE` names it.
     r#type: String,
-    /// A string, a hash's fields, or a sorted set's members, each with its score and its expiry.
+    /// A string, a list's or a set's elements, a hash's fields, or a sorted set's members, each with its score and its expiry.
     value: Value,
     /// In Unix milliseconds, or -1.
     expires: i64,
+    /// Commands with their replies, for a key that `value` cannot describe.
+    #[serde(default)]
+    replies: Vec<(Vec<Value>, Value)>,
 }
 
 #[derive(Deserialize)]
@@ -130,7 +136,7 @@ impl Sample {
             let found = if let Reply::Error(error) = found { error.to_string() } else { to_json(&found).to_string() };
             ensure!(found.trim_matches('"').starts_with(fate), "{receipt} was {fate}, and is {found}");
         }
-        Ok(())
+        check_replies(router, "any key", &self.expected.rules)
     }
 }
 
@@ -142,6 +148,8 @@ impl Key {
         let members = self.value.as_object().into_iter().flatten();
         let (read, expected): (&[&str], _) = match &*self.r#type {
             "hash" => (&["HGETALL", name], self.value.clone()),
+            "list" => (&["LRANGE", name, "0", "-1"], self.value.clone()),
+            "set" => (&["SMEMBERS", name], sorted(&self.value)),
             "zset" => {
                 let live = members.filter(|(_, it)| is_live(it[1].as_i64()));
                 (&["ZRANGE", name, "0", "-1", "WITHSCORES"], live.map(|(member, it)| (member, score(&it[0]))).collect())
@@ -152,14 +160,37 @@ impl Key {
             assert_eq!(call(router, &["TYPE", name])?, "none", "{name}");
             return Ok(false);
         }
-        let mut found = call(router, read)?;
-        if let Some(words) = found.as_array() {
-            let value = |word: &Value| if self.r#type == "zset" { score(word) } else { word.clone() };
-            found = words.chunks(2).map(|pair| (pair[0].as_str().unwrap_or_default(), value(&pair[1]))).collect();
+        assert_eq!(call(router, &["PEXPIRETIME", name])?, self.expires, "{name}");
+        if !self.replies.is_empty() {
+            return check_replies(router, name, &self.replies).map(|()| true);
         }
-        assert_eq!((found, call(router, &["PEXPIRETIME", name])?), (expected, json!(self.expires)), "{name}");
+        let mut found = call(router, read)?;
+        match (&*self.r#type, &found) {
+            ("set", members) => found = sorted(members),
+            ("hash" | "zset", Value::Array(words)) => {
+                let value = |word: &Value| if self.r#type == "zset" { score(word) } else { word.clone() };
+                found = words.chunks(2).map(|pair| (pair[0].as_str().unwrap_or_default(), value(&pair[1]))).collect();
+            }
+            _ => {}
+        }
+        assert_eq!(found, expected, "{name}");
         Ok(true)
     }
+}
+
+fn check_replies(router: &mut Router, key: &str, replies: &[(Vec<Value>, Value)]) -> Result<()> {
+    for (command, reply) in replies {
+        let words = Vec::from_iter(command.iter().map(|it| it.as_str().map_or_else(|| it.to_string(), str::to_owned)));
+        let found = router.call_in_shard_of(key, &Vec::from_iter(words.iter().map(String::as_str)))?;
+        assert_eq!(to_json(&found), *reply, "{words:?}");
+    }
+    Ok(())
+}
+
+fn sorted(members: &Value) -> Value {
+    let mut members = members.as_array().cloned().unwrap_or_default();
+    members.sort_by_key(Value::to_string);
+    members.into()
 }
 
 /// One spelling for each score.
@@ -232,6 +263,16 @@ fn check_backup(name: &str) -> Result<()> {
     fs::write(sample.folder.path().join("backup/._shard-00001.backup"), [0, 5, 22, 7])?;
     cluster.init(&[&format!("--from={}", sample.folder.path().join("backup").display())])?;
     sample.check_each_replica(&cluster, |_| Ok(()))
+}
+
+#[test]
+fn the_data_directories_of_8d601802_open_whole() -> Result<()> {
+    check_data_directories("8d601802")
+}
+
+#[test]
+fn the_backup_of_8d601802_is_restored_whole() -> Result<()> {
+    check_backup("8d601802")
 }
 
 #[test]

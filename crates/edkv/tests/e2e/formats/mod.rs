@@ -24,7 +24,7 @@ use crate::support::{Router, bulk, single};
 
 const SHARDS: u32 = 2;
 /// The newest version that has been released. Raise it at a release, and commit the samples that the tests then write.
-const RELEASED: Version = Version::SECOND;
+const RELEASED: Version = Version::THIRD;
 
 /// Writes that use every kind of change, each with the version that it needs. `@` stands for a shard's hash tag.
 const WRITES: &[(Version, &str)] = &[
