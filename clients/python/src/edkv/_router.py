@@ -1,12 +1,13 @@
 """Routing and retries: which node gets a call, and when the call is sent again.
 
-An asyncio caller may be cancelled at any moment. Its call is then not sent, or not sent again. But a dial, a wait for a
-reply and a search for the leader go on. Otherwise callers with short deadlines would never find a new leader, and
-nobody would know when a cancelled write can no longer land.
+A caller may be cancelled at any moment, or interrupted by a signal. Its calls are then not sent, or not sent again, by
+any task or thread. But a dial, a wait for a reply and a search for the leader go on where they can. Otherwise callers
+with short deadlines would never find a new leader, and nobody would know when a cancelled write can no longer land.
 """
 
 import itertools
 import math
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
@@ -79,6 +80,8 @@ class Router:
         """The slots of the writes that were cancelled after they were sent, and are still under way. Later calls on
         those slots wait, since the writes could otherwise land after them.
         """
+        self._lock = threading.RLock()
+        """Makes each attempt either sent before its cancellation, or never. A signal's handler may make a call."""
 
     async def run_in_order(self, calls: Sequence[Call[Any]]) -> None:
         """Like `run`, but each slot's calls take effect in order. They go a piece at a time, and each piece has its own
@@ -118,7 +121,12 @@ class Router:
                 for leader, its_calls in by_leader.items()
                 for start in range(0, len(its_calls), MAX_PIPELINE)
             ]
-            await self._runtime.in_parallel(self._attempt, pipelines)
+            try:
+                await self._runtime.in_parallel(self._attempt, pipelines)
+            except BaseException:
+                # A signal interrupts only one of the threads.
+                self._cancel(pipelines)
+                raise
 
             calls = [call for call in calls if call.is_pending()]
             if not calls:
@@ -170,8 +178,9 @@ class Router:
                     if time.monotonic() < attempt.deadline and not self._have_moved({first.shard: attempt.leader}):
                         await self._send(attempt)
             finally:
-                attempt.has_ended = True
-                self._cancelled_writes.pop(attempt, None)
+                with self._lock:
+                    attempt.has_ended = True
+                    self._cancelled_writes.pop(attempt, None)
             if attempt.is_cancelled and isinstance(first.outcome, NotApplied | Unanswered):
                 await self._map.refresh({call.shard: attempt.leader for call in attempt.calls}, math.inf)
 
@@ -179,10 +188,16 @@ class Router:
         try:
             await self._runtime.shield(take_turn())
         except BaseException:
-            attempt.is_cancelled = True
-            if attempt.is_sent and not attempt.has_ended:
-                self._cancelled_writes[attempt] = {key_slot(call.key) for call in attempt.calls if call.writes}
+            self._cancel([attempt])
             raise
+
+    def _cancel(self, attempts: Sequence[Attempt]) -> None:
+        with self._lock:
+            for attempt in attempts:
+                attempt.is_cancelled = True
+            for attempt in attempts:
+                if attempt.is_sent and not attempt.has_ended:
+                    self._cancelled_writes[attempt] = {key_slot(call.key) for call in attempt.calls if call.writes}
 
     async def _send(self, attempt: Attempt) -> None:
         """Sends the calls to their leader once, and stores their outcomes."""
@@ -199,9 +214,10 @@ class Router:
         def may_send() -> bool:
             nonlocal is_late
             is_late = time.monotonic() >= attempt.deadline
-            slots = set[int]().union(*self._cancelled_writes.values())
-            must_wait = slots and any(key_slot(call.key) in slots for call in calls)
-            attempt.is_sent = not (attempt.is_cancelled or must_wait or is_late)
+            with self._lock:
+                slots = set[int]().union(*self._cancelled_writes.values())
+                must_wait = slots and any(key_slot(call.key) in slots for call in calls)
+                attempt.is_sent = not (attempt.is_cancelled or must_wait or is_late)
             return attempt.is_sent
 
         requests = [request for call in calls for request in call.requests]
