@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 import redis.asyncio
 
+from ._replies import keep_errors_as_values
 from ._runtime import Args, Work
 from ._secrets import trusting_only
 from ._sockets import discard_on_close
@@ -21,6 +22,7 @@ class BareConnection(redis.asyncio.Connection):
     def __init__(self, tls_ca: str | None, name: str, **options: Any) -> None:
         super().__init__(**options)
         self._tls_ca, self._name = tls_ca, name
+        keep_errors_as_values(self._parser)
         self.heard_at = -math.inf
 
     def _connection_arguments(self) -> Mapping[str, Any]:

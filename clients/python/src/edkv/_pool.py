@@ -17,6 +17,7 @@ import redis
 from ._cluster import Cluster
 from ._deadline import Deadline
 from ._names import Name
+from ._replies import Dismissal
 from ._runtime import Args, Connection, Runtime
 
 MAX_IDLE_PER_NODE = 128
@@ -311,6 +312,8 @@ class Pool:
                         raise redis.TimeoutError("the node fell silent")
                 try:
                     replies.append(await connection.read())
+                except Dismissal as dismissal:
+                    raise dismissal.failure from None
                 except redis.ResponseError as error:
                     replies.append(error)
         except BaseException:

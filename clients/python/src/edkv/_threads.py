@@ -13,6 +13,7 @@ from typing import Any, TypeVar, cast
 
 import redis
 
+from ._replies import keep_errors_as_values
 from ._runtime import Args, Work
 from ._secrets import trusting_only
 from ._sockets import discard_on_close
@@ -35,6 +36,7 @@ class BareConnection(redis.Connection):
     def __init__(self, tls_ca: str | None, name: str, **options: Any) -> None:
         super().__init__(**options)  # type: ignore[no-untyped-call]
         self._tls_ca, self._name = tls_ca, name
+        keep_errors_as_values(self._parser)
 
     def _connect(self) -> socket.socket:
         sock: socket.socket = super()._connect()  # type: ignore[no-untyped-call]

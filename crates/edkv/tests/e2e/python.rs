@@ -49,6 +49,12 @@ fn its_scopes_and_feeds_follow_splits() -> Result<()> {
     run_with_faults(&start(with_feed(losing()))?, &["tests/through_splits.py"])
 }
 
+#[test]
+#[ignore = "cargo xtask compat"]
+fn a_scripts_error_is_a_rejection_whatever_it_says() -> Result<()> {
+    run_with_faults(&ready_to_lose()?, &["tests/script_errors.py"])
+}
+
 /// Runs a script with a seed as its last argument, and does to `a0` whatever the script prints.
 fn run_with_faults(cluster: &Cluster, args: &[&str]) -> Result<()> {
     let leader = cluster.node("a0");
