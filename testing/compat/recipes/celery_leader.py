@@ -7,56 +7,150 @@ use_edkv(app, ["10.0.0.1:7000", "10.0.1.1:7000", "10.0.2.1:7000"])
 """
 
 import contextlib
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
+from queue import Empty
 from typing import Any
 
 import redis
-from celery.backends.redis import RedisBackend  # type: ignore[import-untyped]
+from celery import states  # type: ignore[import-untyped]
+from celery.backends.redis import RedisBackend, ResultConsumer  # type: ignore[import-untyped]
 from kombu.transport import redis as transport
-from redis.backoff import NoBackoff
-from redis.exceptions import ClusterDownError, MovedError, RedisError
+from redis.backoff import ConstantBackoff, NoBackoff
+from redis.exceptions import AskError, AuthenticationError, ClusterDownError, MovedError, ResponseError
 from redis.retry import Retry
 
 PREFIX = "{celery}"
+REPLY_SECONDS = 6  # A node may hold a command for 5 s.
+LEADERLESS_SECONDS = 30  # A caller gets an error once no node has served for this long.
+NO_REPLY = redis.ConnectionError, redis.TimeoutError
+
+
+class NotApplied(redis.ConnectionError):
+    """The command has changed nothing, so it can be sent again."""
 
 
 class LeaderConnection(redis.Connection):
+    """Sends a command again if no node has applied it. An unknown outcome counts as a broken connection."""
+
     seeds: Sequence[str] = ()
 
-    def _connect(self) -> Any:
-        self.host, self.port = self._find_leader()
-        return super()._connect()
+    def __init__(self, **options: Any) -> None:
+        for timeout in "socket_timeout", "socket_connect_timeout":
+            options[timeout] = options.get(timeout) or REPLY_SECONDS
+        super().__init__(**options)
+        self.retry = Retry(ConstantBackoff(0.05), 10, (NotApplied,))
 
-    def _find_leader(self) -> tuple[str, int]:
-        for seed in self.seeds:
-            host, port = seed.rsplit(":", 1)
-            login: dict[str, Any] = {"username": self.username, "password": self.password}
-            node = redis.Redis(host, int(port), socket_timeout=2, retry=Retry(NoBackoff(), 0), **login)
-            with node, contextlib.suppress(RedisError):
-                try:
-                    node.exists(PREFIX)
-                    return host, int(port)
-                except MovedError as moved:
-                    return moved.host, moved.port
-        raise redis.ConnectionError("no node names a leader")
+    def _connect(self) -> Any:
+        deadline = time.monotonic() + LEADERLESS_SECONDS
+        while time.monotonic() < deadline:
+            for seed in self.seeds:
+                host, port = seed.rsplit(":", 1)
+                if leader := self._find_leader(host, int(port)):
+                    self.host, self.port = leader
+                    with contextlib.suppress(OSError):
+                        return super()._connect()
+            time.sleep(0.1)
+        raise redis.ConnectionError(f"no node serves {PREFIX}")
+
+    def _find_leader(self, host: str, port: int, redirections: int = 2) -> tuple[str, int] | None:
+        login: dict[str, Any] = {"username": self.username, "password": self.password}
+        once = Retry(NoBackoff(), 0)
+        try:
+            with redis.Redis(host, port, socket_timeout=2, socket_connect_timeout=2, retry=once, **login) as node:
+                node.exists(PREFIX)
+        except MovedError as moved:
+            return self._find_leader(moved.host, moved.port, redirections - 1) if redirections else None
+        except AuthenticationError:
+            raise
+        except (ClusterDownError, *NO_REPLY):
+            return None
+        return host, port
+
+    def on_connect_check_health(self, check_health: bool = True) -> None:
+        """redis-py carries no `WATCH` to a new connection. Saying so spares its first transaction an abort."""
+        super().on_connect_check_health(check_health)
+        self.send_command("UNWATCH", check_health=False)
+        self.read_response()
 
     def read_response(self, *args: Any, **options: Any) -> Any:
         try:
             return super().read_response(*args, **options)
-        except (MovedError, ClusterDownError) as refusal:
+        except ResponseError as error:
+            code = str(error).split(" ")[0]
+            is_refused = isinstance(error, AskError | ClusterDownError) or "a WATCH on its slot was lost" in str(error)
+            if not is_refused and code not in ("LOST", "UNKNOWN"):
+                raise
             self.disconnect()
-            raise redis.ConnectionError(f"the leader has changed: {refusal}") from refusal
+            kind = redis.ConnectionError if code == "UNKNOWN" else NotApplied
+            raise kind(f"the leader has changed: {error}") from error
+
+
+def insist(step: Callable[..., object], *args: Any) -> None:
+    """Repeats a `step` that does no harm if it is applied twice, until it has been answered."""
+    Retry(ConstantBackoff(0.1), -1, NO_REPLY).call_with_retry(lambda: step(*args), lambda _: None)
+
+
+class QoS(transport.QoS):
+    def append(self, message: Any, delivery_tag: str) -> None:
+        """The task has been popped, so this worker has the only copy until the task is recorded."""
+        insist(super().append, message, delivery_tag)
+
+    def ack(self, delivery_tag: str) -> None:
+        """A task that stayed recorded would be restored, and run again."""
+        insist(super().ack, delivery_tag)
+
+    def reject(self, delivery_tag: str, requeue: bool = False) -> None:
+        insist(super().reject, delivery_tag, requeue)
+
+
+@contextlib.contextmanager
+def polled_again(client: Any) -> Iterator[None]:
+    """Lets the next poll connect again. After an error, Celery would restore the tasks that the worker still runs."""
+    try:
+        yield
+    except NO_REPLY:
+        client.connection.disconnect()
+        raise Empty from None
 
 
 class Channel(transport.Channel):
-    connection_class = LeaderConnection
+    QoS = QoS
+    connection_class = LeaderConnection  # type: ignore[assignment]
+
+    def _brpop_read(self, **options: Any) -> Any:
+        with polled_again(self.client):
+            return super()._brpop_read(**options)
+
+    def _receive(self) -> Any:
+        with polled_again(self.subclient):
+            return super()._receive()
 
 
 class Transport(transport.Transport):
     Channel = Channel
 
 
+class PollingConsumer(ResultConsumer):  # type: ignore[misc]
+    """Also reads the awaited results each second, since a subscriber hears nothing while its node is frozen or down."""
+
+    polled_at = 0.0
+
+    def drain_events(self, timeout: float | None = None) -> None:
+        super().drain_events(timeout)
+        with self._locked():
+            if not self.subscribed_to or time.monotonic() < self.polled_at + 1:
+                return
+            self.polled_at = time.monotonic()
+            stored = self.backend.ensure(self.backend.mget, [list(self.subscribed_to)])
+            for result in map(self.backend.decode_result, filter(None, stored)):
+                if result["status"] in states.READY_STATES:
+                    self.on_state_change(result, None)
+
+
 class Backend(RedisBackend):  # type: ignore[misc]
+    ResultConsumer = PollingConsumer
+
     def _get_pool(self, **options: Any) -> Any:
         return super()._get_pool(**{**options, "connection_class": LeaderConnection})
 
@@ -67,7 +161,8 @@ def use_edkv(app: Any, seeds: Sequence[str], login: str = "") -> None:
     app.conf.update(
         broker_url=url,
         broker_transport=f"{__name__}:Transport",
-        broker_transport_options={"global_keyprefix": PREFIX},
+        broker_transport_options={"global_keyprefix": PREFIX, "health_check_interval": REPLY_SECONDS},
         result_backend=f"{__name__}:Backend+{url}",
         result_backend_transport_options={"global_keyprefix": PREFIX},
+        result_backend_always_retry=True,  # Or an error in storing a result becomes the task's result.
     )

@@ -5,7 +5,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, Command, ReplyError } from "ioredis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
-const REFUSAL = /^(TRYAGAIN|CLUSTERDOWN|MOVED) /;
+const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|CLUSTERDOWN|MOVED|ASK) /;
+const SILENT_MS = 6000; // A node that has lost the lead answers well within this time.
 const FOR_EVERY_SLOT = /^(flushall|flushdb|unwatch|wait|waitaof)$/i;
 const FOR_TRANSACTIONS = /^(multi|exec|discard)$/i;
 const slotOf = (command) => command.getSlot() ?? null;
@@ -15,12 +16,9 @@ const edKeysOf = (command) => (/^ed\./i.test(command.name) ? command.args.slice(
 export async function connect(host, port, { clusterId, password, caFile, keyPrefix } = {}) {
   const tls = caFile && { ca: readFileSync(caFile) };
   const login = clusterId ? { username: `default@${clusterId}`, password: password ?? "none" } : { password };
-  const redisOptions = { ...login, tls, commandTimeout: 6000 }; // A node may hold a command for 5 s.
-  const options = {
-    slotsRefreshInterval: 2000, // A timeout does not make ioredis look for another leader.
-    retryDelayOnClusterDown: 0, // Fail, since commands that are sent again one by one can be reordered.
-  };
-  return guarded(new Cluster([{ host, port }], { redisOptions, keyPrefix, ...options }));
+  // Set no `commandTimeout`. A pop that has timed out still waits in the node, and takes a job for nobody.
+  const redisOptions = { ...login, tls };
+  return guarded(new Cluster([{ host, port }], { redisOptions, keyPrefix, slotsRefreshInterval: 2000 }));
 }
 
 function guarded(redis) {
@@ -30,7 +28,23 @@ function guarded(redis) {
   redis.options.enableAutoPipelining = false;
   guardWatches(redis);
   keepCallsInOrder(redis);
+  redis.on("+node", (node) => leaveIfSilent(redis, node));
   return redis.on("error", console.error);
+}
+
+// A paused or unreachable node closes no connection. Its calls fail once the oldest is overdue, and its slot has another
+// master. The connection is closed too, so that none of them runs later.
+function leaveIfSilent(redis, node) {
+  let [oldest, since] = [];
+  const timer = setInterval(() => {
+    const first = node.commandQueue?.peekFront();
+    if (first !== oldest) [oldest, since] = [first, Date.now()];
+    if (!first || Date.now() - since < SILENT_MS) return;
+    if (redis.slots[slotOf(first.command)]?.[0] === `${node.options.host}:${node.options.port}`) return;
+    node.flushQueue(new Error("Command timed out"));
+    node.stream.destroy();
+  }, 500).unref();
+  node.once("end", () => clearInterval(timer));
 }
 
 // If a watch's connection breaks, ioredis sends the transaction on another. The node aborts that only if it has seen the
@@ -91,8 +105,11 @@ function guardWatches(redis) {
 function keepCallsInOrder(redis) {
   const [send, pipeline, quit] = [redis.sendCommand, redis.pipeline, redis.quit].map((it) => it.bind(redis));
   const latest = new Map(); // Each busy slot's last turn. One under `null` counts for every other slot.
-  const begun = new WeakSet(); // The commands that pass freely when ioredis sends them again.
-  const isUnserved = (error) => error && (!(error instanceof ReplyError) || REFUSAL.test(error.message));
+  const begun = new WeakSet(); // The commands that have had their turn.
+  const turnOf = new WeakMap();
+  const notSent = (cause) => new Error("An earlier call on this slot failed, so this one was not sent.", { cause });
+  const errorOf = (reply) => reply.then(() => undefined, (error) => error);
+  const isUnserved = (error) => error && (!(error instanceof ReplyError) || UNSERVED.test(error.message));
   const errorsOfPipeline = (replies) => (replies ?? []).map(([error]) => error);
   const keySlotOf = (command) => slotOf(command) ?? slotOf(new Command("get", edKeysOf(command)));
 
@@ -105,12 +122,16 @@ function keepCallsInOrder(redis) {
     const turns = isForAll ? [...latest.values()] : slots.map((slot) => latest.get(slot) ?? latest.get(null));
     const earlier = turns.filter(Boolean).map((it) => it.unserved);
     if (isForAll) latest.clear();
-    const turn = { group };
+    const turn = { group, commands };
+    function begin() {
+      for (const command of commands) turnOf.set(command, turn);
+      return run();
+    }
     function runIfServed(errors) {
       turn.group = undefined;
       const cause = errors.find(Boolean);
-      if (!cause) return run();
-      const error = new Error("An earlier call on this slot failed, so this one was not sent.", { cause });
+      if (!cause) return begin();
+      const error = notSent(cause);
       for (const command of commands) {
         command.promise.catch(() => {});
         command.reject(error);
@@ -121,13 +142,26 @@ function keepCallsInOrder(redis) {
       for (const slot of slots) if (latest.get(slot) === turn) latest.delete(slot);
       return errors.find(isUnserved);
     }
-    const result = earlier.length > 0 ? Promise.all(earlier).then(runIfServed) : run();
+    const result = earlier.length > 0 ? Promise.all(earlier).then(runIfServed) : begin();
     turn.unserved = result.then((value) => end(errorsOf(value)), (error) => end([error]));
     for (const slot of slots) latest.set(slot, turn);
     return result.then((value) => value); // A failure that the caller ignores is still an unhandled rejection.
   }
 
+  // ioredis would send a pipeline's redirected commands all at once, and each would find its own way to the leader.
+  function resendInOrder(command, turn) {
+    command.redirection = undefined; // It may be stale by the time that the command is sent.
+    turn.resent ??= Promise.all(turn.commands.slice(0, turn.commands.indexOf(command)).map((it) => errorOf(it.promise)));
+    turn.resent = turn.resent.then(async (errors) => {
+      const cause = errors.find(isUnserved);
+      if (cause) command.reject(notSent(cause));
+      return [cause ?? (await errorOf(send(command)))];
+    });
+    return command.promise;
+  }
+
   redis.sendCommand = (command, stream, batch) => {
+    if (command.redirection && turnOf.has(command)) return resendInOrder(command, turnOf.get(command));
     const isNew = !batch && !begun.has(command);
     begun.add(command);
     if (!isNew) return send(command, stream, batch);

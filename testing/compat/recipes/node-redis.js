@@ -2,11 +2,10 @@
 
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createCluster, ErrorReply, MaxCommandRedirectionsError, TimeoutError, TimeoutReadError } from "redis";
+import { createCluster, ErrorReply, WatchError } from "redis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
-const REFUSAL = /^(TRYAGAIN|CLUSTERDOWN|MOVED) /;
-const GIVING_UP = [TimeoutError, TimeoutReadError, MaxCommandRedirectionsError];
+const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|CLUSTERDOWN|MOVED|ASK) /;
 const FOR_EVERY_TAG = /^(flushall|flushdb)$/i;
 // A key's hash tag, or else the whole key. Keys with the same tag are in one slot.
 const tagOf = (key) => Buffer.from(key).toString("latin1").replace(/^[^{]*\{([^}]+)\}.*$/s, "$1");
@@ -48,11 +47,11 @@ async function leaveSilentMasters(redis) {
 
 // node-redis sends each call that gets `MOVED` again by itself, while later ones go straight to the new leader. It also
 // takes longer to send a `DEL` or an `MSET` than a `SET`. So a call waits for the earlier ones on its keys' tags. A call
-// without a key waits for all earlier ones. If one of those is refused or times out, it fails likewise, and is not sent.
+// without a key waits for all earlier ones. If one of those is refused or gets no reply, it fails likewise, and is not sent.
 function keepCallsInOrder(redis) {
   const latest = new Map(); // The end of each busy tag's last call. One under `null` counts for every other tag.
   const unfinished = new Set(); // The end of each call, which gives its error if it stayed unserved.
-  const isUnserved = (error) => GIVING_UP.some((kind) => error instanceof kind) || REFUSAL.test(error?.message);
+  const isUnserved = (error) => (error instanceof ErrorReply ? UNSERVED.test(error.message) : !(error instanceof WatchError));
 
   function takeTurn(keys, name, run) {
     const tags = FOR_EVERY_TAG.test(name) ? [null] : keys.map(tagOf);

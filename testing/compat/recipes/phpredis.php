@@ -127,5 +127,6 @@ final class CheckedCluster
     // PHP would pass these cursors to `__call` by value.
     public function scan(&$cursor, ...$rest) { return $this->__call("scan", [&$cursor, ...$rest]); }
     public function hscan($key, &$cursor, ...$rest) { return $this->__call("hscan", [$key, &$cursor, ...$rest]); }
+    public function sscan($key, &$cursor, ...$rest) { return $this->__call("sscan", [$key, &$cursor, ...$rest]); }
     public function zscan($key, &$cursor, ...$rest) { return $this->__call("zscan", [$key, &$cursor, ...$rest]); }
 }

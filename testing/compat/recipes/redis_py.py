@@ -2,13 +2,14 @@
 
 import ssl
 import time
+from bisect import bisect
 from contextvars import ContextVar
 
 from redis import SSLConnection, exceptions
 from redis.cluster import PipelineStrategy, RedisCluster
 
 MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
-REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED"}
+REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED", "ASK"}
 FOR_EVERY_MASTER = dict.fromkeys(["DBSIZE", "KEYS", "SCAN", "FLUSHALL", "FLUSHDB"], RedisCluster.PRIMARIES)
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeline is being sent.
@@ -48,6 +49,8 @@ class OneAfterAnother(PipelineStrategy):
         began = time.monotonic()
         if any(needs_fresh_masters(command.args, command.options) for command in stack):
             self.cluster.nodes_manager.initialize()
+        if self.cluster.has_old_slots:
+            self.cluster.read_slots()
         is_served = True
         for piece in self.in_pieces(stack):
             if is_served:
@@ -106,6 +109,8 @@ class OneAfterAnother(PipelineStrategy):
             is_served = all(map(self.serve, command.parts.values()))
             command.result = self._merge_node_results(command, command.parts, command.splits)
             return is_served
+        if isinstance(command.result, exceptions.MovedError):
+            self.cluster.has_old_slots = True  # A shard may have been split.
         if is_unserved(command.result) and not command.replies:  # If it has replies, some nodes have run it.
             targets = {"target_nodes": command.target_nodes} if command.target_nodes else {}
             try:
@@ -115,7 +120,7 @@ class OneAfterAnother(PipelineStrategy):
         return not is_unserved(command.result)
 
 
-def pin_shards(manager, shards):
+def pin_shards(manager, shard_of):
     """Sends all that a pipeline has for a shard to one node, because a refusal stands only on its own connection.
 
     A `MOVED` mends just one slot of redis-py's map, and another thread may do that in the middle of a pipeline.
@@ -124,7 +129,7 @@ def pin_shards(manager, shards):
 
     def get_node_from_slot(slot, *args, **keywords):
         node, pinned = look_up(slot, *args, **keywords), PINNED.get()
-        return node if pinned is None else pinned.setdefault(slot * shards // 16384, node)
+        return node if pinned is None else pinned.setdefault(shard_of(slot), node)
 
     manager.get_node_from_slot = get_node_from_slot
 
@@ -134,7 +139,13 @@ class Cluster(RedisCluster):
 
     def __init__(self, *args, **keywords):
         super().__init__(*args, **keywords)
-        pin_shards(self.nodes_manager, int(self.cluster_info()["cluster_size"]))
+        self.read_slots()
+        pin_shards(self.nodes_manager, lambda slot: self.first_slots[bisect(self.first_slots, slot) - 1])
+
+    def read_slots(self) -> None:
+        """`CLUSTER SLOTS` has a range for each shard."""
+        self.first_slots = sorted({0, *(first for first, _ in self.cluster_slots())})
+        self.has_old_slots = False
 
     def execute_command(self, *args, **options):
         if needs_fresh_masters(args, options):
