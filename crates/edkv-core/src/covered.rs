@@ -43,10 +43,10 @@ pub struct Covered {
 impl Covered {
     /// Reads the record of node `me`, and prepares it for a crash. Call this before any replica starts.
     pub fn open(disk: &dyn Disk, placement: &Placement, me: &Node, finding: Finding) -> io::Result<Self> {
-        let mut shards = match load_hint::<Record>(disk, FILE) {
+        let mut shards = match load_hint::<Record>(disk, FILE)? {
             Some(record) if record.loss == finding.loss => record.shards,
             Some(record) => &record.shards | &ever_held(placement, me.number),
-            None if finding.is_blank || disk.open(FILE).is_ok() => ever_held(placement, me.number),
+            None if finding.is_blank || disk.list()?.iter().any(|name| name == FILE) => ever_held(placement, me.number),
             // A new cluster, or the directory of a build that kept no record.
             None => BTreeSet::new(),
         };

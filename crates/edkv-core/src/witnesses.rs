@@ -65,10 +65,10 @@ pub struct Reporter {
 
 impl Witnesses {
     /// Takes up what node `me` had saved on `disk`. Call [`listen`](Self::listen) before the node dials any other.
-    pub fn load(disk: &dyn Disk, me: NodeId, standing: Standing) -> Self {
-        let saved = load_hint::<Seen>(disk, FILE).filter(|seen| seen.by == me.0);
+    pub fn load(disk: &dyn Disk, me: NodeId, standing: Standing) -> io::Result<Self> {
+        let saved = load_hint::<Seen>(disk, FILE)?.filter(|seen| seen.by == me.0);
         let seen = saved.unwrap_or(Seen { by: me.0, of: BTreeMap::new() });
-        Self { standing, state: Mutex::new(State { seen, ..State::default() }) }
+        Ok(Self { standing, state: Mutex::new(State { seen, ..State::default() }) })
     }
 
     /// The witnesses of node `me`.

@@ -66,7 +66,7 @@ libfuzzer_sys::fuzz_target!(|edits: Edits| {
     load_placement(&disk).iter().flatten().for_each(check_round_trips);
     postcard::from_bytes(&file("postcard")).iter().for_each(check_round_trips);
     postcard::from_bytes::<OldPlacement>(&file("postcard")).map(Placement::from).iter().for_each(check_round_trips);
-    Watchwords::load(&disk, 0, |sealed| Some(sealed.into())).renew(old, || 1);
+    Watchwords::load(&disk, 0, |sealed| Some(sealed.into())).iter().for_each(|it| it.renew(old, || 1));
 
     let changed = changed_by(&file("operations"), old);
     assert!(changed.is_valid(), "peers would refuse {changed:?}");

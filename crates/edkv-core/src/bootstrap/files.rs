@@ -57,15 +57,18 @@ pub fn load_placement(disk: &dyn Disk) -> io::Result<Option<Placement>> {
 }
 
 /// The files that are there, and fail their checksums. A node starts without them, as long as one has a placement.
-pub fn damaged_files(disk: &dyn Disk) -> impl Iterator<Item = &'static str> {
-    let is_damaged =
-        |name: &&str| disk.open(name).is_ok() && matches!(load::<IgnoredAny, IgnoredAny>(disk, name), Ok(None));
-    [IDENTITY, CLUSTER_META].into_iter().filter(is_damaged)
+pub fn damaged_files(disk: &dyn Disk) -> io::Result<Vec<&'static str>> {
+    let mut damaged = Vec::new();
+    for name in placement_files(disk)? {
+        damaged.extend(load::<IgnoredAny, IgnoredAny>(disk, name)?.is_none().then_some(name));
+    }
+    Ok(damaged)
 }
 
-/// Whether either file that can hold a placement is there, intact or not.
-pub fn has_placement_file(disk: &dyn Disk) -> bool {
-    [IDENTITY, CLUSTER_META].iter().any(|name| disk.open(name).is_ok())
+/// The files that are there and can hold a placement, intact or not.
+pub fn placement_files(disk: &dyn Disk) -> io::Result<Vec<&'static str>> {
+    let listed = disk.list()?;
+    Ok([IDENTITY, CLUSTER_META].into_iter().filter(|name| listed.iter().any(|it| it == name)).collect())
 }
 
 /// Replaces the placement of a sealed node, atomically and durably.
@@ -81,9 +84,10 @@ pub(crate) fn save_adoption(disk: &dyn Disk, node: NodeId, placement: &Placement
     save_placement(disk, placement)
 }
 
-/// Reads a file that a node can do without. It counts as missing if it cannot be read.
-pub fn load_hint<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> Option<T> {
-    load::<T, T>(disk, name).ok()?
+/// Reads a file that a node can do without. A damaged file counts as missing. A read that fails is an error, since the
+/// node would otherwise forget what the file says, and write over it.
+pub fn load_hint<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
+    load::<T, T>(disk, name)
 }
 
 /// Replaces a file for [`load_hint`].

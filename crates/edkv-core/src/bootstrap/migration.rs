@@ -11,7 +11,7 @@ use serde::Deserialize;
 use super::Stage;
 use super::files::Identity;
 use crate::rebalance::could_be_meta_group;
-use crate::replica::{Now, Shard, Start};
+use crate::replica::{Now, RecoveryError, Shard, Start};
 
 #[derive(Deserialize)]
 pub(super) struct OldIdentity {
@@ -40,21 +40,20 @@ pub fn stored_group(stored: &Shard, placement: &Placement) -> u32 {
 pub fn open_migrated(
     placement: &Placement,
     mut open: impl FnMut() -> edkv_log::Result<(Log, Recovered)>,
-) -> edkv_log::Result<(Log, Recovered)> {
+) -> Result<(Log, Recovered), RecoveryError> {
     let (log, recovered) = open()?;
     let old_number = placement.slots.shard_count();
-    let is_meta_group = || {
-        let (node, boot) = (Default::default(), Boot { disk_incarnation: 0, loss: None, seed: 0 });
-        let start = Start { shard: old_number, node, config: Default::default(), boot, hash_seed: None };
-        // The start of the replica reports any error.
-        let stored = Shard::recover(start, Some(&recovered), || Now { time: Time::ZERO, unix_ms: 0 });
-        stored.is_ok_and(|stored| stored_group(&stored, placement) == META_GROUP)
-    };
     // Damage can leave a child with no contents to tell it by. It must not take the place of the real meta group.
     let has = |number| recovered.groups().any(|group| group == number);
-    if !has(old_number) || has(META_GROUP) || !is_meta_group() {
+    if !has(old_number) || has(META_GROUP) {
+        return Ok((log, recovered));
+    }
+    let (node, boot) = (Default::default(), Boot { disk_incarnation: 0, loss: None, seed: 0 });
+    let start = Start { shard: old_number, node, config: Default::default(), boot, hash_seed: None };
+    let stored = Shard::recover(start, Some(&recovered), || Now { time: Time::ZERO, unix_ms: 0 })?;
+    if stored_group(&stored, placement) != META_GROUP {
         return Ok((log, recovered));
     }
     log.renumber(recovered, old_number, META_GROUP)?;
-    open()
+    Ok(open()?)
 }

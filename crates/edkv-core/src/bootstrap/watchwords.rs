@@ -83,9 +83,9 @@ impl State {
 
 impl Watchwords {
     /// Takes up what node `me` had saved on `disk`, as far as `open` can undo its sealing.
-    pub fn load(disk: &dyn Disk, me: u32, open: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Self {
+    pub fn load(disk: &dyn Disk, me: u32, open: impl Fn(&[u8]) -> Option<Vec<u8>>) -> io::Result<Self> {
         let mut state = State::default();
-        for (node, Saved { sealed, digest }) in load_hint::<Vec<(u32, _)>>(disk, FILE).unwrap_or_default() {
+        for (node, Saved { sealed, digest }) in load_hint::<Vec<(u32, _)>>(disk, FILE)?.unwrap_or_default() {
             if let Some(watchword) = sealed.and_then(|sealed| postcard::from_bytes(&open(&sealed)?).ok()) {
                 state.learn(node, watchword);
             }
@@ -93,7 +93,7 @@ impl Watchwords {
                 state.shared = digest;
             }
         }
-        Self { me, state: Mutex::new(State { saved_changes: state.changes, ..state }) }
+        Ok(Self { me, state: Mutex::new(State { saved_changes: state.changes, ..state }) })
     }
 
     /// Draws this node's watchword, unless it has one that no node removed by `placement` knows. `entropy` must be fit

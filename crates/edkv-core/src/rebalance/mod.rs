@@ -43,8 +43,8 @@ pub use self::replicas::{
     Preloader, Reconciling, concerns, groups_to_start, has_own_data, shared_slots, start_replica,
 };
 pub use self::routes::{Route, neighbours, routes};
-pub use self::splits::adopt_newborns;
 pub(crate) use self::splits::unlisted_descendants;
+pub use self::splits::{adopt_newborns, is_unborn};
 pub use self::users::{UsersOutcome, has_committed_rule, submit_users};
 use crate::recovery::Desk;
 use crate::replica::{Now, Nursery, Shard};

@@ -72,6 +72,21 @@ fn is_listed(placement: &Placement, origin: Origin) -> bool {
     placement.shards.get(origin.split.child as usize).is_some_and(|placed| placed.origin == Some(origin))
 }
 
+/// Whether `shard` has the history of a split that led to it, and yet has never had that split. It then lacks the keys
+/// from before the split.
+///
+/// That is so for a meta group of the old layout, which an earlier build could leave under the next shard's number, and
+/// for any child of such a replica. Only a recovery gives a child a history that lacks its birth.
+pub fn is_unborn(shard: &Shard, placement: &Placement) -> bool {
+    let Some(history) = shard.replica().committed_meta().history().map(|it| ClusterId(it.0)) else { return false };
+    if !placement.has_group(shard.number()) {
+        let is_of_meta_group = history == placement.first_id() || Some(history) == placement.meta_group.history.id;
+        return is_of_meta_group && shard.splits().is_empty();
+    }
+    let mut origins = placement.lineage(shard.number()).filter_map(|ancestor| placement.group(ancestor).origin);
+    origins.any(|origin| origin.history == history && !shard.splits().contains(&origin.split))
+}
+
 fn kinship(shard: &Shard, placement: &Placement) -> Kinship {
     let (number, has_group) = (shard.number(), placement.has_group(shard.number()));
     let is_ordered = |Origin { history, split }| {
@@ -83,7 +98,7 @@ fn kinship(shard: &Shard, placement: &Placement) -> Kinship {
         || origins().filter(|&it| it.split.order <= placement.version && !is_listed(placement, it) && !is_ordered(it));
     let birth = origins().find(|it| it.split.child == number);
     match () {
-        () if undone().any(|it| it.split.child == number) => Kinship::Stray,
+        () if undone().any(|it| it.split.child == number) || is_unborn(shard, placement) => Kinship::Stray,
         () if has_group && undone().any(|it| it.split.parent == number) => Kinship::Bereft,
         () if has_group || birth.is_some_and(is_ordered) => Kinship::Known,
         () if birth.is_some() || shard.logged_version(placement.cluster_id) > placement.version => Kinship::Ahead,

@@ -129,8 +129,8 @@ impl Desk {
     }
 
     /// Takes up the successor that the node had saved on `disk`. Call this before any replica starts.
-    pub fn load_successor(&self, disk: &dyn Disk) {
-        self.succession.load(disk);
+    pub fn load_successor(&self, disk: &dyn Disk) -> std::io::Result<()> {
+        self.succession.load(disk)
     }
 
     pub(super) fn save_successor(&self, disk: &dyn Disk, placement: &Placement) -> std::io::Result<()> {

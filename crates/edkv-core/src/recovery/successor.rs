@@ -68,8 +68,9 @@ impl Successor {
 }
 
 impl Succession {
-    pub(super) fn load(&self, disk: &dyn Disk) {
-        *self.latest.lock() = load_hint(disk, FILE).map(|successor| (successor, true));
+    pub(super) fn load(&self, disk: &dyn Disk) -> io::Result<()> {
+        *self.latest.lock() = load_hint(disk, FILE)?.map(|successor| (successor, true));
+        Ok(())
     }
 
     pub(super) fn of(&self, placement: &Placement) -> Option<Successor> {

@@ -222,7 +222,7 @@ fn invert(bytes: &[u8]) -> Option<Vec<u8>> {
 fn a_node_that_cannot_open_its_file_still_knows_the_watchword_that_the_members_have() {
     let ([before, after], disk, drawn) = (before_and_after_a_replacement(), MemDisk::new(), Cell::new(0));
     let start = || {
-        let watchwords = Watchwords::load(&disk, 0, |_| None);
+        let watchwords = Watchwords::load(&disk, 0, |_| None).unwrap();
         assert_eq!(watchwords.of(0), None);
         watchwords.renew(&before, || drawn.replace(drawn.get() + 1));
         watchwords.save(&disk, &before, invert).unwrap();
@@ -243,7 +243,7 @@ fn a_node_that_cannot_open_its_file_still_knows_the_watchword_that_the_members_h
 fn no_node_that_is_known_to_be_removed_has_a_watchword_that_counts() {
     let ([before, after], disk, drawn) = (before_and_after_a_replacement(), MemDisk::new(), Cell::new(0));
     let entropy = || drawn.replace(drawn.get() + 1);
-    let (own, other) = (Watchwords::load(&disk, 0, invert), Watchwords::load(&disk, 1, invert));
+    let (own, other) = (Watchwords::load(&disk, 0, invert).unwrap(), Watchwords::load(&disk, 1, invert).unwrap());
     own.renew(&before, entropy);
     other.renew(&before, entropy);
     let (old, mut cursor) = (own.of(0).unwrap(), 0);
@@ -257,7 +257,7 @@ fn no_node_that_is_known_to_be_removed_has_a_watchword_that_counts() {
     assert_eq!(other.of(0), Some(old), "this node would pass the new one to c0");
     other.merge(&after, news);
     own.save(&disk, &after, invert).unwrap();
-    let restarted = Watchwords::load(&disk, 0, invert);
+    let restarted = Watchwords::load(&disk, 0, invert).unwrap();
     restarted.renew(&after, entropy);
     assert!(restarted.is_own(&after, other.of(0).unwrap()) && !restarted.is_own(&after, old));
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use ed_raft::HistoryId;
+use ed_raft::{HistoryId, NodeId};
 use edkv_cluster::Placement;
 use edkv_core::backup::has_placed_slots;
-use edkv_core::bootstrap::open_migrated;
-use edkv_core::replica::Kinship;
+use edkv_core::bootstrap::{load_hint, open_migrated, save_hint};
+use edkv_core::replica::{FirstReplica, Kinship, create_replicas};
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
 use edkv_wire::{META_GROUP, SLOTS, Split};
 
@@ -56,6 +56,34 @@ fn a_child_that_has_lost_its_parent_is_not_taken_for_an_old_meta_group() {
     open().unwrap().0.write([&stored]).unwrap();
     let (_, recovered) = open_migrated(&one_shard(), open).unwrap();
     assert_eq!(Vec::from_iter(recovered.records(META_GROUP).map(|it| it.unwrap().to_vec())), [b"votes"]);
+}
+
+#[test]
+fn no_failed_read_leaves_an_old_meta_group_under_the_number_of_a_shard() {
+    let owner = Owner { cluster: "test".into(), node: 0 };
+    let open = |disk: &MemDisk| {
+        edkv_log::open(Arc::new(disk.clone()), FreshnessMarker::on(&MemDisk::new()), &owner, Options::default(), 1)
+    };
+    let opens_despite_failure_after = |reads| {
+        let disk = MemDisk::new();
+        let old: FirstReplica =
+            FirstReplica { shard: 1, voters: vec![NodeId(0)], chunks: Vec::new(), is_restored: false };
+        create_replicas(&mut open(&disk).unwrap().0, HistoryId(0), [old]).unwrap();
+        disk.fail_one_read_after(reads);
+        let opened = open_migrated(&one_shard(), || open(&disk));
+        opened.map(|(_, found)| assert_eq!(Vec::from_iter(found.groups()), [META_GROUP], "after {reads} reads")).is_ok()
+    };
+    let outcomes = Vec::from_iter((0..60).map(opens_despite_failure_after));
+    assert_eq!((outcomes[0], outcomes[59]), (false, true), "each read must have its turn");
+}
+
+#[test]
+fn a_small_file_that_cannot_be_read_is_not_taken_for_missing() {
+    let disk = MemDisk::new();
+    save_hint(&disk, "successor", &one_shard(), &7).unwrap();
+    disk.fail_one_read_after(0);
+    assert!(load_hint::<u32>(&disk, "successor").is_err());
+    assert_eq!(load_hint(&disk, "successor").unwrap(), Some(7));
 }
 
 #[test]

@@ -33,6 +33,8 @@ struct State {
     process: u64,
     locked: bool,
     steps_left: Option<u64>,
+    /// How many reads succeed before one fails.
+    reads_left: Option<u64>,
     capacity: Option<u64>,
     /// Whether the capacity is enforced without being reported.
     is_quota: bool,
@@ -103,6 +105,11 @@ impl MemDisk {
     /// use this to stop a process at a chosen point inside a call to the log.
     pub fn fail_after(&self, steps: u64) {
         self.0.lock().steps_left = Some(steps);
+    }
+
+    /// Lets `reads` more reads succeed, and fails the next one only.
+    pub fn fail_one_read_after(&self, reads: u64) {
+        self.0.lock().reads_left = Some(reads);
     }
 
     /// Limits the total size of the files. A write that would pass `bytes` is partial, and fails. `None` removes the
@@ -331,6 +338,10 @@ impl File for MemFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (mut state, offset) = (self.disk.0.lock(), offset as usize);
+        if let Some(reads) = state.reads_left.take() {
+            state.reads_left =
+                Some(reads.checked_sub(1).ok_or_else(|| io::Error::other("a simulated read has failed"))?);
+        }
         let bytes = self.inode(&mut state)?.bytes.get(offset..offset + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use ed_raft::{Boot, Config, NodeId};
 use edkv_cluster::Placement;
-use edkv_core::bootstrap::{damaged_files, has_placement_file, load_placement, stored_group};
+use edkv_core::bootstrap::{damaged_files, load_placement, placement_files, stored_group};
+use edkv_core::rebalance::is_unborn;
 use edkv_core::replica::{Shard, Start};
 use edkv_log::{RealDisk, Recovered};
 use edkv_wire::status::ReplicaStatus;
@@ -51,8 +52,8 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
     };
 
     let (mut replicas, mut unreadable, mut exported) = (Vec::new(), Vec::new(), Vec::new());
-    unreadable.extend(damaged_files(&RealDisk::existing(data)?).map(|name| format!("the file `{name}`")));
-    if node.is_some() && !has_placement_file(&RealDisk::existing(data)?) {
+    unreadable.extend(damaged_files(&RealDisk::existing(data)?)?.iter().map(|name| format!("the file `{name}`")));
+    if node.is_some() && placement_files(&RealDisk::existing(data)?)?.is_empty() {
         unreadable.push(
             "both `identity` and `cluster_meta` are missing, so nothing says which nodes the cluster has".to_owned(),
         );
@@ -66,7 +67,10 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
             Ok(mut shard) => {
                 let group = cluster_meta.as_ref().map_or(group, |placement| stored_group(&shard, placement));
                 replicas.push(ReplicaStatus { shard: group, problem: None, ..shard.status(clock::now(), name_of) });
-                if let Some((directory, cluster)) = export_to.filter(|_| group != META_GROUP) {
+                if group != META_GROUP && cluster_meta.as_ref().is_some_and(|placement| is_unborn(&shard, placement)) {
+                    unreadable
+                        .push(format!("shard {group}: it lacks the keys from before the split that made the shard"));
+                } else if let Some((directory, cluster)) = export_to.filter(|_| group != META_GROUP) {
                     let shards = shard_count(cluster, &log);
                     exported
                         .extend(shard.salvage().map(|it| backup::save(it, cluster, shards, directory)).transpose()?);

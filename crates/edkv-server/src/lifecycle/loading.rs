@@ -14,6 +14,7 @@ use ed_raft::NodeId;
 use edkv_core::bootstrap::{self, Watchwords};
 use edkv_core::covered::{Covered, Finding};
 use edkv_core::rebalance::Preloader;
+use edkv_core::replica::RecoveryError;
 use edkv_core::witnesses::Witnesses;
 use edkv_log::{Log, Recovered};
 use parking_lot::Mutex;
@@ -137,24 +138,32 @@ async fn follow_leaders(cluster: &'static Cluster) -> Infallible {
 
 /// Returns `None` if the disk is full. This blocks.
 fn load(options: &Options, context: &Context) -> Result<Option<Loaded>, Error> {
-    let (log, recovered) = match open(options, context) {
-        Err(error) if error.is_disk_full() => {
+    let opened = open(options, context).and_then(|(log, recovered)| {
+        load_small_files(options, context.host.cluster, &log, &recovered).map_err(edkv_log::Error::from)?;
+        Ok((log, recovered))
+    });
+    let (log, recovered) = match opened {
+        Err(RecoveryError::Disk(error)) if error.is_disk_full() => {
             tracing::warn!("the start waits for room on the disk: {error}");
             return Ok(None);
         }
-        opened => opened.map_err(|error| options.data_error(error.into()))?,
+        Err(RecoveryError::Disk(error)) => return Err(options.data_error(error.into())),
+        // Only the group after the last shard has been replayed.
+        opened => {
+            opened.map_err(|error| Error::of_shard(context.host.cluster.placement().slots.shard_count(), error))?
+        }
     };
     let reconciler = replay(options, context, &log, &recovered)?;
     Ok(Some(Loaded { log, reconciler, is_blank: recovered.groups().next().is_none() }))
 }
 
-/// Opens the log, saves the placement before anything that depends on it is done, and gives `cluster` its small files.
-fn open(options: &Options, context: &Context) -> edkv_log::Result<(Log, Recovered)> {
+/// Opens the log, and saves the placement before anything that depends on it is done.
+fn open(options: &Options, context: &Context) -> Result<(Log, Recovered), RecoveryError> {
     let (cluster, has_room) = (context.host.cluster, &|| context.memory.has_room_to_preload());
     let (placement, me, directories) = (cluster.placement(), &cluster.me, Directories::of(options));
     let preloader =
         Preloader { placement: &placement, entropy: clock::entropy(), threads: threads(options, context), has_room };
-    let (log, recovered) = bootstrap::open_migrated(&placement, || {
+    bootstrap::open_migrated(&placement, || {
         let opened = directories.open_log_with(&bootstrap::owner(&placement, me.number), Some(&preloader))?;
         match &opened.1 {
             Recovered { is_warning: true, finding, .. } => tracing::warn!("{finding}"),
@@ -162,15 +171,19 @@ fn open(options: &Options, context: &Context) -> edkv_log::Result<(Log, Recovere
         }
         bootstrap::save_placement(&opened.0.reserve(), &placement)?;
         Ok(opened)
-    })?;
+    })
+}
+
+fn load_small_files(options: &Options, cluster: &Cluster, log: &Log, recovered: &Recovered) -> io::Result<()> {
+    let (placement, me, directories) = (cluster.placement(), &cluster.me, Directories::of(options));
     let (disk, key) = (log.reserve(), upkeep::sealing_key(cluster.peer_tls.as_ref()));
     let finding = Finding { is_blank: recovered.groups().next().is_none(), loss: recovered.loss };
     cluster.covered.set(Covered::open(&disk, &placement, me, finding)?);
-    cluster.heard_of.set(HeardOf::load(&disk, directories.member_file, &placement, options.listed_nodes()));
-    cluster.watchwords.set(Watchwords::load(&disk, me.number, |sealed| key.as_ref()?.open(sealed)));
-    cluster.witnesses.set(Witnesses::load(&disk, NodeId(me.number), log.standing()));
+    cluster.heard_of.set(HeardOf::load(&disk, directories.member_file, &placement, options.listed_nodes())?);
+    cluster.watchwords.set(Watchwords::load(&disk, me.number, |sealed| key.as_ref()?.open(sealed))?);
+    cluster.witnesses.set(Witnesses::load(&disk, NodeId(me.number), log.standing())?);
     cluster.desk.set_disk_incarnation(recovered.incarnation);
-    Ok((log, recovered))
+    Ok(())
 }
 
 /// How many replicas are loaded side by side. At least two, so that one can compute while the other waits for the device.

@@ -57,7 +57,7 @@ impl Reconciler {
     /// The current placement must have been saved.
     pub(crate) fn new(host: LocalHost, data: PathBuf, log: &Log, recovered: &Recovered) -> io::Result<Self> {
         host.cluster.saved_version.store(host.cluster.placement().version, Ordering::Relaxed);
-        host.cluster.desk.load_successor(&log.reserve());
+        host.cluster.desk.load_successor(&log.reserve())?;
         let boot = Boot { disk_incarnation: recovered.incarnation, loss: recovered.loss, seed: 0 };
         let saved_cluster_version = host.cluster.placement().cluster_version;
         let steward = Arc::new(Steward::new(Arc::new(RealDisk::existing(&data)?), log.checkpoints(), boot)?.into());

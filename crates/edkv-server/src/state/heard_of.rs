@@ -29,15 +29,20 @@ pub(crate) struct HeardOf {
 }
 
 impl HeardOf {
-    pub(crate) fn load(disk: &dyn Disk, file: MemberFile, placement: &Placement, listed: &[NodeEntry]) -> Self {
+    pub(crate) fn load(
+        disk: &dyn Disk,
+        file: MemberFile,
+        placement: &Placement,
+        listed: &[NodeEntry],
+    ) -> io::Result<Self> {
         let (cluster, prefix) = (placement.first_id(), format!("{} ", placement.first_id()));
         let noted = file.lines().iter().filter_map(|line| Some(line.strip_prefix(&prefix)?.to_owned())).collect();
         let listed = listed.iter().map(|entry| entry.id.clone()).collect();
-        let saved = Mutex::new(load_hint(disk, FILE).unwrap_or_default());
+        let saved = Mutex::new(load_hint(disk, FILE)?.unwrap_or_default());
         let heard_of = Self { cluster, file, noted: Mutex::new(noted), saved, callers: AtomicUsize::new(0), listed };
         heard_of.note(heard_of.saved.lock().iter().map(String::as_str));
         heard_of.note_members(placement);
-        heard_of
+        Ok(heard_of)
     }
 
     pub(crate) fn note_members(&self, placement: &Placement) {

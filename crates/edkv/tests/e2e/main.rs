@@ -78,6 +78,7 @@ mod storms;
 mod strays;
 mod support;
 mod transactions;
+mod unborn;
 mod upgrades;
 mod users;
 mod vmclock;

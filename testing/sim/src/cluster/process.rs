@@ -94,7 +94,7 @@ impl Process {
             placement: placement.clone().into(),
             detector: Detector::default(),
             control: Control::new(rng.u64(..)),
-            witnesses: Witnesses::load(&log.reserve(), NodeId(number), log.standing()),
+            witnesses: Witnesses::load(&log.reserve(), NodeId(number), log.standing()).expect("a read succeeds"),
             capacity: u64::MAX.into(),
             is_full: false.into(),
             shards: RefCell::default(),
@@ -102,7 +102,7 @@ impl Process {
             hub: Hub::new(time.0),
         };
         node.inform_broker();
-        node.desk.load_successor(disk);
+        node.desk.load_successor(disk).expect("a read succeeds");
         for group in rebalance::groups_to_start(&node, &placement, &recovered) {
             rebalance::start_replica(&node, group, &placement, boot, Some(&recovered)).expect("a shard recovers");
         }

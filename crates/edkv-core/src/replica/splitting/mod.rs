@@ -43,7 +43,7 @@ pub enum Kinship {
     Known,
     /// The placement is too old to have this shard.
     Ahead,
-    /// The replica is the child of a split that a recovery has undone.
+    /// The replica is the child of a split that a recovery has undone, or is [unborn](crate::rebalance::is_unborn).
     Stray,
     /// The replica is the parent of a split that a refounding has forgotten, and so lacks some of its slots.
     Bereft,
