@@ -45,12 +45,9 @@ impl DurableRule {
         Self::from_body(change.body)
     }
 
-    /// A chunk of a backup, without the rule that it may begin with.
-    pub fn remove_from(mut chunk: Vec<u8>) -> Vec<u8> {
-        let first = decode::<Change>(&chunk).next().filter(|(change, _)| change.kind == Kind::DurableRule);
-        let length = first.map_or(0, |(_, encoded)| encoded.len());
-        chunk.drain(..length);
-        chunk
+    /// A chunk that holds only the rule.
+    pub fn to_chunk(&self) -> Vec<u8> {
+        self.with_change(|change| change.to_shared().to_vec())
     }
 
     /// A body is the version, in eight bytes with the lowest first, and then the patterns. Any users follow a line feed.

@@ -34,6 +34,9 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let found = edkv_server::inspect(&args.data, args.export.as_deref())?;
     let is_unused = found.files.owner.is_none() && found.files.damage.is_empty();
     ensure!(!is_unused, "{} holds no node's data: name the directory that was its --data", args.data.display());
+    if let Some((export, placement)) = args.export.as_ref().zip(found.placement.as_ref()) {
+        crate::backup::finish_export(export, placement)?;
+    }
     print(&line(if args.json { serde_json::to_string(&found)? } else { describe(&found) }))?;
     let is_sound = found.files.damage.is_empty() && found.unreadable.is_empty();
     Ok(if is_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -26,7 +26,8 @@ use crate::net::buffer::ReadBuffer;
 use crate::net::limiter::Place;
 use crate::net::security::Port;
 
-/// How many operators' tools a node takes beyond its limit of clients.
+/// How many operators' tools a node takes beyond its limit of clients. The node takes one more for each of its shards,
+/// since a backup keeps a connection for each.
 const OPERATORS: usize = 16;
 /// How long a connection beyond the limit has to say that it is an operator's. Others are refused at their first request.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,9 +36,17 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 struct Room {
     clients: Arc<Semaphore>,
     operators: Arc<Semaphore>,
+    /// The permits of `operators`, which are as many as the limit on open files allows.
+    most_operators: usize,
 }
 
 impl Room {
+    fn place_for_operator(&self, context: &Context) -> Option<OwnedSemaphorePermit> {
+        let (cluster, taken) = (context.host.cluster, self.most_operators - self.operators.available_permits());
+        let has_room = taken < OPERATORS + cluster.placement().shards_on(cluster.me.number).count();
+        has_room.then(|| self.operators.clone().try_acquire_owned().ok())?
+    }
+
     /// Finds a place for a connection that has authenticated, or else refuses the connection.
     async fn enter(
         &self,
@@ -52,7 +61,7 @@ impl Room {
             return Ok((permit, account));
         }
         if (is_admin || timeout(GREETING_TIMEOUT, greets_as_operator(stream, input)).await.unwrap_or(Ok(false))?)
-            && let Ok(permit) = self.operators.clone().try_acquire_owned()
+            && let Some(permit) = self.place_for_operator(context)
         {
             return Ok((permit, Account::open_beyond_share(&context.memory, has_tls)));
         }
@@ -70,7 +79,8 @@ pub(crate) async fn accept_clients(
     pool: &'static ClientPool,
 ) {
     let places = |count| Arc::new(Semaphore::new(count));
-    let room = Arc::new(Room { clients: places(max_clients()), operators: places(OPERATORS.min(max_clients() / 8)) });
+    let most_operators = max_clients() / 8;
+    let room = Arc::new(Room { clients: places(max_clients()), operators: places(most_operators), most_operators });
     let pacer = &*Box::leak(Box::new(Pacer::new()));
     let handle = |port: Port, tcp: TcpStream, place: Place| {
         let room = room.clone();

@@ -3,7 +3,7 @@
 //!
 //! | `ED.BACKUP` | Reply |
 //! |---|---|
-//! | `BEGIN shard [shards]` | Takes a snapshot of the durable state, and keeps the later writes. Fails unless the replica has the slots that it had when the cluster had so many `shards`. The snapshot's receipt |
+//! | `BEGIN shard [shards]` | Takes a snapshot of the durable state, and keeps the later writes. Fails unless the replica has the slots that it had when the cluster had so many `shards`, or without that number, unless the shard has never been split. The snapshot's receipt |
 //! | `NEXT` | One chunk of the snapshot, or nil after the last |
 //! | `CHANGES` | The next of those later writes, in postcard |
 //! | `UNFOLLOW` | Keeps no more writes. `OK` |
@@ -72,6 +72,12 @@ impl Backup {
     fn begin(&mut self, host: LocalHost, shard: &[u8], shards: Option<&[u8]>, out: &mut Writer) -> Result<String> {
         let shard = number(shard)?.try_into().map_err(|_| bad_input("there is no such shard"))?;
         let (placement, shards) = (host.cluster.placement(), shards.map(number).transpose()?);
+        // Such a caller would label the file with a number of shards that may be from before the split.
+        if shards.is_none() && placement.children_of(shard).next().is_some() {
+            return Err(
+                bad_input(format!("shard {shard} has been split; back up with the nodes' own build of edkv")).into()
+            );
+        }
         let is_current = |replica: &mut _| {
             shards.is_none_or(|it| it == placement.shards.len() as u64) && has_placed_slots(replica, &placement)
         };

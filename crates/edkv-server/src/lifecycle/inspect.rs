@@ -34,6 +34,9 @@ pub struct Inspection {
     pub superseded: Vec<PathBuf>,
     /// The backup files that were written.
     pub exported: Vec<PathBuf>,
+    /// The placement, if the directory records it.
+    #[serde(skip)]
+    pub placement: Option<Placement>,
 }
 
 /// Replays every replica in `data`. With `export_to`, also writes each shard's keys there as a backup file.
@@ -80,7 +83,16 @@ pub fn inspect(data: &Path, export_to: Option<&Path>) -> Result<Inspection, Erro
     }
     let (node, shards) =
         (node.and_then(name_of), cluster_meta.as_ref().map(|cluster_meta| cluster_meta.shards.len() as u32));
-    Ok(Inspection { node, shards, files, replicas, unreadable, superseded: backup::list(data)?, exported })
+    Ok(Inspection {
+        node,
+        shards,
+        files,
+        replicas,
+        unreadable,
+        superseded: backup::list(data)?,
+        exported,
+        placement: cluster_meta,
+    })
 }
 
 /// Also counts the children of splits that the node had stored before it saved a placement with them.

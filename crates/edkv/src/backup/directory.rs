@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -12,9 +13,13 @@ use edkv_server::backup::{self, Label, Reader};
 use edkv_store::DurableRule;
 use edkv_wire::Version;
 
-use super::manifest::Manifest;
+use super::manifest;
 use crate::parallel::{cores, in_parallel};
 use crate::text::list;
+
+const NO_MANIFEST: &str = "The backup has no manifest.json, so a restored cluster has only the built-in users.";
+const NO_CHECKSUM: &str =
+    "The build that made this backup kept no checksum of the users. Check `ACL LIST` after a restore.";
 
 /// A backup of one cluster, with one file for each shard. All of it has been read once.
 pub(crate) struct Directory {
@@ -36,13 +41,19 @@ pub(crate) struct Directory {
     /// The latest rule for durable keys that any file has.
     pub(crate) rule: Option<DurableRule>,
     pub(crate) users: Users,
+    /// The durable users that the files name, if there is no manifest. Any other users are then missing too.
+    pub(crate) missing_users: Vec<String>,
+    /// What the operator must know of the users, if anything.
+    doubt_of_users: Option<&'static str>,
 }
 
 /// What reading one file has shown.
-struct Verified {
-    path: PathBuf,
-    label: Label,
-    version: Version,
+pub(crate) struct Verified {
+    pub(crate) path: PathBuf,
+    pub(crate) label: Label,
+    pub(crate) version: Version,
+    /// From the lowest slot that has a key to the highest.
+    pub(crate) slots: Option<RangeInclusive<u16>>,
     rule: Option<DurableRule>,
     checksum: crc32fast::Hasher,
     bytes: u64,
@@ -53,9 +64,8 @@ impl Directory {
     pub(crate) fn verify(directory: &Path) -> Result<Self> {
         let name = directory.display();
         let paths = backup::list(directory).with_context(|| format!("cannot read the backup {name}"))?;
-        let moment = Manifest::moment_of(directory)?;
-        let verify = |path: PathBuf| Verified::read(&path).with_context(|| format!("cannot use {}", path.display()));
-        let mut found = in_parallel(paths, cores(), verify)?;
+        let moment = manifest::moment_of(directory)?;
+        let mut found = Verified::read_all(paths)?;
         found.sort_by_key(|file| file.label.as_of.shard);
 
         let oldest = found.iter().map(|file| &file.label).min_by_key(|label| label.unix_ms);
@@ -71,16 +81,30 @@ impl Directory {
             of_other_moments.extend((!listed.contains(&label.as_of)).then_some(shard));
             checksum.combine(of_file);
         }
+        ensure!(
+            moment.as_ref().and_then(|it| it.cluster_id).is_none_or(|id| id == oldest.cluster_id),
+            "{name} has the {} of another cluster",
+            manifest::NAME
+        );
+        check_disjoint(&found).with_context(|| format!("{name} has files from before and after a split"))?;
+        let rule = found.iter().filter_map(|file| file.rule.clone()).max_by_key(|rule| rule.version);
+        let named_users = rule.iter().filter(|_| moment.is_none()).flat_map(|rule| rule.users.split_whitespace());
+        let doubt_of_users = match &moment {
+            None => Some(NO_MANIFEST),
+            Some(moment) => (moment.cluster_id.is_none() && moment.users.version > 0).then_some(NO_CHECKSUM),
+        };
         let users = moment.as_ref().map(|it| it.users.restored()).unwrap_or_default();
         let of_users = if users.version > 0 { Version::THIRD } else { Version::FIRST };
         Ok(Self {
             users,
+            missing_users: named_users.map(str::to_owned).collect(),
+            doubt_of_users,
             missing: (0..oldest.shards).filter(|shard| !files.contains_key(shard)).collect(),
             moment_ms: moment.as_ref().map(|it| it.unix_ms).filter(|_| of_other_moments.len() < files.len()),
             checksum: checksum.finalize(),
             bytes: found.iter().map(|file| file.bytes).sum(),
             version: found.iter().map(|file| file.version).fold(of_users, Version::max),
-            rule: found.iter().filter_map(|file| file.rule.clone()).max_by_key(|rule| rule.version),
+            rule,
             of_other_moments,
             files,
             oldest,
@@ -101,6 +125,19 @@ impl Directory {
         Ok(())
     }
 
+    /// Fails if the backup, which is in `directory`, is known to have lost its users.
+    pub(crate) fn check_has_users(&self, directory: &Path) -> Result<()> {
+        ensure!(
+            self.missing_users.is_empty(),
+            "{} lacks its {}, and so the cluster's users, such as {}. Copy that file in from another backup of that \
+             cluster, or pass --allow-missing-users to go on without the users",
+            directory.display(),
+            manifest::NAME,
+            self.missing_users.join(", ")
+        );
+        Ok(())
+    }
+
     pub(crate) fn cluster_id(&self) -> ClusterId {
         self.oldest.cluster_id
     }
@@ -110,30 +147,61 @@ impl Directory {
         self.files.iter().map(|(&shard, path)| (shard, path.as_path()))
     }
 
-    /// What the operator must know if the backup is not one moment of the whole cluster. Otherwise empty.
+    /// What the operator must know if the backup is not one moment of the whole cluster, users included. Otherwise empty.
     pub(crate) fn caveat(&self) -> String {
+        Vec::from_iter(self.doubt_of_moment().as_deref().into_iter().chain(self.doubt_of_users)).join("\n")
+    }
+
+    fn doubt_of_moment(&self) -> Option<String> {
         let apart = match (self.moment_ms, &self.of_other_moments[..]) {
-            (None, _) if self.oldest.shards == 1 => return String::new(),
+            (None, _) if self.oldest.shards == 1 => return None,
             (None, _) => "Each shard of this backup is of a different moment".to_owned(),
-            (Some(_), []) if self.missing.is_empty() => return String::new(),
+            (Some(_), []) if self.missing.is_empty() => return None,
             (Some(_), []) => format!("The backup lacks {}", list(&self.missing)),
             (Some(_), others) => format!("The backup has {} from another moment than the rest", list(others)),
         };
-        format!("{apart}. So it may have a write, and lack one on another shard that was durable before.")
+        Some(format!("{apart}. So it may have a write, and lack one on another shard that was durable before."))
     }
 }
 
+/// A shard's slots are one range. Files that overlap would give a restore two versions of some keys.
+fn check_disjoint(files: &[Verified]) -> Result<()> {
+    let span = |file: &Verified| Some((file.slots.clone()?.into_inner(), file.label.as_of.shard));
+    let mut spans = Vec::from_iter(files.iter().filter_map(span));
+    spans.sort_unstable();
+    for (((_, last), shard), ((first, _), next)) in spans.iter().zip(spans.iter().skip(1)) {
+        ensure!(last < first, "the slots of shards {shard} and {next} overlap");
+    }
+    Ok(())
+}
+
 impl Verified {
+    pub(crate) fn read_all(paths: Vec<PathBuf>) -> Result<Vec<Self>> {
+        in_parallel(paths, cores(), |path| Self::read(&path).with_context(|| format!("cannot use {}", path.display())))
+    }
+
     fn read(path: &Path) -> Result<Self> {
         let (mut file, mut checksum, mut bytes) = (Reader::open(path)?, crc32fast::Hasher::new(), 0);
-        let mut rule = None;
+        let (mut rule, mut first, mut last) = (None, u16::MAX, 0);
         while let Some(chunk) = file.next_chunk()? {
             rule = DurableRule::in_chunk(&chunk).or(rule);
             ensure!(edkv_store::version_of(&chunk)? <= file.version(), "it has keys that are newer than it says");
+            for slot in edkv_store::split_chunk(&chunk)?.map(|(key, _)| edkv_wire::slot(key)) {
+                (first, last) = (first.min(slot), last.max(slot));
+            }
             checksum.update(&chunk);
             bytes += chunk.len() as u64;
         }
-        Ok(Self { path: path.into(), label: file.label().clone(), version: file.version(), rule, checksum, bytes })
+        let slots = (first <= last).then_some(first..=last);
+        Ok(Self {
+            path: path.into(),
+            label: file.label().clone(),
+            version: file.version(),
+            slots,
+            rule,
+            checksum,
+            bytes,
+        })
     }
 }
 

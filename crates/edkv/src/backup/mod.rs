@@ -15,22 +15,23 @@ mod manifest;
 mod rounds;
 mod spool;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use edkv_client::Client;
+use edkv_cluster::Placement;
 use edkv_log::{Disk, RealDisk, TempFile};
 use edkv_server::backup::EXTENSION;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use serde_json::json;
 
-pub(crate) use self::directory::Directory;
-use self::manifest::{Manifest, Moment};
+pub(crate) use self::directory::{Directory, Verified};
+use self::manifest::Moment;
 use self::rounds::{Copied, copy_all};
 use crate::node::placement;
 use crate::remote::{Exit, Remote, Report, conclude, line};
@@ -63,7 +64,13 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
 /// Fails if `directory` is left from a backup that was interrupted.
 pub(crate) fn check_finished(directory: &Path) -> Result<()> {
-    Manifest::moment_of(directory).map(drop)
+    manifest::moment_of(directory).map(drop)
+}
+
+/// Adds the users to the files of `edkv inspect --export`, which are of no one moment, and makes `directory` durable.
+pub(crate) fn finish_export(directory: &Path, placement: &Placement) -> Result<()> {
+    manifest::save(directory, Some(&Moment::of(placement, unix_ms(), Vec::new())))?;
+    Ok(RealDisk::existing(directory.join(".."))?.sync()?)
 }
 
 fn verify(path: &Path) -> Result<Report> {
@@ -75,27 +82,28 @@ fn verify(path: &Path) -> Result<Report> {
         "bytes": backup.bytes,
         "cluster_id": backup.cluster_id().to_string(),
         "missing_shards": backup.missing,
+        "missing_users": backup.missing_users,
         "shards_of_other_moments": backup.of_other_moments,
     });
-    let exit = if backup.missing.is_empty() { Exit::Done } else { Exit::Degraded };
+    let exit = if backup.missing.is_empty() && backup.missing_users.is_empty() { Exit::Done } else { Exit::Degraded };
     Ok(Report { exit, text: line(text), advice: backup.caveat(), json })
 }
 
 async fn back_up(args: &Args, client: Client) -> Result<Report> {
     // Strip any trailing slash, so that the temporary directory is a sibling of the target.
     let directory: PathBuf = args.directory.components().collect();
-    ensure!(!directory.exists(), "{} exists already", directory.display());
+    ensure!(!directory.try_exists()?, "{} exists already", directory.display());
     let name = directory.file_name().and_then(|name| name.to_str()).context("the directory needs a name, in UTF-8")?;
     let temp_file = TempFile::new(name);
     let temp_dir = directory.with_file_name(temp_file.temporary_name());
     ensure!(
-        !temp_dir.exists(),
+        !temp_dir.try_exists()?,
         "{} is in the way; if it is left from a backup that failed, delete it",
         temp_dir.display()
     );
     ensure!(args.rate.as_u64() > 0, "the rate must be more than 0");
     fs::create_dir(&temp_dir).with_context(|| format!("cannot make {}", temp_dir.display()))?;
-    Manifest { moment: None }.save(&temp_dir)?;
+    manifest::save(&temp_dir, None)?;
 
     // In case the whole cluster goes down before the backup ends.
     let before = placement::latest(&client, &args.remote.addr, args.remote.timeout).await;
@@ -107,19 +115,24 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
     let is_split =
         !missing.is_empty() && after.as_ref().is_some_and(|it| it.shards.len() != copies.len() + missing.len());
     if copies.is_empty() || is_split {
-        fs::remove_dir_all(&temp_dir)?;
+        // A copy that was given up may still have been creating its file.
+        fs::remove_dir_all(&temp_dir).or_else(|_| fs::remove_dir_all(&temp_dir))?;
         bail!(if is_split { "a shard was split during the backup; run it again".to_owned() } else { why });
     }
-    let users = after.or(before).context("no node has given the cluster's users")?.users;
+    let latest = before.into_iter().chain(after).max_by_key(|placement| placement.version);
+    let placement = latest.context("no node has given the cluster's users")?;
     // A shard that lacks a point may have left a file of an earlier moment.
-    let mut strays = missing.iter().map(|&shard| temp_dir.join(file_name(shard))).filter(|file| file.exists());
-    strays.try_for_each(fs::remove_file)?;
+    for &shard in &missing {
+        match fs::remove_file(temp_dir.join(file_name(shard))) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            removed => removed?,
+        }
+    }
     let points: Vec<_> = copies.iter().map(|&(_, point)| point).collect();
     let patching = stream::iter(copies).map(|(copy, point)| copy.finish(point, unix_ms));
     let files: Vec<_> = patching.buffered(PATCHES_AT_ONCE).try_collect().await?;
     let (count, bytes) = (files.len(), files.iter().map(|file| file.bytes).sum());
-    Manifest { moment: Some(Moment { unix_ms, files: files.iter().map(|file| file.as_of).collect(), users }) }
-        .save(&temp_dir)?;
+    manifest::save(&temp_dir, Some(&Moment::of(&placement, unix_ms, files.iter().map(|file| file.as_of).collect())))?;
 
     let (parent, size) = (RealDisk::existing(temp_dir.join(".."))?, HumanBytes(bytes));
     let (exit, directory, text) = if missing.is_empty() {

@@ -5,8 +5,8 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::path::Path;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -23,6 +23,7 @@ use super::connection::NodeConnection;
 use super::copy::{End, Following, Pacer, ShardCopy};
 use super::unix_ms;
 use crate::cluster_status::{ClusterStatus, MAX_ASKING, Replica};
+use crate::node::placement;
 
 /// The first and the longest pause between rounds. The pause doubles, since each round may hold up syncs.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
@@ -90,15 +91,17 @@ struct Copier<'a> {
     timeout: Duration,
     pacer: Pacer,
     copies_at_once: usize,
-    /// The cluster's nodes, as [`Copier::follow_nodes`] last found them.
+    /// The cluster's nodes, as [`Copier::status`] last found them, and (below) what they said.
     nodes: RefCell<Vec<NodeInfo>>,
+    last_status: RefCell<Rc<ClusterStatus>>,
     /// How many copies each node has been chosen for.
     load: RefCell<BTreeMap<String, u32>>,
     progress: ProgressBar,
 }
 
-/// Copies every shard that serves. Failed shards are retried together, until `timeout` has passed without a new copy.
-/// The shards that are down are then given up, and the others get as long again: until then, no points were taken.
+/// Copies every shard that serves. Failed shards are retried together, until `timeout` has passed without a copy being made
+/// or lost. The shards that are down are then given up, and the others get as long again: until then, no points were taken.
+/// If a shard is split meanwhile, every shard fails.
 pub(super) async fn copy_all(client: &Client, directory: &Path, rate: u64, timeout: Duration) -> Copied {
     let (nodes, shards) = (client.nodes(), client.shard_count());
     let copier = Copier {
@@ -109,13 +112,17 @@ pub(super) async fn copy_all(client: &Client, directory: &Path, rate: u64, timeo
         pacer: Pacer::new(rate),
         copies_at_once: (rate.div_ceil(RATE_OF_A_COPY) as usize).min(MAX_COPIES_PER_NODE * nodes.len()).min(MAX_ASKING),
         nodes: nodes.into(),
+        last_status: Rc::new(ClusterStatus::of(Vec::new(), shards, None)).into(),
         load: RefCell::default(),
         progress: ProgressBar::new(shards.into()),
     };
     let mut tasks: Vec<_> = (0..shards).map(|shard| Task { shard, ..Task::default() }).collect();
     let unix_ms = tokio::select! {
         unix_ms = copier.run_rounds(&mut tasks) => unix_ms,
-        never = copier.follow_nodes() => match never {},
+        () = copier.follow_until_split() => {
+            tasks = (0..shards).map(|shard| Task { shard, failure: "a shard was split".into(), ..Task::default() }).collect();
+            unix_ms()
+        }
     };
     let mut copied = Copied { copies: Vec::new(), failures: BTreeMap::new(), unix_ms };
     for Task { shard, copy, point, failure, .. } in tasks {
@@ -131,16 +138,20 @@ impl Copier<'_> {
     /// Returns the time of the last points.
     async fn run_rounds(&self, tasks: &mut [Task]) -> u64 {
         let (mut pause, mut waiting_since, mut is_partial) = (PAUSE.0, Instant::now(), false);
+        let mut lost_copies = 0;
         loop {
             let mut status = self.status().await;
-            let copying = stream::iter(tasks.iter_mut()).map(|task| self.copy_early(task, &status));
+            let copying = stream::iter(tasks.iter_mut()).map(|task| self.copy_early(task));
             let copied = copying.buffer_unordered(self.copies_at_once).filter(|&it| async move { it }).count().await;
-            if copied > 0 {
+            // A trail may have ended while other shards were copied.
+            tasks.iter_mut().for_each(Task::drop_ended_copy);
+            // The time of a lost copy was no wait for a shard that is down. `MAX_LOST_COPIES` bounds such rounds.
+            let lost_before =
+                std::mem::replace(&mut lost_copies, tasks.iter().map(|task| task.lost_copies).sum::<u32>());
+            if copied > 0 || lost_copies > lost_before {
                 status = self.status().await;
                 (pause, waiting_since) = (PAUSE.0, Instant::now());
             }
-            // A trail may have ended while other shards were copied.
-            tasks.iter_mut().for_each(Task::drop_ended_copy);
             if !is_partial && waiting_since.elapsed() > self.timeout {
                 (pause, waiting_since, is_partial) = (PAUSE.0, Instant::now(), true);
             }
@@ -163,12 +174,14 @@ impl Copier<'_> {
     }
 
     /// Returns whether a new copy was made.
-    async fn copy_early(&self, task: &mut Task, status: &ClusterStatus) -> bool {
+    async fn copy_early(&self, task: &mut Task) -> bool {
         task.drop_ended_copy();
         if task.timing == Timing::Late || task.copy.is_some() {
             return false;
         }
-        self.begin(task, status).await;
+        // A round may be long, and a node that has fallen silent must not cost a timeout for each later shard.
+        let status = self.last_status.borrow().clone();
+        self.begin(task, &status).await;
         self.fetch_keys(task, true).await
     }
 
@@ -182,7 +195,7 @@ impl Copier<'_> {
         for _ in 1..LAST_ATTEMPTS {
             if is_last && points.as_ref().map_or(0, BTreeMap::len) < copies {
                 sleep(PAUSE.0).await;
-                points = self.take_points(tasks, &self.status().await, is_last).await;
+                points = self.take_points(tasks, &*self.status().await, is_last).await;
             }
         }
         let taken_at = unix_ms();
@@ -292,18 +305,26 @@ impl Copier<'_> {
         outcome.map_err(|error| task.lose_copy(&error)).is_ok()
     }
 
-    async fn status(&self) -> ClusterStatus {
+    async fn status(&self) -> Rc<ClusterStatus> {
         let mut known = self.nodes.borrow().clone();
-        let status = ClusterStatus::follow(self.client, &mut known, self.timeout).await;
+        let status = Rc::new(ClusterStatus::follow(self.client, &mut known, self.timeout).await);
         self.nodes.replace(known);
+        self.last_status.replace(status.clone());
         status
     }
 
-    /// Keeps `nodes` current. While one shard is copied, every node that was known before may be replaced.
-    async fn follow_nodes(&self) -> Infallible {
+    /// Keeps `nodes` current. While one shard is copied, every node that was known before may be replaced. Returns once the
+    /// placement has another shard, since no later copy could match the earlier ones.
+    async fn follow_until_split(&self) {
         loop {
             sleep(FOLLOW_EVERY).await;
-            self.status().await;
+            let status = self.status().await;
+            if status.nodes.iter().flat_map(|node| node.replicas()).any(|replica| replica.shard >= self.shards)
+                && let Some(placement) = placement::latest(self.client, &[], self.timeout).await
+                && placement.slots.shard_count() > self.shards
+            {
+                return;
+            }
         }
     }
 }

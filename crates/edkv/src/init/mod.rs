@@ -31,6 +31,8 @@ const REPORT_EVERY: Duration = Duration::from_secs(5);
 const READY_GRACE: Duration = Duration::from_secs(5);
 /// The most nodes that one message names.
 const MAX_NAMED: usize = 8;
+/// The errors of a login that the restored users do not allow.
+const LOGIN_ERRORS: [&str; 3] = ["WRONGPASS", "NOAUTH", "NOPERM"];
 const FINISH_OR_CANCEL: &str = "The init is pending, and the cluster may or may not have been made. The same command \
     finishes it, and `edkv init --cancel` undoes it unless it was made.";
 
@@ -49,6 +51,11 @@ pub(crate) struct Args {
     /// Accept a backup that lacks some shards. The new cluster has none of their keys
     #[arg(long, requires = "from")]
     allow_missing_shards: bool,
+    // Off by default, so that a restore never drops a user's durable flag in silence. Turn it on if no backup of the
+    // cluster has an intact manifest, and then set the users again. See journal/bugs/1223-damaged-users-verified.md.
+    /// Accept a backup that has lost its manifest.json. The new cluster has only the built-in users
+    #[arg(long, requires = "from")]
+    allow_missing_users: bool,
     // Off by default. Keeps a way back to an older build. A lower version lacks the newer features. Set it if the nodes
     // may have to be rolled back. See journal/099-one-cluster-version.md, on versions, and docs/operations/upgrades.md.
     /// Start at this cluster version, so that the nodes can go back to an older build [default: the newest that every
@@ -75,14 +82,23 @@ pub(crate) struct Args {
 #[error("gave up waiting for {0}")]
 struct GaveUp(String);
 
+#[derive(Debug, thiserror::Error)]
+#[error("this command cannot see whether the shards serve, since the cluster refuses its login: {0}")]
+struct LockedOut(String);
+
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let (mut file, credentials) = (ClusterFile::load(&args.cluster)?, args.credentials.load()?);
     if !args.cancel {
         edkv_core::rebalance::check_size(&Placement::initial(&file))?;
     }
     let backup = args.from.as_deref().map(Backup::verify).transpose()?;
-    if let Some((backup, from)) = backup.as_ref().zip(args.from.as_deref()).filter(|_| !args.allow_missing_shards) {
-        backup.check_whole(from)?;
+    if let Some((backup, from)) = backup.as_ref().zip(args.from.as_deref()) {
+        if !args.allow_missing_shards {
+            backup.check_whole(from)?;
+        }
+        if !args.allow_missing_users {
+            backup.check_has_users(from)?;
+        }
     }
     let rule = backup.as_ref().and_then(|backup| backup.rule.as_ref());
     if let Some(rule) = rule.filter(|rule| file.durable_keys.is_off() && !rule.patterns.is_empty()) {
@@ -127,8 +143,12 @@ async fn init(
     match outcome {
         Outcome::Created(id) => {
             wait_until_serving(file, credentials, args.wait).await.map_err(|error| {
-                let next =
-                    "It serves as soon as its nodes are running and can reach each other; `edkv status` says more.";
+                let next = match error.is::<LockedOut>() {
+                    true => "The backup's users are in force. Run `edkv status` with one of their passwords.",
+                    false => {
+                        "It serves as soon as its nodes are running and can reach each other; `edkv status` says more."
+                    }
+                };
                 Failure::new(Exit::Unknown, &format!("cluster {name} was made, with id {id}, but {error:#}"), next)
             })?;
             let source = backup.map(|backup| format!(", from {backup}")).unwrap_or_default();
@@ -231,7 +251,13 @@ async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, time_l
         loop {
             let seeds = file.nodes.iter().take(MAX_NAMED).map(|node| &node.client);
             let options = Options { credentials: credentials.clone(), ..Options::default() };
-            if let Ok(client) = Client::connect_with(seeds, options).await {
+            let connected = Client::connect_with(seeds, options).await;
+            if let Err(edkv_client::Error::Connect(why)) = &connected
+                && LOGIN_ERRORS.iter().any(|code| why.contains(code))
+            {
+                return Err(LockedOut(why.clone()).into());
+            }
+            if let Ok(client) = connected {
                 let cluster_status = ClusterStatus::take(&client, time_limit).await;
                 let serves = cluster_status.groups().all(|group| cluster_status.leader(group).is_some());
                 let has_waited = serves && serves_since.get_or_insert_with(Instant::now).elapsed() >= READY_GRACE;
@@ -239,14 +265,15 @@ async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, time_l
                 if has_waited
                     || (cluster_status.groups().all(is_home) && cluster_status.nodes.iter().all(|node| node.is_ready()))
                 {
-                    return;
+                    return Ok(());
                 }
             }
             sleep(pause).await;
             pause = (pause + PAUSE.0).min(PAUSE.1);
         }
     };
-    timeout(time_limit, waiting).await.ok().or(serves_since.map(drop)).context("not every shard serves yet")
+    let outcome = timeout(time_limit, waiting).await;
+    outcome.unwrap_or_else(|_| serves_since.map(drop).context("not every shard serves yet"))
 }
 
 fn existing(sealed: &BTreeMap<String, ClusterId>) -> String {

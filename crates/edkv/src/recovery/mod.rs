@@ -1,4 +1,5 @@
 //! `edkv recover`.
 
 pub(crate) mod recover;
+mod sources;
 mod wording;

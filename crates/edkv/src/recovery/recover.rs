@@ -4,25 +4,25 @@ use edkv_wire::META_GROUP;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use edkv_client::{Client, Connection, NodeInfo};
 use edkv_cluster::{Node, Placement};
 use edkv_core::bootstrap;
 use edkv_core::recovery::{
     self, Chunks, Command, Environment, Options, Plan, Problem, Progress, Reply, Request, Source,
 };
-use edkv_server::backup::{self, Label, Reader};
-use edkv_wire::{Version, resp};
+use edkv_wire::resp;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use super::sources::{self, Files};
 use super::wording::{explain, name_the_id, report, warning};
 use crate::cluster_status::{ClusterStatus, MAX_ASKING, NODE_TIMEOUT};
 use crate::node::placement;
@@ -69,19 +69,13 @@ pub(crate) struct Args {
     remote: Remote,
 }
 
-/// The backup's files, keyed by shard.
-pub(super) type Files = BTreeMap<u32, (PathBuf, Label)>;
-
-/// Shards, each with a slot in which it has a key.
-type Spans = Vec<(u32, u16)>;
-
 /// The real [`Environment`]: nodes, clock, operator and backup.
 struct Shell<'a> {
     args: &'a Args,
     client: Client,
     files: Files,
-    /// The id that this cluster's own backups have.
-    first_id: edkv_cluster::ClusterId,
+    /// The placement for which `files` were chosen.
+    placement: Placement,
     began: Instant,
     /// Connections kept from the last round of requests, if that round was small. Keyed by address.
     connections: BTreeMap<String, Connection>,
@@ -91,27 +85,11 @@ struct Shell<'a> {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let (files, needed, spans) = args.from.as_deref().map(check_backup).transpose()?.unwrap_or_default();
+    let backup = args.from.as_deref().map(sources::verify).transpose()?.unwrap_or_default();
     args.remote.operate(async |client| {
         let placement =
             placement::latest(&client, &args.remote.addr, args.remote.timeout).await.context("no node answers")?;
-        let count = placement.slots.shard_count();
-        if let Some((_, label)) = files.values().find(|(_, label)| label.shards != count) {
-            let why = format!("the backup is of {} shards, and this cluster has {count}", label.shards);
-            return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv init --from` can change the number."));
-        }
-        let is_foreign = |&&(shard, slot): &&(u32, u16)| placement.slots.shard_of(slot) != shard;
-        if let Some((shard, _)) = spans.iter().filter(|(shard, _)| *shard < count).find(is_foreign) {
-            let why = format!("shard {shard} has other slots in the backup than in this cluster");
-            return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv init --from` takes any backup."));
-        }
-        if needed > placement.cluster_version {
-            let why = format!(
-                "the backup needs cluster version {needed}, and this cluster is at {}",
-                placement.cluster_version
-            );
-            return Err(Failure::new(Exit::Failed, &why, "Nothing changed. `edkv upgrade` shows how to get there."));
-        }
+        let files = sources::assign(&backup, &placement)?;
         let source = match (&args.from, args.empty) {
             (Some(_), _) => Source::Backup,
             (None, true) => Source::Empty,
@@ -124,9 +102,16 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         if args.remote.cluster_id.is_none() {
             check_no_other_cluster(&client, &placement, &given).await?;
         }
-        let (began, connections, first_id) = (Instant::now(), BTreeMap::new(), placement.first_id());
-        let shell =
-            Shell { args: &args, client: client.clone(), files, first_id, began, connections, given: given.clone() };
+        let (began, connections) = (Instant::now(), BTreeMap::new());
+        let shell = Shell {
+            args: &args,
+            client: client.clone(),
+            files,
+            placement: placement.clone(),
+            began,
+            connections,
+            given: given.clone(),
+        };
         let outcome = Command::new(shell, placement, options, args.remote.timeout, args.wait).recover().await;
         match &outcome {
             Ok(progress) => confirm_the_rest(&args, &client, &given, progress).await?,
@@ -225,34 +210,6 @@ async fn identify(client: &Client, addresses: &[String], placement: &Placement) 
     found
 }
 
-/// Reads and verifies the whole backup, so that damage is found before any shard is changed. Also returns the
-/// oldest cluster version that can hold the keys, and the lowest and the highest slot of each shard's keys.
-fn check_backup(backup: &Path) -> Result<(Files, Version, Spans)> {
-    let (mut files, paths) = (Files::new(), if backup.is_dir() { backup::list(backup)? } else { vec![backup.into()] });
-    ensure!(!paths.is_empty(), "there is no backup in {}", backup.display());
-    if backup.is_dir() {
-        crate::backup::check_finished(backup)?;
-    }
-    let (mut version, mut spans) = (Version::FIRST, Spans::new());
-    for path in paths {
-        let mut slots = BTreeSet::new();
-        let mut check = || {
-            let mut file = Reader::open(&path)?;
-            version = version.max(file.version());
-            while let Some(chunk) = file.next_chunk()? {
-                let keys = edkv_store::split_chunk(&chunk).map_err(io::Error::other)?;
-                slots.extend(keys.into_iter().map(|(key, _)| edkv_wire::slot(key)));
-            }
-            io::Result::Ok(file.label().clone())
-        };
-        let label = check().with_context(|| format!("cannot use {}", path.display()))?;
-        let shard = label.as_of.shard;
-        spans.extend([slots.first(), slots.last()].into_iter().flatten().map(|&slot| (shard, slot)));
-        ensure!(files.insert(shard, (path, label)).is_none(), "there are two backups of shard {shard}: name one file");
-    }
-    Ok((files, version, spans))
-}
-
 impl Shell<'_> {
     /// Sends `command` to each node in parallel. The arguments are the node's id and its request, encoded in postcard.
     async fn call_each<R>(&mut self, command: &'static str, requests: Vec<(Node, impl Serialize)>) -> Vec<Option<R>>
@@ -322,14 +279,7 @@ impl Environment for Shell<'_> {
     }
 
     fn backup(&mut self, shard: u32) -> Result<Chunks, String> {
-        let (path, label) = self.files.get(&shard).ok_or_else(|| format!("it does not hold shard {shard}"))?;
-        let mut file = Reader::open(path).map_err(|error| error.to_string())?;
-        let chunks = std::iter::from_fn(move || file.next_chunk().map_err(|error| error.to_string()).transpose());
-        if label.cluster_id == self.first_id {
-            return Ok(Box::new(chunks));
-        }
-        // Another cluster's rule for durable keys could outrank this cluster's.
-        Ok(Box::new(chunks.map(|chunk| chunk.map(edkv_store::DurableRule::remove_from))))
+        sources::chunks(&self.files, &self.placement, shard)
     }
 }
 

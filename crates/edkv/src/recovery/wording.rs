@@ -9,7 +9,7 @@ use edkv_server::backup::Label;
 use edkv_wire::status::ReplicaStatus;
 use serde_json::json;
 
-use super::recover::Files;
+use super::sources::Files;
 use crate::remote::{Exit, Failure, Report, how_to_name, line};
 use crate::text::{group_names, table};
 

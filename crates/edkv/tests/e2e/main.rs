@@ -1,6 +1,7 @@
 //! End-to-end tests: real `edkv` processes, real sockets and real files. There is a module for each topic.
 
 mod authentication;
+mod backup_evidence;
 mod backup_moment;
 mod backups;
 mod bad_input;

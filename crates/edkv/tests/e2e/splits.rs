@@ -243,7 +243,7 @@ async fn a_feed_has_each_change_once_whether_it_or_its_map_is_older_than_the_spl
 }
 
 #[tokio::test]
-async fn a_backup_of_a_split_cluster_restores_and_an_older_one_recovers_no_shard() -> Result<()> {
+async fn a_backup_of_a_split_cluster_restores_and_overwrites_no_shard_that_serves_or_has_other_slots() -> Result<()> {
     let cluster = one_shard(small())?;
     put_all(&connect(&cluster).await?, "saved").await?;
     edkv(&cluster, &["backup", "before"], "", 0)?;
