@@ -35,7 +35,7 @@ extern "C" fn fsync(file: c_int) -> c_int {
 
 fn flush(name: &CStr, file: c_int) -> c_int {
     let began = Instant::now();
-    while let Some(left) = flush_delay().and_then(|delay| delay.checked_sub(began.elapsed())) {
+    while let Some(left) = flush_delay(file).and_then(|delay| delay.checked_sub(began.elapsed())) {
         thread::sleep(left.min(POLL_INTERVAL));
     }
     // SAFETY: the C library defines both names, with this signature.
@@ -43,8 +43,12 @@ fn flush(name: &CStr, file: c_int) -> c_int {
     real(file)
 }
 
-fn flush_delay() -> Option<Duration> {
-    read_fault("flush-delay-micros")?.parse().ok().map(Duration::from_micros)
+/// The fault's file holds the delay, and a part of the names of the files that are delayed.
+fn flush_delay(file: c_int) -> Option<Duration> {
+    let fault = read_fault("flush-delay-micros")?;
+    let (micros, part) = fault.split_once(' ')?;
+    let path = fs::read_link(format!("/proc/self/fd/{file}")).ok()?;
+    micros.parse().ok().map(Duration::from_micros).filter(|_| path.to_string_lossy().contains(part))
 }
 
 #[unsafe(no_mangle)]

@@ -4,6 +4,7 @@ mod authentication;
 mod backup_evidence;
 mod backup_moment;
 mod backups;
+mod bad_disks;
 mod bad_input;
 mod bad_start;
 mod balance;

@@ -31,18 +31,21 @@ pub enum Flushes {
     Slow(Duration),
     /// No flush returns until the fault ends.
     Hung,
+    /// No flush of a checkpoint returns until the fault ends. The log still flushes.
+    HungCheckpoints,
 }
 
 impl Node {
     /// Changes how the node's disk flushes, immediately, including flushes in progress. The fault persists across
     /// restarts.
     pub fn set_flushes(&self, flushes: Flushes) -> Result<()> {
-        let micros = match flushes {
-            Flushes::Normal => 0,
-            Flushes::Slow(delay) => delay.as_micros().try_into()?,
-            Flushes::Hung => u64::MAX,
+        let (micros, files) = match flushes {
+            Flushes::Normal => (0, ""),
+            Flushes::Slow(delay) => (delay.as_micros().try_into()?, ""),
+            Flushes::Hung => (u64::MAX, ""),
+            Flushes::HungCheckpoints => (u64::MAX, "/checkpoint-"),
         };
-        self.write_fault("flush-delay-micros", &micros.to_string())
+        self.write_fault("flush-delay-micros", &format!("{micros} {files}"))
     }
 
     /// Sets the node's wall clock `seconds` ahead of the true time, immediately. The offset persists across restarts.
