@@ -130,6 +130,9 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     if shard.is_serving(call.now) {
         splits::check_scan(call, &shard, cursor)?;
     }
+    if !prefixes.is_empty() {
+        feed::check_scan(&shard, call.now, args[1], cursor)?;
+    }
     let (next, _) = read_whole_on(call, shard, slot, step)?;
     let Ok(next) = next else { return conclude_on_shards(call, |call| Err(call.out_of_work())) };
     found.reply(call, Some(next))

@@ -10,7 +10,7 @@ use std::task::{Wake, Waker};
 use ed_raft::{Refusal, Time};
 use edkv_core::replica::Awaited;
 use edkv_store::{FeedChanges, Prefixes, Work};
-use edkv_wire::{ErrorReply, FeedId, slot};
+use edkv_wire::{ErrorReply, FeedId, history_of_feed, slot};
 use parking_lot::Mutex;
 
 use super::reply::{self, News, SKIPS_WAIT};
@@ -26,16 +26,19 @@ const STREAMS_AT_ONCE: usize = 32;
 /// About what a stream takes besides its name, here and in its shard.
 const BYTES_PER_STREAM: usize = 512;
 
-/// Shards, in the order in which they will be read.
-type Due = Arc<Mutex<VecDeque<u32>>>;
+/// A stream's shard by the map of the time when it was named, and its era. One shard may serve several: the streams from
+/// before its splits, and that of a child which the map does not have yet.
+type StreamKey = (u32, Option<u64>);
+/// Streams, in the order in which they will be read.
+type Due = Arc<Mutex<VecDeque<StreamKey>>>;
 
 /// The streams that a connection follows.
 pub(crate) struct Following {
     prefixes: Prefixes,
-    streams: BTreeMap<u32, Stream>,
+    streams: BTreeMap<StreamKey, Stream>,
     due: Due,
-    /// The shards that have skipped past the id that the client has, and when the client must be told.
-    skipped: BTreeSet<u32>,
+    /// The streams that have skipped past the id that the client has, and when the client must be told.
+    skipped: BTreeSet<StreamKey>,
     tell_skips_at: Time,
     alarm: Option<Alarm>,
     pub(crate) memory: usize,
@@ -44,6 +47,8 @@ pub(crate) struct Following {
 struct Stream {
     name: Arc<[u8]>,
     after: FeedId,
+    /// The shard that was last asked for the stream, and has any bell of it.
+    shard: u32,
 }
 
 /// Wakes the session at a deadline. Only shards have timers, so one of them keeps the bell.
@@ -56,13 +61,13 @@ struct Alarm {
 /// A waker that rings when it is dropped, as the session's others do.
 struct Bell {
     /// `None` for an [`Alarm`].
-    stream: Option<(u32, Due)>,
+    stream: Option<(StreamKey, Due)>,
     /// Dropped after the stream has become due.
     _session: Waker,
 }
 
 impl Bell {
-    fn new<N: Node>(call: &Call<N>, stream: Option<(u32, Due)>) -> Arc<Self> {
+    fn new<N: Node>(call: &Call<N>, stream: Option<(StreamKey, Due)>) -> Arc<Self> {
         Arc::new(Self { stream, _session: call.wakeups.on_drop(Ticket::Feed) })
     }
 }
@@ -73,7 +78,7 @@ impl Wake for Bell {
 
 impl Drop for Bell {
     fn drop(&mut self) {
-        self.stream.iter().for_each(|(shard, due)| due.lock().push_back(*shard));
+        self.stream.iter().for_each(|(key, due)| due.lock().push_back(*key));
     }
 }
 
@@ -86,7 +91,7 @@ pub(super) fn follow<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         deadline
     } else {
         if !request.names.is_empty() {
-            let following = Following::new(call.node, &request)?;
+            let following = Following::new(call, &request)?;
             stop_following(call);
             call.routing.following = Some(Box::new(following));
         } else if !request.prefixes.is_empty() {
@@ -111,17 +116,29 @@ pub(super) fn follow<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 /// Forgets the connection's streams, and takes back its bells.
 pub(crate) fn stop_following<N: Node>(call: &mut Call<N>) {
     let Some(following) = call.routing.following.take() else { return };
-    for number in following.streams.keys().copied().chain(following.alarm.map(|alarm| alarm.shard)) {
+    for number in following.streams.values().map(|stream| stream.shard).chain(following.alarm.map(|alarm| alarm.shard))
+    {
         call.node.lock(number).into_iter().for_each(|mut shard| shard.cancel_waits(call.caller.id()));
     }
 }
 
 impl Following {
-    fn new(node: &impl Node, request: &Request) -> Result<Self> {
+    fn new<N: Node>(call: &Call<N>, request: &Request) -> Result<Self> {
         let (prefixes, mut streams) = (parse_prefixes(&request.prefixes)?, BTreeMap::new());
         for (&name, id) in request.names.iter().zip(request.ids) {
-            if streams.insert(node.shard_of(slot(name)), Stream { name: name.into(), after: parse_id(id)? }).is_some() {
-                return Err(bad_input("two of those streams are of one shard"));
+            let shard = call.node.shard_of(slot(name));
+            let stream = Stream { name: name.into(), after: parse_id(id)?, shard };
+            match streams.insert((shard, history_of_feed(name)), stream) {
+                Some(other) if *other.name == *name => return Err(bad_input("one of those streams is named twice")),
+                Some(_) if history_of_feed(name).is_none() => return Err(bad_input("those are not names of streams")),
+                Some(_) => {
+                    return Err(call
+                        .routing
+                        .dialect
+                        .not_now("this node has one shard for two of those streams")
+                        .into());
+                }
+                None => {}
             }
         }
         let memory = prefixes.memory() + streams.values().map(|it| BYTES_PER_STREAM + it.name.len()).sum::<usize>();
@@ -134,22 +151,20 @@ impl Following {
         let mut news = self.read_due(call, request.count, &readable)?;
         if call.now.time >= self.tell_skips_at.min(deadline) {
             self.tell_skips_at = Time::NEVER;
-            let skipped = std::mem::take(&mut self.skipped).into_iter().map(|number| &self.streams[&number]);
+            let skipped = std::mem::take(&mut self.skipped).into_iter().map(|key| &self.streams[&key]);
             news.extend(skipped.map(|stream| (stream.name.clone(), News::Skip(stream.after))));
         }
         if !news.is_empty() {
             call.write_long_reply(|out| reply::write(&news, &readable, out))
         } else if !self.due.lock().is_empty() {
             Err(Stop::Suspend(Suspended::Yielding))
-        } else if request.block.is_none()
-            && let Some(shard) = self.ring_late_bell(call)
-        {
+        } else if call.now.time < deadline {
+            Err(Stop::Suspend(Suspended::OnShard { shard: self.set_alarm(call, self.tell_skips_at.min(deadline)) }))
+        } else if let Some(shard) = self.ring_late_bell(call) {
             Err(Stop::Suspend(Suspended::OnShard { shard }))
-        } else if call.now.time >= deadline {
+        } else {
             call.out().nil_array();
             Ok(())
-        } else {
-            Err(Stop::Suspend(Suspended::OnShard { shard: self.set_alarm(call, self.tell_skips_at.min(deadline)) }))
         }
     }
 
@@ -163,21 +178,22 @@ impl Following {
         // A stream that becomes due again goes to the back, and so is not read twice.
         let (mut news, mut work, turns) = (Vec::new(), Work::LIGHT, self.due.lock().len().min(STREAMS_AT_ONCE));
         for turn in 0..turns {
-            let number = self.due.lock().pop_front().expect("only the session takes from the queue");
-            let stream = self.streams.get_mut(&number).expect("a stream that has ended has no bell");
-            call.routing.last_shard = Some(number);
-            let changes = match stream.read_or_wait(call, number, &self.prefixes, &self.due) {
+            let key = self.due.lock().pop_front().expect("only the session takes from the queue");
+            let stream = self.streams.get_mut(&key).expect("a stream that has ended has no bell");
+            stream.shard = call.node.shard_of(slot(&stream.name));
+            call.routing.last_shard = Some(stream.shard);
+            let changes = match stream.read_or_wait(call, key, &self.prefixes, &self.due) {
                 Ok(changes) if changes.is_empty() => continue,
                 Ok(changes) => changes,
                 Err(error) => {
                     news.push((stream.name.clone(), News::End(error)));
-                    self.streams.remove(&number);
-                    self.skipped.remove(&number);
+                    self.streams.remove(&key);
+                    self.skipped.remove(&key);
                     continue;
                 }
             };
             let light = changes.select(count, true, &mut work, |key| readable.shows(key));
-            let put_back = || self.due.lock().push_front(number);
+            let put_back = || self.due.lock().push_front(key);
             let selection = match light {
                 Ok(selection) => selection,
                 Err(_) if turn == 0 => reply::select_heavy(call, &changes, readable).inspect_err(|_| put_back())?,
@@ -187,12 +203,12 @@ impl Following {
                 }
             };
             stream.after = selection.last;
-            self.due.lock().push_back(number);
+            self.due.lock().push_back(key);
             if selection.shown > 0 {
-                self.skipped.remove(&number);
+                self.skipped.remove(&key);
                 news.push((stream.name.clone(), News::Changes(changes, selection)));
             } else {
-                self.skipped.insert(number);
+                self.skipped.insert(key);
                 self.tell_skips_at = self.tell_skips_at.min(call.now.time + SKIPS_WAIT);
             }
             if light.is_err() {
@@ -203,9 +219,9 @@ impl Following {
     }
 
     /// Finds a stream that has news although its bell has not rung, and has its shard ring. A bell rings only at a poll,
-    /// so after a pause the lease may be long over. A consumer that blocks is spared this walk, since it awaits the polls.
+    /// so after a pause the lease may be long over.
     fn ring_late_bell<N: Node>(&self, call: &Call<N>) -> Option<u32> {
-        self.streams.iter().find_map(|(&number, stream)| {
+        self.streams.values().find_map(|stream @ &Stream { shard: number, .. }| {
             // A replica that has been removed rings when it is dropped.
             let Some(mut shard) = call.node.lock(number) else { return Some(number) };
             let answer = super::changes_after(&mut shard, call.now, &stream.name, stream.after, &self.prefixes);
@@ -223,7 +239,7 @@ impl Following {
             }
             return alarm.shard;
         }
-        let (number, bell) = (*self.streams.keys().next().expect("a stream is left"), Bell::new(call, None));
+        let (number, bell) = (self.streams.values().next().expect("a stream is left").shard, Bell::new(call, None));
         self.alarm = Some(Alarm { shard: number, at, bell: Arc::downgrade(&bell) });
         if let Some(mut shard) = call.node.lock(number) {
             let never = Awaited::Feed(Some(FeedId { index: u64::MAX, place: u64::MAX }));
@@ -238,14 +254,14 @@ impl Stream {
     fn read_or_wait<N: Node>(
         &self,
         call: &Call<N>,
-        number: u32,
+        key: StreamKey,
         prefixes: &Prefixes,
         due: &Due,
     ) -> Result<FeedChanges, ErrorReply> {
-        let answer = call.node.lock(number).map_or(Err(Refusal::NotLeader(None)), |mut shard| {
+        let answer = call.node.lock(self.shard).map_or(Err(Refusal::NotLeader(None)), |mut shard| {
             let answer = super::changes_after(&mut shard, call.now, &self.name, self.after, prefixes);
             if matches!(&answer, Ok(Ok(changes)) if changes.is_empty()) {
-                let bell = Bell::new(call, Some((number, due.clone())));
+                let bell = Bell::new(call, Some((key, due.clone())));
                 shard.wake_for(call.caller.id(), Awaited::Feed(Some(self.after)), Time::NEVER, bell.into());
             }
             answer

@@ -7,6 +7,7 @@ mod reply;
 mod request;
 
 use ed_raft::{Refusal, Time};
+use edkv_core::lineage;
 use edkv_core::replica::{Awaited, FeedError, Now, Shard};
 use edkv_store::{FeedChanges, Prefixes, Spec, Work};
 use edkv_wire::{ErrorReply, FeedId, feed_name, history_of_feed, is_feed_name, slot};
@@ -67,15 +68,34 @@ impl BlockedRead {
 /// `ED.FEED key`
 fn locate<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let slot = slot(args[1]);
-    let shard = route::enter(call, slot, false)?;
+    let mut shard = route::enter(call, slot, false)?;
     super::splits::check_client(call, &shard)?;
-    let (answer, slots) = (shard.feed_end(call.now), super::splits::slots_of(call.node, &shard));
+    let (answer, slots) = (shard.locate_feed(call.now, slot), super::splits::slots_of(call.node, &shard));
     let (era, end) = leave_feed(call, shard, slot, answer)?;
     let (name, out) = (feed_name(&slots, era), call.out());
     out.array(2);
     out.bulk(name);
     out.feed_id(end);
     Ok(())
+}
+
+/// Refuses a step of `ED.SCAN key cursor FEED`, unless the scan covers the slots of the stream that it is for. That is the
+/// stream which `key` names, or else the one that `ED.FEED key` last gave.
+pub(super) fn check_scan(shard: &Shard, now: Now, key: &[u8], cursor: u64) -> Result<(), ErrorReply> {
+    let Ok(serving) = shard.serving(now) else { return Ok(()) };
+    let era_called = |name| lineage::eras(shard, serving.history).find(|era| era.name == name);
+    let era = match history_of_feed(key).filter(|_| is_feed_name(key)) {
+        Some(named) => Some(era_called(named).ok_or_else(reply::of_other_history)?),
+        // A later step fails by its cursor.
+        None if cursor != 0 || shard.splits().is_empty() => return Ok(()),
+        None => shard.located_era(slot(key)).and_then(era_called),
+    };
+    match era {
+        Some(era) if era.ended_by.is_none() => Ok(()),
+        _ => Err(ErrorReply::Other(
+            "SPLIT the shard was split; begin again with ED.FEED and this key, for each of its parts".into(),
+        )),
+    }
 }
 
 /// `XREAD [COUNT n] [BLOCK ms] [PREFIX prefix ...] STREAMS name id`

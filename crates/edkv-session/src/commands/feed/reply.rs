@@ -58,7 +58,7 @@ pub(super) fn error_for<N: Node>(call: &Call<N>, error: FeedError) -> ErrorReply
     match error {
         FeedError::Off => ErrorReply::Err("the feed is off; switch it on with `edkv config set feed.keep 4MiB`".into()),
         FeedError::Starting => call.routing.dialect.not_now("the feed is being switched on"),
-        FeedError::OtherHistory => stale("that is not the stream name of this shard's history"),
+        FeedError::OtherHistory => of_other_history(),
         FeedError::Dropped => stale("a change after that id is no longer kept"),
         FeedError::OtherKeys => stale("feed_keys has changed since that id"),
         FeedError::Split { split, history, has_every_change } => {
@@ -68,6 +68,10 @@ pub(super) fn error_for<N: Node>(call: &Call<N>, error: FeedError) -> ErrorReply
             "the feed does not keep every key with those prefixes; see feed_keys in `edkv config`".into(),
         ),
     }
+}
+
+pub(super) fn of_other_history() -> ErrorReply {
+    stale("that is not the stream name of this shard's history")
 }
 
 pub(super) fn stale(why: &str) -> ErrorReply {
