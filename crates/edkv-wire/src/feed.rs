@@ -78,6 +78,11 @@ impl FeedSplit {
         }
     }
 
+    /// The slots of the stream that has ended.
+    pub fn slots(&self) -> RangeInclusive<u16> {
+        *self.halves[0].slots.start()..=*self.halves[1].slots.end()
+    }
+
     /// Parses the error's text.
     pub fn parse(text: &str) -> Option<Self> {
         let mut words = text.strip_prefix("SPLIT ")?.split(' ');

@@ -3,10 +3,8 @@
 Each shard is on the line to its leader. When a line gives a shard back, a task reads once with `XREAD`. The shard then
 joins a line again.
 
-Splits must leave each slot followed exactly once. A shard that is followed has a claim. A cursor does not say which
-slots it covers, so each range of slots is looked after: its leader names the streams that the range has been in. If
-one of those is claimed, the range is left with that claim. Otherwise its shard begins with a snapshot. A claim that
-cannot go on has its ranges looked after again.
+Each range of slots is looked after: its leader says whose it is, and `_claims` says whether a stream that is followed
+covers that shard. Otherwise the shard begins with a snapshot. A claim that ends has its ranges looked after again.
 
 A cursor moves past an event, and its shard goes on, only when the caller takes the event. So the position never runs
 ahead of the caller, and a slow caller costs one event of memory for each shard.
@@ -15,11 +13,11 @@ ahead of the caller, and a slow caller costs one event of memory for each shard.
 import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING, Self
 
-from ._changes import Batch, Changes, Cursor, FeedId, FeedPosition, Snapshot, Split
+from ._changes import Batch, Changes, Cursor, FeedPosition, ShardCopy, Snapshot, Split
+from ._claims import NO_SLOTS, Claim, Claims, Half, exists, halves_in, last_shard, slots_of
 from ._errors import Rejected
 from ._line import Line
 from ._owners import Owner, look_for, owners_in
@@ -36,15 +34,8 @@ REDIAL_AFTER = 0.05
 """The pause after a line has failed. If only lines fail, the feed polls this often."""
 
 Prefixes = Data | Iterable[Data]
-Step = tuple[Changes | Snapshot | Split, dict[int, Cursor]]
-"""An event, and the cursors of its shards after the event."""
-
-
-@dataclass
-class Claim:
-    stream: str = ""
-    """Empty until the shard's snapshot has been made."""
-    ranges: list[range] = field(default_factory=list)
+Step = tuple[Changes | Snapshot | Split, dict[int, Cursor | None]]
+"""An event, and the cursors of its shards after the event. None takes a shard out of the position."""
 
 
 class AsyncFeed:
@@ -66,26 +57,35 @@ class AsyncFeed:
         """Each with what to release once the caller has taken it."""
         self._ready_count, self._snapshots = runtime.semaphore(0), runtime.semaphore(MAX_SNAPSHOTS)
         self._is_closed = False
+        self._breakdown: Exception | None = None
+        """Why a task could not start. Its shards have stopped, so `next` keeps raising this."""
         self._lock = threading.RLock()
         self._interrupts: dict[object, Callable[[], object]] = {}
         self._joining: dict[str, list[int]] = {}
         """For each leader that has a line, the shards that are about to join it."""
-        self._claims = {shard: Claim(it.stream) for shard, it in sorted(self._cursors.items()) if self._wants(shard)}
-        ranges = dict(enumerate(client._map.slots().ranges))
+        self._reported: set[int] = set()
+        """The unwanted shards that the caller has been told of."""
+        self._claims = Claims()
+        for shard in filter(self._wants, sorted(self._cursors)):
+            self._claims.replace(shard, Claim(unasked=self._cursors[shard].stream))
+        ranges = client._map.slots().ranges
         # No line begins before it has all of its shards.
         with self._lock:
+            by_leader: dict[str | None, list[int]] = {}
             for shard in self._claims:
                 self._follow(shard)
-            by_leader: dict[str | None, list[range]] = {}
-            for shard, slots in ranges.items():
-                if shard in self._claims:
-                    by_leader.setdefault(client._map.shards[shard].leader, []).append(slots)
-                elif self._wants(shard):
-                    self._look_after([slots])
-            for of_leader in by_leader.values():
-                self._spawn(partial(self._look_after_together, of_leader))
-            for shard in (self._wanted or set()) - ranges.keys() - self._claims.keys():
-                self._insist(partial(self._find, shard))
+                by_leader.setdefault(self._leader_of(shard), []).append(shard)
+            if self._wanted:
+                for of_leader in by_leader.values():
+                    self._insist(partial(self._ask_extents, of_leader))
+                for shard in self._wanted - self._claims.keys():
+                    self._insist(partial(self._find, shard))
+            else:
+                for of_leader in by_leader.values():
+                    self._spawn(
+                        partial(self._look_after_together, [ranges[it] for it in of_leader if it < len(ranges)])
+                    )
+                self._look_after(slots for shard, slots in enumerate(ranges) if shard not in self._claims)
 
     async def __aenter__(self) -> Self:
         return self
@@ -116,17 +116,23 @@ class AsyncFeed:
         An error is of one shard, and leaves the feed usable: call again to go on. `Unavailable` means that the shard
         has not served for the client's `timeout`. `Rejected` means that `feed.keep` is 0, or that `feed_keys` leaves
         out some of the reader's keys, or if it says `STALE`, that the shard changed by more than `feed.keep` while a
-        snapshot was being made.
+        snapshot was being made. A feed of named shards also raises it once if some of its keys have gone to another
+        shard, or may have, and again and again for a shard that the cluster lacks.
         """
         if self._is_closed or not await self._ready_count.acquire(timeout) or self._is_closed:
             return None
+        if self._breakdown:
+            self._ready_count.release()
+            raise self._breakdown
         with self._lock:
             step, taken = self._ready.popleft()
         try:
             if isinstance(step, Exception):
                 raise step
             event, cursors = step
-            self._cursors.update(cursors)
+            self._cursors.update({shard: cursor for shard, cursor in cursors.items() if cursor})
+            for shard in (shard for shard, cursor in cursors.items() if not cursor):
+                self._cursors.pop(shard, None)
             return event
         finally:
             if taken:
@@ -153,8 +159,14 @@ class AsyncFeed:
                     del self._interrupts[work]
 
         with self._lock:
-            if not self._is_closed:
-                self._interrupts[work] = self._client._runtime.spawn(run())
+            if self._is_closed:
+                return
+            try:
+                self._interrupts[work] = self._client._runtime.spawn(task := run())
+            except RuntimeError as error:
+                task.close()
+                self._breakdown = error
+                self._ready_count.release()
 
     def _insist(self, attempt: Callable[[], Awaitable[None]]) -> None:
         """Repeats `attempt` in a task, until it succeeds. The caller is given each error."""
@@ -194,19 +206,62 @@ class AsyncFeed:
     async def _claim(self, slots: range, owner: Owner) -> None:
         """Leaves `slots` with the claims that cover them, or else makes those claims."""
         self._look_after(owner.rest_of(slots))
-        if not self._wants(owner.shard):
-            return await self._report_unfollowed(owner.shard)
-        with self._lock:
-            former = (it for it in self._claims.values() if it.stream in owner.former_streams)
-            if claim := self._claims.get(owner.shard) or next(former, None):
-                claim.ranges.append(owner.slots)
-            else:
-                self._claims[owner.shard] = Claim(ranges=[owner.slots])
-                self._insist(partial(self._offer_snapshot, owner))
+        while True:
+            with self._lock:
+                if claim := self._claims.covering(owner):
+                    return claim.waiting.add(owner.slots)
+                unasked = self._claims.unasked_before(owner)
+                if unasked is None and self._wants(owner.shard):
+                    self._claims.replace(owner.shard, Claim(owner.slots))
+                    return self._insist(partial(self._begin_with_snapshot, owner))
+            if unasked is None:
+                return await self._report_unfollowed(owner.shard)
+            await self._extent_of(unasked)
 
-    def _release(self, shard: int) -> None:
+    async def _ask_extents(self, shards: Iterable[int]) -> None:
+        """Learns the slots of named shards' streams, while a node still knows them."""
+        for shard in shards:
+            await self._extent_of(shard)
+
+    async def _extent_of(self, shard: int) -> range:
+        """The slots of the claim of `shard`. Empty unless it has one, and they can be known."""
+        if not (claim := self._claims.get(shard)):
+            return NO_SLOTS
+        if stream := claim.unasked:
+            slots = await slots_of(self._client, shard, stream, self._prefixes)
+            with self._lock:
+                claim.slots, claim.unasked = claim.slots or slots, ""
+        return claim.slots
+
+    async def _end_claim(self, shard: int) -> None:
+        """Ends a claim that cannot go on. The caller first hears of any keys that no snapshot will replace."""
+        if not await exists(self._client, shard):
+            await self._offer([(Snapshot(shard, ShardCopy()), {shard: None})])
+        elif self._wanted:
+            await self._report_departed_slots(shard)
         with self._lock:
-            self._look_after(self._claims.pop(shard).ranges)
+            self._look_after(self._claims.end(shard))
+        if self._wanted:
+            self._insist(partial(self._find, shard))
+
+    async def _report_departed_slots(self, shard: int) -> None:
+        """Tells the caller of each unwanted shard that has some of the slots of the claim of `shard`, or may have."""
+        ranges = [extent] if (extent := await self._extent_of(shard)) else []
+        if not ranges and not all(map(self._wants, range(await last_shard(self._client) + 1))):
+            words = (
+                f"shard {shard} was restored or recovered after this position, and some of its keys may be in other "
+                "shards now; check that each shard is named in a feed, and read on or begin without the position"
+            )
+            await self._offer([Rejected(words)])
+        while ranges:
+            [owner] = await owners_in(self._client, [slots := ranges.pop()])
+            ranges += owner.rest_of(slots)
+            if not self._wants(owner.shard):
+                await self._report_unfollowed(owner.shard)
+
+    def _leader_of(self, shard: int) -> str | None:
+        """A feed may hear of a split before the map does, so this goes by the shard that the map has for the stream."""
+        return self._client._map.shards[self._client.shard_of(self._cursors[shard].stream)].leader
 
     def _follow(self, shard: int) -> None:
         if not self._is_closed and not self._join_line(shard):
@@ -214,7 +269,7 @@ class AsyncFeed:
 
     def _join_line(self, shard: int) -> bool:
         """Returns False if the shard has no known leader."""
-        if not (leader := self._client._map.shards[self._client.shard_of(self._cursors[shard].stream)].leader):
+        if not (leader := self._leader_of(shard)):
             return False
         with self._lock:
             if leader not in self._joining:
@@ -251,51 +306,52 @@ class AsyncFeed:
         try:
             batch = await self._client._changes_after(self._cursors[shard], self._prefixes)
         except Rejected as error:
-            if str(error).startswith("SPLIT"):
-                return await self._cross(shard, str(error).split())
             if str(error).startswith("STALE"):
-                return self._release(shard)
-            raise
+                return await self._end_claim(shard)
+            return await self._cross(shard, *halves_in(error))
         if batch and batch.rereads:
-            return self._release(shard)
+            return await self._end_claim(shard)
         await self._offer_batches({shard: batch} if batch else {})
         self._follow(shard)
 
-    async def _cross(self, shard: int, words: Sequence[str]) -> None:
-        """Goes on with both halves of `shard`, after the error `SPLIT`: from the split, or else with snapshots."""
-        start, halves = FeedId.parse(words[1]), {}
-        for stream, number, slots in (words[2:5], words[5:8]):
-            first, last = map(int, slots.split("-"))
-            halves[int(number)] = Claim(stream, [range(first, last + 1)])
-        parent, child = halves
-        event = Split(shard, child, halves[child].ranges[0])
+    async def _cross(self, shard: int, parent: Half, child: Half) -> None:
+        """Goes on with both halves of `shard`. If the reader was too far behind, each half's cursor is stale."""
         with self._lock:
-            if start == (0, 0) or parent != shard or child in self._claims:
-                return self._release(shard)
-            self._claims.update({half: claim for half, claim in halves.items() if self._wants(half)})
-        await self._offer([(event, {half: Cursor(claim.stream, start) for half, claim in halves.items()})])
-        self._follow(shard)
-        if self._wants(child):
-            self._follow(child)
-        else:
-            await self._report_unfollowed(child)
+            claim = self._claims[shard]
+            claim.slots, claim.unasked = range(parent.slots.start, child.slots.stop), ""
+        if parent.shard != shard or child.shard in self._claims:
+            return await self._end_claim(shard)
+        await self._offer([(Split(shard, child.shard, child.slots), {shard: parent.cursor, child.shard: child.cursor})])
+        if not self._wants(child.shard):
+            await self._report_unfollowed(child.shard)
+        with self._lock:
+            for half in (it for it in (parent, child) if self._wants(it.shard)):
+                self._look_after(self._claims.replace(half.shard, Claim(half.slots)))
+                self._follow(half.shard)
 
     async def _report_unfollowed(self, child: int) -> None:
+        with self._lock:
+            if child in self._reported:
+                return
+            self._reported.add(child)
         words = f"a split has given some of this feed's keys to shard {child}; name that shard in a feed"
         await self._offer([Rejected(words)])
 
-    async def _offer_snapshot(self, owner: Owner) -> None:
+    async def _begin_with_snapshot(self, owner: Owner) -> None:
+        """Follows the shard once the caller has taken its snapshot, unless the shard has other slots by now."""
         client, shard = self._client, owner.shard
         await self._snapshots.acquire()
         try:
             if self._is_closed:
                 return
             keys, cursor = await take_snapshot(client, client._map.slots().key_in(owner.slots), self._prefixes)
-            # Before the check, so that a child that is born after the check finds this claim.
-            self._claims[shard].stream = cursor.stream
-            if (await owners_in(client, [owner.slots]))[0].slots != owner.slots:
-                return self._release(shard)
-            await self._offer([(Snapshot(shard, keys), {shard: cursor})])
+            [now] = await owners_in(client, [owner.slots])
+            if (now.shard, now.slots) != (shard, owner.slots):
+                return await self._end_claim(shard)
+            # A later feed of more shards would get older changes of the snapshot's keys from those streams.
+            former = (it for it, its in self.position.cursors.items() if its.stream in now.former_streams)
+            cursors: dict[int, Cursor | None] = {it: None for it in former if not self._wants(it)}
+            await self._offer([(Snapshot(shard, keys), cursors | {shard: cursor})])
         finally:
             self._snapshots.release()
         self._follow(shard)

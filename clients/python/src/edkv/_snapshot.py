@@ -54,7 +54,10 @@ async def take_snapshot(client: "AsyncClient", key: bytes, prefixes: Sequence[by
         except Lost:
             pass
         except Rejected as error:
-            if not str(error).startswith("SPLIT"):
+            if str(error).startswith("SPLIT"):
+                continue
+            # A recovery may have ended the history that the attempt's mark and stream were of.
+            if (await client._run(client._feed_end_call(key))).stream == attempt.cursor.stream:
                 raise
 
 

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::change::{self, Batch};
 use super::outlet::Outlet;
-use super::{COUNT, Cursor, Event, Source};
+use super::{COUNT, Cursor, Source};
 use crate::{Client, Connection};
 
 /// How long a node holds an `ED.FOLLOW` when there are no changes. A paused leader goes unnoticed for this long, and a
@@ -150,9 +150,7 @@ impl Line {
             let (shard, cursor) = (member.shard, member.cursor.clone());
             match changes.is_empty() {
                 true => self.outlet.skip(shard, cursor),
-                false => {
-                    last_offer = Some(self.outlet.offer(Ok((Event::Changes { shard, changes }, vec![(shard, cursor)]))))
-                }
+                false => last_offer = Some(self.outlet.offer_changes(shard, changes, cursor)),
             }
         }
         if let Some(taken) = last_offer {

@@ -7,6 +7,7 @@
 //! ahead of the caller, and a slow caller costs one event of memory for each shard.
 
 mod change;
+mod claims;
 mod copy;
 mod line;
 mod outlet;
@@ -47,6 +48,7 @@ pub enum Event {
     /// All of a shard's data at one moment, in place of the changes before that moment. A shard begins with a snapshot
     /// if the position says nothing of the shard, and begins again with one if the reader has fallen behind `feed.keep`,
     /// the shard has a new history, `feed_keys` has changed for the reader's keys, or one of those was copied from another key.
+    /// A shard that a restore has done away with ends with an empty snapshot.
     Snapshot {
         /// The shard.
         shard: u32,
@@ -175,7 +177,8 @@ impl Feed {
     /// An error is of one shard, and leaves the feed usable: call again to go on. [`Error::Unavailable`] means that the
     /// shard has not served for the client's `timeout`. [`Error::Rejected`] means that `feed.keep` is 0, or that
     /// `feed_keys` leaves out some of the reader's keys, or if it is `STALE`, that the shard changed by more than
-    /// `feed.keep` while a snapshot was being made.
+    /// `feed.keep` while a snapshot was being made. A feed of named shards also gives it once if some of its keys have
+    /// gone to another shard, or may have, and again and again for a shard that the cluster lacks.
     pub async fn next(&mut self) -> Result<Event, Error> {
         loop {
             let offer = tokio::select! {
@@ -191,7 +194,10 @@ impl Feed {
             self.position.cursors.extend(std::mem::take(&mut *self.skips.cursors.lock()));
             if let Some(offer) = offer {
                 let (event, cursors) = offer.step?;
-                self.position.cursors.extend(cursors);
+                for (shard, cursor) in cursors {
+                    self.position.cursors.remove(&shard);
+                    self.position.cursors.extend(cursor.map(|cursor| (shard, cursor)));
+                }
                 return Ok(event);
             }
         }

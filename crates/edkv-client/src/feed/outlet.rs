@@ -6,11 +6,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use super::{Cursor, Event};
+use super::{Change, Cursor, Event};
 use crate::Error;
 
-/// An event, and the cursors of its shards after the event.
-pub(super) type Step = Result<(Event, Vec<(u32, Cursor)>), Error>;
+/// An event, and the cursors of its shards after the event. `None` takes a shard out of the position.
+pub(super) type Step = Result<(Event, Vec<(u32, Option<Cursor>)>), Error>;
 
 /// A step whose task waits until the offer has been dropped.
 pub(super) struct Offer {
@@ -38,6 +38,16 @@ impl Outlet {
         let (_taken, is_taken) = oneshot::channel();
         _ = self.offers.send(Offer { step, _taken });
         async { _ = is_taken.await }
+    }
+
+    /// Offers `changes`, which end at `cursor`.
+    pub(super) fn offer_changes(
+        &self,
+        shard: u32,
+        changes: Vec<Change>,
+        cursor: Cursor,
+    ) -> impl Future<Output = ()> + use<> {
+        self.offer(Ok((Event::Changes { shard, changes }, vec![(shard, Some(cursor))])))
     }
 
     pub(super) fn skip(&self, shard: u32, cursor: Cursor) {

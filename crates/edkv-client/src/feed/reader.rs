@@ -1,22 +1,22 @@
-//! A feed's tasks, which see to it that each slot is followed exactly once, whatever splits there have been.
+//! A feed's tasks, which see to it that each slot is followed exactly once.
 //!
-//! A task that follows a shard has a *claim* on it. A cursor does not say which slots it covers, so each range of slots is
-//! *looked after*: its leader names the streams that the range has been in. If one of those is claimed, the range is left
-//! with that claim. Otherwise its shard begins with a snapshot. A claim that cannot go on has its ranges looked after again.
+//! Each range of slots is *looked after*: its leader says whose it is, and [`Claims`] says whether a stream that is followed
+//! covers that shard. Otherwise the shard begins with a snapshot. A claim that ends has its ranges looked after again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use edkv_wire::{ErrorReply, FeedId, FeedSplit, key_in};
+use edkv_wire::{ErrorReply, FeedSplit, key_in};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use super::change::Batch;
+use super::claims::{Claims, Extent, Need, split_in};
 use super::line::Lines;
 use super::outlet::Outlet;
-use super::{Cursor, Event, FeedPosition, Source, snapshot};
+use super::{Cursor, Event, FeedPosition, ShardCopy, Source, snapshot};
 use crate::Error;
 use crate::owners::{Owner, Slots};
 
@@ -30,38 +30,44 @@ struct Reader {
     snapshots: Semaphore,
     /// `None` stands for every shard.
     wanted: Option<BTreeSet<u32>>,
-    claims: Mutex<BTreeMap<u32, Claim>>,
+    claims: Mutex<Claims>,
+    /// The streams that the position has for shards that are not wanted.
+    unfollowed: Mutex<BTreeMap<u32, String>>,
+    /// The unwanted shards that the caller has been told of.
+    reported: Mutex<BTreeSet<u32>>,
     jobs: mpsc::UnboundedSender<Job>,
-}
-
-#[derive(Default)]
-struct Claim {
-    /// Empty until the shard's snapshot has been made.
-    stream: String,
-    ranges: Vec<Slots>,
 }
 
 enum Job {
     LookAfter(Slots),
     Follow(u32, Cursor),
-    /// Looks for a shard that the caller has named, and the map lacks.
+    /// Looks after a shard that the caller has named, even if the map lacks it.
     Find(u32),
+    /// Learns the slots of a named shard's stream, while a node still knows them.
+    AskExtent(u32),
 }
 
 /// Ends only if a line has panicked.
 pub(super) async fn run(source: Source, outlet: Outlet, wanted: Option<BTreeSet<u32>>, position: FeedPosition) {
     let ((jobs, mut due), map, mut tasks) = (mpsc::unbounded_channel(), source.client.slots(), JoinSet::new());
-    let (source, snapshots, (lines, claims)) = (Arc::new(source), Semaphore::new(MAX_SNAPSHOTS), Default::default());
-    let reader = Arc::new(Reader { source, outlet, lines, snapshots, wanted, claims, jobs });
-    let is_missing = |shard: &&u32| !map.shards().contains(shard) && !position.cursors.contains_key(shard);
-    reader.wanted.iter().flatten().filter(is_missing).for_each(|&shard| reader.start(Job::Find(shard)));
-    for (shard, cursor) in position.cursors.into_iter().filter(|&(shard, _)| reader.wants(shard)) {
-        reader.claims.lock().entry(shard).or_default().stream = cursor.stream.clone();
-        reader.start(Job::Follow(shard, cursor));
+    let (source, snapshots) = (Arc::new(source), Semaphore::new(MAX_SNAPSHOTS));
+    let (lines, claims, unfollowed, reported) = Default::default();
+    let reader = Arc::new(Reader { source, outlet, lines, snapshots, wanted, claims, unfollowed, reported, jobs });
+    for (shard, cursor) in position.cursors {
+        if reader.wants(shard) {
+            reader.claims.lock().replace(shard, Extent::Unasked(cursor.stream.clone()));
+            reader.start(Job::Follow(shard, cursor));
+        } else {
+            reader.unfollowed.lock().insert(shard, cursor.stream);
+        }
     }
-    map.shards()
-        .filter(|&shard| reader.wants(shard))
-        .for_each(|shard| reader.start(Job::LookAfter(map.slots_of(shard))));
+    match &reader.wanted {
+        None => reader.look_after_each(map.shards().map(|shard| map.slots_of(shard))),
+        Some(wanted) => wanted.iter().for_each(|&shard| {
+            let is_claimed = reader.claims.lock().extent(shard).is_some();
+            reader.start(if is_claimed { Job::AskExtent(shard) } else { Job::Find(shard) });
+        }),
+    }
     loop {
         tokio::select! {
             Some(job) = due.recv() => drop(tasks.spawn(reader.clone().carry_out(job))),
@@ -79,6 +85,10 @@ impl Reader {
         _ = self.jobs.send(job);
     }
 
+    fn look_after_each(&self, ranges: impl IntoIterator<Item = Slots>) {
+        ranges.into_iter().for_each(|slots| self.start(Job::LookAfter(slots)));
+    }
+
     fn wants(&self, shard: u32) -> bool {
         self.wanted.as_ref().is_none_or(|wanted| wanted.contains(&shard))
     }
@@ -88,6 +98,7 @@ impl Reader {
         match job {
             Job::Follow(shard, cursor) => self.follow(shard, cursor).await?,
             Job::LookAfter(slots) => self.look_after(slots).await,
+            Job::AskExtent(shard) => drop(self.insist(|| self.extent_of(shard)).await),
             Job::Find(shard) => {
                 self.insist(|| self.source.client.look_for(shard, Instant::now())).await;
                 self.look_after(self.source.client.slots().slots_of(shard)).await;
@@ -108,47 +119,47 @@ impl Reader {
 
     async fn look_after(&self, slots: Slots) {
         let owner = self.insist(|| self.source.client.owner_in(&slots)).await;
-        owner.rest_of(&slots).for_each(|rest| self.start(Job::LookAfter(rest)));
-        if !self.wants(owner.shard) {
-            return self.report_unfollowed(owner.shard).await;
-        }
-        if self.claim(&owner) {
-            match self.insist(|| self.offer_snapshot(&owner)).await {
-                Some(cursor) => self.start(Job::Follow(owner.shard, cursor)),
-                None => self.release(owner.shard),
+        self.look_after_each(owner.rest_of(&slots));
+        loop {
+            let need = self.claims.lock().assign(&owner, self.wants(owner.shard));
+            match need {
+                Need::Nothing => return,
+                Need::ExtentOf(other) => drop(self.insist(|| self.extent_of(other)).await),
+                Need::Warning => return self.report_unfollowed(owner.shard).await,
+                Need::Snapshot => return self.insist(|| self.begin_with_snapshot(&owner)).await,
             }
         }
     }
 
-    /// Leaves the owner's slots with the claim that covers them. Returns whether that claim is new.
-    fn claim(&self, owner: &Owner) -> bool {
-        let mut claims = self.claims.lock();
-        let claimant = |stream: &String| claims.iter().find(|(_, claim)| claim.stream == *stream).map(|it| *it.0);
-        let shard = match claims.contains_key(&owner.shard) {
-            true => owner.shard,
-            false => owner.former_streams.iter().find_map(claimant).unwrap_or(owner.shard),
-        };
-        let is_new = !claims.contains_key(&shard);
-        claims.entry(shard).or_default().ranges.push(owner.slots.clone());
-        is_new
+    /// The slots of the claim of `shard`, if it has one and they can be known.
+    async fn extent_of(&self, shard: u32) -> Result<Option<Slots>, Error> {
+        let extent = self.claims.lock().extent(shard);
+        match extent {
+            Some(Extent::Unasked(stream)) => {
+                let slots = self.source.slots_of(shard, &stream).await?;
+                self.claims.lock().note_extent(shard, slots.clone());
+                Ok(slots)
+            }
+            Some(Extent::Known(slots)) => Ok(Some(slots)),
+            Some(Extent::Forgotten) | None => Ok(None),
+        }
     }
 
-    fn release(&self, shard: u32) {
-        let ranges = self.claims.lock().remove(&shard).unwrap_or_default().ranges;
-        ranges.into_iter().for_each(|slots| self.start(Job::LookAfter(slots)));
-    }
-
-    /// Returns the snapshot's cursor once the caller has taken the snapshot, or `None` if the shard has been split.
-    async fn offer_snapshot(&self, &Owner { shard, ref slots, .. }: &Owner) -> Result<Option<Cursor>, Error> {
+    /// Follows the shard once the caller has taken its snapshot, unless the shard has other slots by now.
+    async fn begin_with_snapshot(&self, &Owner { shard, ref slots, .. }: &Owner) -> Result<(), Error> {
         let _permit = self.snapshots.acquire().await;
         let (keys, cursor) = snapshot::take(&self.source, shard, &key_in(slots)).await?;
-        // Before the check, so that a child that is born after the check finds this claim.
-        self.claims.lock().entry(shard).or_default().stream = cursor.stream.clone();
-        if self.source.client.owner_in(slots).await?.slots != *slots {
-            return Ok(None);
+        let owner = self.source.client.owner_in(slots).await?;
+        if (owner.shard, &owner.slots) != (shard, slots) {
+            return self.end_claim(shard).await;
         }
-        self.outlet.offer(Ok((Event::Snapshot { shard, keys }, vec![(shard, cursor.clone())]))).await;
-        Ok(Some(cursor))
+        // A later feed of more shards would get older changes of the snapshot's keys from those streams.
+        let is_former = |_: &u32, stream: &mut String| owner.former_streams.contains(stream);
+        let mut cursors = Vec::from_iter(self.unfollowed.lock().extract_if(.., is_former).map(|it| (it.0, None)));
+        cursors.push((shard, Some(cursor.clone())));
+        self.outlet.offer(Ok((Event::Snapshot { shard, keys }, cursors))).await;
+        self.start(Job::Follow(shard, cursor));
+        Ok(())
     }
 
     /// Follows one stream to its end.
@@ -173,43 +184,85 @@ impl Reader {
                 cursor.id = last;
                 match changes.is_empty() {
                     true => self.outlet.skip(shard, cursor.clone()),
-                    false => {
-                        self.outlet.offer(Ok((Event::Changes { shard, changes }, vec![(shard, cursor.clone())]))).await
-                    }
+                    false => self.outlet.offer_changes(shard, changes, cursor.clone()).await,
                 }
                 return Ok(Some(cursor));
             }
-            Ok(Some(_)) | Err(Error::Rejected(ErrorReply::Stale(_))) => self.release(shard),
-            Err(Error::Rejected(error)) if error.code() == "SPLIT" => {
-                self.cross(shard, FeedSplit::parse(&error.to_string()).ok_or(Error::Rejected(error))?).await;
-            }
-            Err(error) => return Err(error),
+            Ok(Some(_)) | Err(Error::Rejected(ErrorReply::Stale(_))) => self.end_claim(shard).await?,
+            Err(error) => self.cross(shard, split_in(error)?).await?,
         }
         Ok(None)
     }
 
-    /// Goes on with both halves of `shard`: from the split, or else with snapshots.
-    async fn cross(&self, shard: u32, FeedSplit { id, halves }: FeedSplit) {
+    /// Goes on with both halves of `shard`. If the reader was too far behind, each half's cursor is stale.
+    async fn cross(&self, shard: u32, split: FeedSplit) -> Result<(), Error> {
+        self.claims.lock().note_extent(shard, Some(split.slots()));
+        let FeedSplit { id, halves } = split;
         let (child, slots) = (halves[1].shard, halves[1].slots.clone());
-        if id == FeedId::default() || halves[0].shard != shard || self.claims.lock().contains_key(&child) {
-            return self.release(shard);
+        if halves[0].shard != shard || self.claims.lock().extent(child).is_some() {
+            return self.end_claim(shard).await;
         }
-        let followed = || halves.iter().filter(|half| self.wants(half.shard));
-        let claims =
-            followed().map(|it| (it.shard, Claim { stream: it.stream.clone(), ranges: vec![it.slots.clone()] }));
-        self.claims.lock().extend(claims);
-        let cursors = Vec::from_iter(halves.map(|half| (half.shard, Cursor { stream: half.stream, id })));
-        self.outlet.offer(Ok((Event::Split { shard, child, slots }, cursors.clone()))).await;
-        for (half, cursor) in cursors {
-            match self.wants(half) {
-                true => self.start(Job::Follow(half, cursor)),
-                false => self.report_unfollowed(half).await,
+        let cursor = |stream: &String| Cursor { stream: stream.clone(), id };
+        let cursors = halves.iter().map(|half| (half.shard, Some(cursor(&half.stream)))).collect();
+        self.outlet.offer(Ok((Event::Split { shard, child, slots }, cursors))).await;
+        if !self.wants(child) {
+            self.unfollowed.lock().insert(child, halves[1].stream.clone());
+            self.report_unfollowed(child).await;
+        }
+        let mut claims = self.claims.lock();
+        for half in halves.into_iter().filter(|half| self.wants(half.shard)) {
+            self.look_after_each(claims.replace(half.shard, Extent::Known(half.slots)));
+            self.start(Job::Follow(half.shard, cursor(&half.stream)));
+        }
+        Ok(())
+    }
+
+    /// Ends a claim that cannot go on. The caller first hears of any keys that no snapshot will replace.
+    async fn end_claim(&self, shard: u32) -> Result<(), Error> {
+        if !self.exists(shard).await? {
+            self.outlet.offer(Ok((Event::Snapshot { shard, keys: ShardCopy::default() }, vec![(shard, None)]))).await;
+        } else if self.wanted.is_some() {
+            self.report_departed_slots(shard).await?;
+        }
+        self.look_after_each(self.claims.lock().end(shard));
+        if self.wanted.is_some() {
+            self.start(Job::Find(shard));
+        }
+        Ok(())
+    }
+
+    /// Whether the cluster has `shard`. A restore may have fewer shards than its backup.
+    async fn exists(&self, shard: u32) -> Result<bool, Error> {
+        let (client, map) = (&self.source.client, self.source.client.slots());
+        let is_listed = map.shards().contains(&shard) && shard <= client.owner_in(&map.slots_of(shard)).await?.shard;
+        Ok(is_listed || shard <= client.last_shard().await?)
+    }
+
+    /// Tells the caller of each unwanted shard that has some of the slots of the claim of `shard`, or may have.
+    async fn report_departed_slots(&self, shard: u32) -> Result<(), Error> {
+        let mut ranges = Vec::from_iter(self.extent_of(shard).await?);
+        if ranges.is_empty() && !(0..=self.source.client.last_shard().await?).all(|other| self.wants(other)) {
+            let words = format!(
+                "shard {shard} was restored or recovered after this position, and some of its keys may be in other \
+                 shards now; check that each shard is named in a feed, and read on or begin without the position"
+            );
+            self.outlet.offer(Err(Error::rejected(words))).await;
+        }
+        while let Some(slots) = ranges.pop() {
+            let owner = self.source.client.owner_in(&slots).await?;
+            ranges.extend(owner.rest_of(&slots));
+            if !self.wants(owner.shard) {
+                self.report_unfollowed(owner.shard).await;
             }
         }
+        Ok(())
     }
 
     async fn report_unfollowed(&self, child: u32) {
-        let words = format!("a split has given some of this feed's keys to shard {child}; name that shard in a feed");
-        self.outlet.offer(Err(Error::rejected(words))).await;
+        if self.reported.lock().insert(child) {
+            let words =
+                format!("a split has given some of this feed's keys to shard {child}; name that shard in a feed");
+            self.outlet.offer(Err(Error::rejected(words))).await;
+        }
     }
 }

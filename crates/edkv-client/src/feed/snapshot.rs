@@ -35,6 +35,8 @@ pub(super) async fn take(source: &Source, shard: u32, key: &str) -> Result<(Shar
             Ok(true) => return Ok((attempt.copy, attempt.cursor)),
             Ok(false) | Err(Error::Lost(_)) => {}
             Err(Error::Rejected(error)) if error.code() == "SPLIT" => {}
+            // A recovery has ended the history that the attempt's mark and stream were of.
+            Err(Error::Rejected(_)) if client.durable_end(key).await?.stream != attempt.cursor.stream => {}
             Err(error) => return Err(error),
         }
     }
