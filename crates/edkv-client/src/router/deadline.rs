@@ -20,15 +20,18 @@ const TICK: Duration = Duration::from_millis(1);
 pub(crate) struct Deadline {
     /// A time that the node's clock had reached by the instant.
     reached: (Duration, Instant),
-    /// The last deadline that was sent, on the node's clock. It only rises.
+    /// The last deadline that was sent, on the node's clock. Zero until the link's first write.
     sent: Duration,
+    /// When the last deadline that the node has answered for passes. That one binds the oldest unanswered requests.
+    pub(super) confirmed: Instant,
     slowest_reply: (Duration, Instant),
 }
 
 impl Deadline {
     /// From a node's first answer about its time, to a question that was sent at `asked`.
     pub(crate) fn new(node_ms: u64, asked: Instant, now: Instant) -> Self {
-        Self { reached: (Duration::from_millis(node_ms), now), sent: Duration::ZERO, slowest_reply: (now - asked, now) }
+        let reached = (Duration::from_millis(node_ms), now);
+        Self { reached, sent: Duration::ZERO, confirmed: now, slowest_reply: (now - asked, now) }
     }
 
     fn node_time(&self, now: Instant) -> Duration {
@@ -48,18 +51,22 @@ impl Deadline {
         }
     }
 
-    /// The deadline to send ahead of a write, in milliseconds, unless the last one is far enough away. `queued_for` is the
-    /// age of the link's oldest request: the write must wait behind that, however short the `reply_timeout`.
-    pub(super) fn renew(&mut self, queued_for: Duration, reply_timeout: Duration, now: Instant) -> Option<u128> {
-        let needed = (LEAST_TIME + 2 * self.slowest_reply.0).min(reply_timeout * 3 / 4).max(2 * queued_for);
+    pub(super) fn is_set(&self) -> bool {
+        !self.sent.is_zero()
+    }
+
+    /// The deadline to send ahead of a write, in milliseconds, unless the last one is neither too near nor too far.
+    /// `backlog` is what the write may need to get past the link's earlier requests, however short the `reply_timeout`.
+    pub(super) fn renew(&mut self, backlog: Duration, reply_timeout: Duration, now: Instant) -> Option<u128> {
+        let needed = (LEAST_TIME + 2 * self.slowest_reply.0).min(reply_timeout * 3 / 4).max(backlog);
         let earliest = self.node_time(now) + needed;
-        (self.sent < earliest).then(|| {
-            self.sent = earliest + needed / 4;
+        (self.sent < earliest || self.sent > earliest + reply_timeout / 4).then(|| {
+            self.sent = earliest + needed.min(reply_timeout / 2) / 4;
             self.sent.as_millis()
         })
     }
 
-    /// When no write that has been sent can run any more.
+    /// When the last deadline that was sent has certainly passed.
     pub(super) fn passes_at(&self) -> Instant {
         let left = self.sent.saturating_sub(self.reached.0);
         self.reached.1 + left + left / (DRIFT - 1)
@@ -92,6 +99,15 @@ mod tests {
                 deadline.note_reply(now - asked, now);
             }
         }
+    }
+
+    #[test]
+    fn the_deadline_comes_down_again_after_a_backlog() {
+        let start = Instant::now();
+        let (mut deadline, later) = (Deadline::new(7, start, start), start + Duration::from_secs(1));
+        deadline.renew(Duration::from_secs(24), REPLY_TIMEOUT, start);
+        deadline.renew(Duration::ZERO, REPLY_TIMEOUT, later);
+        assert!(deadline.passes_at() <= later + REPLY_TIMEOUT);
     }
 
     #[test]

@@ -66,8 +66,11 @@ pub(super) enum Awaited {
     Resumption,
     /// `ED.REVOKE`, with its number in [`Revocations`].
     Revocation(u64),
-    /// `ED.DEADLINE`, with the time at which it was sent.
-    Deadline(Instant),
+    /// `ED.DEADLINE`, which binds the writes behind it, up to the next one.
+    Deadline {
+        asked: Instant,
+        passes_at: Instant,
+    },
     Ids,
     Nodes,
     /// `ED.SHARDS` for these shards, or for every shard if the list is empty.
@@ -136,6 +139,9 @@ impl Link {
     pub(super) fn take_answered(&mut self, now: Instant) -> Awaited {
         let (awaited, sent) = self.awaited.pop_front().expect("a reply is decoded as the answer to something");
         self.is_refreshing &= !matches!(awaited, Awaited::Shards(_));
+        if let (Awaited::Deadline { passes_at, .. }, Some(deadline)) = (&awaited, &mut self.deadline) {
+            deadline.confirmed = *passes_at;
+        }
         // The requests of one write mostly have their replies in one read, and the last of them takes the longest.
         if self.awaited.front().is_none_or(|&(_, next)| next != sent) {
             self.min_round_trip = self.min_round_trip.min(now - sent);
@@ -224,12 +230,18 @@ impl Link {
         now: Instant,
     ) {
         let queued_for = || self.awaited.front().map_or(Duration::ZERO, |&(_, sent)| now - sent);
+        // An unanswered write is reported only after its deadline, so that must not be far beyond the call's own.
+        let backlog = || (2 * queued_for()).min(call.deadline.saturating_duration_since(now));
+        // To a node, every transaction is a write. A link that has only read needs no deadline, and a long run of reads,
+        // such as a snapshot's, would outlast any.
         if call.request.needs_resume()
+            && let Some(deadline) = self.deadline.as_mut().filter(|it| call.writes() || it.is_set())
             && self.deadline_checked_at.replace(now) != Some(now)
-            && let Some(node_ms) = self.deadline.as_mut().and_then(|it| it.renew(queued_for(), reply_timeout, now))
+            && let Some(node_ms) = deadline.renew(backlog(), reply_timeout, now)
         {
+            let passes_at = deadline.passes_at();
             encode_request(outbox, &["ED.DEADLINE", &node_ms.to_string()]);
-            self.await_reply(Awaited::Deadline(now), now);
+            self.await_reply(Awaited::Deadline { asked: now, passes_at }, now);
         }
         if call.request.needs_resume() && (*must_resume || !self.has_resumed) {
             (*must_resume, self.has_resumed) = (false, true);

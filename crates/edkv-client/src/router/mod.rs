@@ -11,6 +11,8 @@ mod cluster;
 #[cfg(test)]
 mod crowd_tests;
 mod deadline;
+#[cfg(test)]
+mod deadline_tests;
 mod dropped;
 mod growth;
 mod link;
@@ -372,7 +374,7 @@ impl Router {
                     self.close(id, &why, now);
                 }
             }
-            (Awaited::Deadline(asked), reply) => {
+            (Awaited::Deadline { asked, .. }, reply) => {
                 link.hear_time(reply.ok().and_then(|it| it.reply.as_int()), asked, now)
             }
             (Awaited::Nodes, Ok(it)) => self.map.learn_nodes(rows(&it.reply, NodeInfo::parse).unwrap_or_default()),
@@ -459,11 +461,15 @@ impl Router {
             let queue = &mut self.queues[due];
             queue.due &= queue.link() != Some(id);
         }
+        let mut may_run_until = link.deadline.map(|deadline| deadline.confirmed);
         for (awaited, _) in link.awaited {
+            if let Awaited::Deadline { passes_at, .. } = awaited {
+                may_run_until = Some(passes_at);
+            }
             let Awaited::Call(call) = awaited else { continue };
             let queue = &mut self.queues[QueueId::of(&call)];
-            match link.deadline.as_ref().filter(|_| call.writes()) {
-                Some(deadline) => queue.give_up(call, cause.clone(), deadline.passes_at()),
+            match may_run_until.filter(|_| call.writes()) {
+                Some(until) => queue.give_up(call, cause.clone(), until),
                 None => queue.unanswered(call, cause.clone()),
             }
         }
