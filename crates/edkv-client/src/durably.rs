@@ -21,6 +21,8 @@ pub struct Reads {
     client: Client,
     /// `None` once the attempt's function has ended.
     receipts: Arc<Mutex<Option<Receipts>>>,
+    /// Set if a read has failed only because of another call's write. It is the error if there is no time to read again.
+    setback: Arc<Mutex<Option<Error>>>,
 }
 
 /// The highest index for each source and epoch. Losses form a suffix, so if the highest index is durable, all are.
@@ -52,23 +54,30 @@ impl Client {
     {
         let deadline = self.deadline(Instant::now());
         loop {
-            let reads = Reads { client: self.clone(), receipts: Arc::new(Mutex::new(Some(Receipts::new()))) };
+            let receipts = Arc::new(Mutex::new(Some(Receipts::new())));
+            let reads = Reads { client: self.clone(), receipts, setback: Arc::default() };
             let result = read(reads.clone()).await;
             let receipts = reads.receipts.lock().take().unwrap_or_default();
-            if !matches!(result, Ok(_) | Err(Error::Rejected(_))) {
+            let setback = reads.setback.lock().take();
+            if setback.is_none() && !matches!(result, Ok(_) | Err(Error::Rejected(_))) {
                 return result;
             }
-            match reads.first_loss(receipts).await? {
-                None => return result,
-                Some((Source::Adopted, loss)) => return Err(loss.into()),
-                Some((_, loss)) if Instant::now() >= deadline => {
-                    let (shard, cause) = (loss.resume.shard, Cause::Node(ErrorReply::Lost(loss)));
-                    return Err(Error::Unavailable { shard, cause });
-                }
-                Some(_) => {}
+            let setback = match (reads.first_loss(receipts).await?, setback) {
+                (None, None) => return result,
+                (Some((Source::Adopted, loss)), _) => return Err(loss.into()),
+                (Some((_, loss)), _) => unread_since(loss),
+                (None, Some(setback)) => setback,
+            };
+            if Instant::now() >= deadline {
+                return Err(setback);
             }
         }
     }
+}
+
+/// The error for a read that `loss` has undone, once there is no time to read again.
+fn unread_since(loss: Loss) -> Error {
+    Error::Unavailable { shard: loss.resume.shard, cause: Cause::Node(ErrorReply::Lost(loss)) }
 }
 
 impl ReadCommands for Reads {
@@ -97,7 +106,17 @@ impl Reads {
     /// Notes the call's receipt when the caller gets the answer.
     fn noting<T>(&self, source: Source, pending: Pending<T>) -> Pending<T> {
         let reads = self.clone();
-        pending.observed_by(move |outcome| reads.note(source, outcome.as_ref().ok().and_then(|it| it.value.receipt)))
+        pending.observed_by(move |outcome| {
+            match outcome {
+                // The read came behind a durable key's write on its connection, and saw that write.
+                Err(Error::Lost(lost)) => *reads.setback.lock() = Some(unread_since(lost.losses[0])),
+                Err(error @ Error::Unavailable { cause: Cause::Overtaken, .. }) => {
+                    *reads.setback.lock() = Some(error.clone())
+                }
+                _ => {}
+            }
+            reads.note(source, outcome.as_ref().ok().and_then(|it| it.value.receipt))
+        })
     }
 
     fn note(&self, source: Source, receipt: Option<Receipt>) -> Result<(), Error> {

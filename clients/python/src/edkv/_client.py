@@ -136,16 +136,16 @@ class AsyncClient(WriteCommands, Pipelines):
         lost. Unlike a sync, this call says nothing about other writes.
 
         An exception from `read` may tell of the data, so it is first made durable as a result is, and then raised
-        unchanged. Only `Unavailable`, `Unknown`, `Lost` and a cancellation are raised at once.
+        unchanged. Only `Unavailable`, `Unknown`, another call's `Lost` and a cancellation are raised at once.
         """
         deadline = time.monotonic() + self._timeout
         while True:
             reads = AsyncReads(self)
             try:
                 value = await reads._attempt(read)
-            except (Unavailable, Unknown, Lost):
-                raise
-            except Exception:
+            except Exception as error:
+                if isinstance(error, Unavailable | Unknown | Lost) and not reads._lost:
+                    raise
                 if not (lost := await reads._first_loss()):
                     raise
             else:

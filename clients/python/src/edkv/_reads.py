@@ -31,6 +31,8 @@ class AsyncReads(ReadCommands, Pipelines):
         self._adopted: list[Receipt] = []
         self._reads: list[Receipt] = []
         self._marks: list[Receipt] = []
+        self._lost: Lost | None = None
+        """Set if a read was told that it has seen a lost write."""
         self._lock, self._has_ended = threading.Lock(), False
 
     async def mark(self, key: Data) -> None:
@@ -46,7 +48,7 @@ class AsyncReads(ReadCommands, Pipelines):
 
     async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
         await self._client._router.run([call])
-        self._note(self._reads, call.receipt)
+        self._note_read(call)
         return call.result()
 
     async def _send_in_order(self, calls: Sequence[Call[Any]]) -> None:
@@ -54,7 +56,12 @@ class AsyncReads(ReadCommands, Pipelines):
             raise Rejected("the function given to `durably` may run again, so it must not write")
         await self._client._router.run_in_order(calls)
         for call in calls:
-            self._note(self._reads, call.receipt)
+            self._note_read(call)
+
+    def _note_read(self, call: Call[Any]) -> None:
+        self._note(self._reads, call.receipt)
+        if isinstance(call.outcome, Lost):
+            self._lost = call.outcome
 
     def _note(self, receipts: list[Receipt], receipt: Receipt | None) -> None:
         with self._lock:
@@ -89,7 +96,7 @@ class AsyncReads(ReadCommands, Pipelines):
                 call.result()
         except Lost as lost:
             return lost
-        return None
+        return self._lost
 
 
 def _highest(receipts: Iterable[Receipt]) -> Iterable[Receipt]:
