@@ -3,6 +3,10 @@
 //! A leader gives ids only up to a time that has committed: the *ceiling*. A later leader has that entry, and gives ids
 //! only above it. So a reader that has kept a lost id skips no later entry, whatever the two leaders' clocks say.
 //!
+//! That time can stand still, and a stream can be deleted, so the sequence numbers of one millisecond run through the whole
+//! shard. A stream that an explicit id has put ahead of the time keeps its millisecond, and each leader has its own band of
+//! sequence numbers there.
+//!
 //! The leader renews the ceiling ahead of time while streams are in use. Otherwise one `XADD` waits for a commit.
 
 use crate::effect::{Change, Effect, Kind, decode};
@@ -11,6 +15,8 @@ use crate::effect::{Change, Effect, Kind, decode};
 const AHEAD_MS: u64 = 1000;
 /// How long after the last automatic id the ceiling is still renewed.
 const IN_USE_MS: u64 = 60_000;
+/// How many sequence numbers a leader's band has, for each millisecond by which the leader raises the ceiling.
+const BAND_PER_MS: u64 = 1 << 20;
 /// The length of an effect that is one ceiling.
 const EFFECT_BYTES: usize = 4 + size_of::<u64>();
 
@@ -25,6 +31,8 @@ pub(crate) struct Ceiling {
     own: Option<u64>,
     /// From the first of the ids that this leader has lately given, until it stops renewing the ceiling.
     in_use: Option<(u64, u64)>,
+    /// The time and the sequence number of the least id that this leader has not given.
+    unused: (u64, u64),
 }
 
 impl<'a> Change<'a> {
@@ -34,8 +42,18 @@ impl<'a> Change<'a> {
 }
 
 impl Ceiling {
-    /// The time for an id that is given now, or `None` until a higher ceiling has committed.
-    pub(crate) fn time_for_ids(&mut self, now_ms: u64) -> Option<u64> {
+    /// The automatic id for a stream whose least free id is `free`, or `None` until a higher ceiling has committed.
+    pub(crate) fn next_id(&mut self, now_ms: u64, free: (u64, u64)) -> Option<(u64, u64)> {
+        let (ms, sequence) = self.unused.max((self.time_for_ids(now_ms)?, 0));
+        if free.0 > ms {
+            return Some(free.max((free.0, self.floor.saturating_mul(BAND_PER_MS))));
+        }
+        let id = free.max((ms, sequence));
+        self.unused = (ms, id.1.saturating_add(1));
+        Some(id)
+    }
+
+    fn time_for_ids(&mut self, now_ms: u64) -> Option<u64> {
         let since = self.in_use.filter(|&(_, until)| now_ms <= until).map_or(now_ms, |(since, _)| since.min(now_ms));
         self.in_use = Some((since, now_ms.saturating_add(IN_USE_MS)));
         // If commits are slower than the renewals, ids fall behind the clock. Waiting would starve them.
@@ -79,7 +97,7 @@ impl Ceiling {
 
     pub(crate) fn step_down(&mut self) {
         let floor = self.committed.map_or(0, |ceiling| ceiling.saturating_add(1));
-        *self = Self { committed: self.committed, floor, own: None, in_use: None };
+        *self = Self { committed: self.committed, floor, ..Self::default() };
     }
 
     /// The change that a snapshot holds.

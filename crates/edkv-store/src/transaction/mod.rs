@@ -411,10 +411,10 @@ impl<'a> Transaction<'a> {
         self.context.now_ms.saturating_add(self.context.uncertainty_ms)
     }
 
-    /// The time for a stream's automatic id.
-    pub(crate) fn time_for_ids(&mut self) -> Result<u64, Abort> {
+    /// The time and sequence number of an automatic id, for a stream whose least free id is `free`.
+    pub(crate) fn automatic_id(&mut self, free: (u64, u64)) -> Result<(u64, u64), Abort> {
         self.check_version(Kind::Ceiling)?;
-        self.ceiling.time_for_ids(self.context.now_ms).ok_or(Abort::Wait(MustWait::Ceiling))
+        self.ceiling.next_id(self.context.now_ms, free).ok_or(Abort::Wait(MustWait::Ceiling))
     }
 
     /// Replaces the [watched slots](crate::WatchedSlots). The transaction must do nothing else.

@@ -33,7 +33,10 @@ impl Wanted {
         const TOO_SMALL: &str = "ERR The ID specified in XADD is equal or smaller than the target stream top item";
         let next = last.next().ok_or(Error::reply(EXHAUSTED))?;
         let id = match self {
-            Self::Automatic => next.max(StreamId { ms: call.transaction.time_for_ids()?, sequence: 0 }),
+            Self::Automatic => {
+                let (ms, sequence) = call.transaction.automatic_id((next.ms, next.sequence))?;
+                StreamId { ms, sequence }
+            }
             Self::NextIn(ms) if ms == next.ms => next,
             Self::NextIn(ms) => StreamId { ms, sequence: 0 },
             Self::Exactly(id) => id,

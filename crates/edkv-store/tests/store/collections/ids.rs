@@ -13,9 +13,27 @@ fn add(leader: &mut Leader) -> Option<(u64, u64)> {
 
 #[test]
 fn an_automatic_id_exceeds_every_earlier_one_although_that_was_lost() {
+    check_that_ids_rise("XLEN jobs", "XTRIM jobs MAXLEN 3");
+}
+
+#[test]
+fn a_stream_that_is_made_again_gives_none_of_its_ids_again() {
+    check_that_ids_rise("XLEN jobs", "DEL jobs");
+}
+
+#[test]
+fn no_lost_id_is_given_again_after_an_explicit_id_in_the_future() {
+    check_that_ids_rise("XADD jobs 9000000000000-7 f v", "XTRIM jobs MAXLEN 3");
+}
+
+/// Commits `first`, and then adds entries through failovers. Runs `after_commits` now and then.
+fn check_that_ids_rise(first: &str, after_commits: &str) {
     let (mut leader, mut follower, random) = (Leader::new(), Store::new(2), &mut Rng::with_seed(1));
     let (mut last, mut given) = ((0, 0), 0);
     leader.context.now_ms = 1_000_000_000;
+    leader.run(first);
+    leader.uncommitted.iter().for_each(|(index, effect)| drop(follower.commit(*index, effect).unwrap()));
+    leader.commit_all();
     for _ in 0..50_000 {
         leader.context.now_ms += random.u64(..40);
         match random.u8(..40) {
@@ -35,7 +53,7 @@ fn an_automatic_id_exceeds_every_earlier_one_although_that_was_lost() {
             1..6 => {
                 leader.uncommitted.iter().for_each(|(index, effect)| drop(follower.commit(*index, effect).unwrap()));
                 leader.commit_all();
-                leader.run("XTRIM jobs MAXLEN 3");
+                leader.run(after_commits);
             }
             6..16 => leader.expire_all(),
             _ => {
