@@ -146,7 +146,7 @@ impl Broker {
         self.state.lock().max_bytes = bytes;
     }
 
-    /// Call once the node accepts connections from its peers. No subscription is confirmed before.
+    /// Call once the node's peers know of it, and it accepts their connections. No subscription is confirmed before.
     pub fn note_reachable(&self) {
         let state = &mut *self.state.lock();
         (state.is_reachable, state.early_holds) = (true, Vec::new());

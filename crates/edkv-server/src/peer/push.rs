@@ -20,11 +20,11 @@ use edkv_secure::Stream;
 use serde_bytes::{ByteBuf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::ConnectionSender;
-use super::handshake::{MESSAGES, dial_once};
+use super::handshake::{MESSAGES, dial_once, is_unknown_to};
 use super::preamble::{HANDSHAKE_TIMEOUT, send};
 use crate::memory::Memory;
 use crate::net::buffer::ReadBuffer;
@@ -62,13 +62,28 @@ pub(crate) fn start_pushing(
     let run = async move {
         tokio::spawn(follow_placement(cluster, hub, memory));
         tokio::spawn(deliver_events(hub));
-        hub.broker.note_reachable();
+        tokio::spawn(open_to_subscribers(cluster, &hub.broker));
         while let Some((stream, peer)) = accepted.recv().await {
             tokio::spawn(run_inlet(cluster, &hub.broker, peer, stream));
         }
     };
     threads::spawn("push".into(), Slice::BACKGROUND, move || runtime.block_on(run))?;
     Ok(sender)
+}
+
+/// A peer sends nothing to a node that it has not heard of. So a node that was added confirms no subscription while a peer
+/// that it can reach is one of those.
+async fn open_to_subscribers(cluster: &'static Cluster, broker: &Broker) {
+    let (placement, me) = (cluster.placement(), cluster.me.number);
+    let older =
+        placement.nodes.iter().map(|node| node.number).filter(|&peer| peer < me && me >= placement.initial_nodes);
+    let until_known = |peer| async move {
+        while is_unknown_to(cluster, NodeId(peer)).await {
+            sleep(REDIAL_AFTER).await;
+        }
+    };
+    JoinSet::from_iter(older.map(until_known)).join_all().await;
+    broker.note_reachable();
 }
 
 /// Keeps one task for each other node.

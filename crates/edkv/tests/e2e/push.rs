@@ -9,7 +9,7 @@ use edkv_lab::{Cluster, Connection, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 
 use crate::splits::{quarters, split};
-use crate::support::{Router, bulk, led_by_a0, losing, ok, single, small, start, wait_until};
+use crate::support::{Router, bulk, holds_within, led_by_a0, losing, ok, single, small, start, wait_until};
 use crate::users;
 
 /// Sets the classes of keyspace events, through the last node. Only a slow machine needs a second try.
@@ -263,20 +263,26 @@ fn a_redirected_invalidation_is_not_redirected_again() -> Result<()> {
 
 /// The link between `c0` and the new node is sound, but `c0` has not heard of that node.
 #[test]
-#[should_panic(expected = "known issue: a new node misses a message")]
-fn a_subscriber_on_a_new_node_gets_the_messages_of_a_node_that_missed_its_joining() {
-    let cluster = start(Options { shards: 1, spares_per_zone: 1, ..losing() }).unwrap();
+fn a_subscriber_on_a_new_node_gets_the_messages_of_a_node_that_missed_its_joining() -> Result<()> {
+    let cluster = start(Options { shards: 1, spares_per_zone: 1, ..losing() })?;
     cluster.change_network(|network| ["a0", "b0"].into_iter().for_each(|other| network.partition("c0", other)));
-    let new = cluster.add_node("b").unwrap();
-    let mut subscriber = wait_for("a subscription", || subscriber(new, &["SUBSCRIBE", "a"])).unwrap();
-    let mut publisher = cluster.node("c0").connect().unwrap();
-    publisher.call(&["PUBLISH", "a", "early"]).unwrap();
-    cluster.heal();
+    let (new, mut publisher) = (cluster.add_node("b")?, cluster.node("c0").connect()?);
+    let mut subscriber = thread::scope(|scope| {
+        let subscribing = scope.spawn(|| {
+            let subscriber = wait_for("a subscription", || subscriber(new, &["SUBSCRIBE", "a"]))?;
+            publisher.call(&["PUBLISH", "a", "early"]).map(|_| subscriber)
+        });
+        // The subscription may wait for the end of the partition, but must not be confirmed and then miss a message.
+        holds_within(8, || Ok(subscribing.is_finished()));
+        cluster.heal();
+        subscribing.join().expect("it returns its errors")
+    })?;
     let first = wait_for("a message", || {
         publisher.call(&["PUBLISH", "a", "late"])?;
         pushes_so_far(&mut subscriber)?.into_iter().next().context("none has come")
     });
-    assert_eq!(first.unwrap(), bulk("early"), "known issue: a new node misses a message");
+    assert_eq!(first?, bulk("early"));
+    Ok(())
 }
 
 #[test]
