@@ -1,5 +1,6 @@
 //! `edkv feed`: prints durable changes as they come.
 
+use std::collections::HashMap;
 use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 
@@ -105,8 +106,11 @@ fn text_line(shard: u32, id: String, fields: &Fields) -> String {
 }
 
 fn json_line(shard: u32, id: String, fields: &Fields) -> String {
-    let mut object = json!({ "shard": shard, "change": id });
+    let (mut object, mut counts) = (json!({ "shard": shard, "change": id }), HashMap::new());
     for (name, value) in fields {
+        // A stream's entry may have a field more than once. No field's own name has a lone backslash, since it is escaped.
+        let count = counts.entry(name).and_modify(|count| *count += 1).or_insert(1);
+        let name = if *count == 1 { name.clone() } else { format!("{name}\\{count}") };
         match str::from_utf8(value) {
             Ok(text) => object[name] = json!(text),
             Err(_) => object[format!("{name}_hex")] = json!(crate::text::hex(value)),
@@ -165,4 +169,17 @@ fn fields_of(key: &[u8], edit: Edit) -> Fields {
     let own = [("op", op.into())].into_iter().chain(key).chain(fields).chain(expiry);
     let of_entry = entry.into_iter().map(|(name, value)| (format!("field:{}", name.escape_ascii()), value));
     own.map(|(name, value)| (name.to_owned(), value)).chain(of_entry).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_has_every_value_of_a_repeated_field() {
+        let fields = ["north", "south"].map(|value| (b"stop".to_vec(), value.into())).into();
+        let line = json_line(0, "1-0".into(), &fields_of(b"trip", Edit::Xadd { id: (1, 0), fields }));
+        let object: serde_json::Value = serde_json::from_str(&line).unwrap();
+        assert_eq!([&object["field:stop"], &object["field:stop\\2"]], ["north", "south"]);
+    }
 }
