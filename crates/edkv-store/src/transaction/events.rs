@@ -126,6 +126,11 @@ impl Transaction<'_> {
             fate.change = Some((change.kind, change.expires_at.is_some()));
         }
 
+        if spec.name == "hsetex" && result.is_ok() && out.as_bytes().ends_with(b":1\r\n") && self.is_over_at_once(args)
+        {
+            self.add_events_of_fleeting_fields(&fates[0]);
+            return result;
+        }
         if fates.iter().all(|fate| fate.change.is_none()) {
             return result;
         }
@@ -150,6 +155,23 @@ impl Transaction<'_> {
         result
     }
 
+    /// Whether the lifetime that an `HSETEX` gives its fields has already ended.
+    fn is_over_at_once(&self, args: &[&[u8]]) -> bool {
+        fields_lifetime(args).is_some_and(|(unit, amount)| match unit {
+            "exat" => amount.saturating_mul(1000) <= self.context.now_ms,
+            "pxat" => amount <= self.context.now_ms,
+            _ => amount == 0,
+        })
+    }
+
+    /// Valkey sets such fields, and then expires them. The effect has at most their removal.
+    fn add_events_of_fleeting_fields(&mut self, &Fate { key, before, .. }: &Fate) {
+        let new = (before == State::Absent).then_some((Class::NEW, "new"));
+        let del = (self.state_of(key) == State::Absent).then_some((Class::GENERIC, "del"));
+        let own = ["hset", "hexpire", "hexpired"].map(|name| (Class::HASH, name));
+        new.into_iter().chain(own).chain(del).for_each(|event| self.scratch.events.add(event, key));
+    }
+
     fn state_of(&self, key: &[u8]) -> State {
         match self.keyspace.table.get(self.keyspace.table.key(key)) {
             None => State::Absent,
@@ -166,10 +188,10 @@ impl Transaction<'_> {
         let counts = |state| if let State::Live(counts) = state { counts } else { [0; 2] };
         let ([entries, consumers], [entries_after, consumers_after]) = (counts(before), counts(after));
         let (events, is_gone) = (&mut self.scratch.events, after == State::Absent);
-        if before == State::Absent && !is_gone && !command.starts_with("rename") {
+        if (before == State::Absent || command == "copy") && !is_gone && !command.starts_with("rename") {
             events.add((Class::NEW, "new"), key);
         }
-        if consumers_after > consumers {
+        if consumers_after > consumers && command.starts_with('x') {
             events.add((Class::STREAM, "xgroup-createconsumer"), key);
         }
         let own = removal(command, args, is_first_key).or_else(|| edit(command, args, kind).filter(|_| !is_gone));
@@ -181,12 +203,13 @@ impl Transaction<'_> {
 
         let keeps_lifetime = || args.iter().skip(3).any(|arg| arg.eq_ignore_ascii_case(b"keepttl"));
         let next = match command {
+            "expire" | "expireat" | "pexpire" | "pexpireat" | "getex" if is_gone => Some((Class::EXPIRED, "expired")),
             _ if is_gone => (!command.starts_with("rename")).then_some((Class::GENERIC, "del")),
             _ if kind == Kind::Expiry => Some((Class::GENERIC, if has_lifetime { "expire" } else { "persist" })),
             "set" | "setex" | "psetex" | "msetex" if has_lifetime && !keeps_lifetime() => {
                 Some((Class::GENERIC, "expire"))
             }
-            "hsetex" if sets_fields_lifetime(args) => Some((Class::HASH, "hexpire")),
+            "hsetex" if fields_lifetime(args).is_some() => Some((Class::HASH, "hexpire")),
             "xadd" if entries_after <= entries => Some((Class::STREAM, "xtrim")),
             _ => None,
         };
@@ -194,9 +217,13 @@ impl Transaction<'_> {
     }
 }
 
-fn sets_fields_lifetime(args: &[&[u8]]) -> bool {
-    let mut options = args[2..].iter().take_while(|arg| !arg.eq_ignore_ascii_case(b"fields"));
-    options.any(|arg| ["ex", "px", "exat", "pxat"].iter().any(|unit| arg.eq_ignore_ascii_case(unit.as_bytes())))
+/// The option of an `HSETEX` that gives its fields a lifetime, and that option's number.
+fn fields_lifetime(args: &[&[u8]]) -> Option<(&'static str, u64)> {
+    args[2..].windows(2).take_while(|pair| !pair[0].eq_ignore_ascii_case(b"fields")).find_map(|pair| {
+        let unit =
+            ["ex", "px", "exat", "pxat"].into_iter().find(|unit| pair[0].eq_ignore_ascii_case(unit.as_bytes()))?;
+        Some((unit, str::from_utf8(pair[1]).ok()?.parse().ok()?))
+    })
 }
 
 fn is_list_move(command: &str) -> bool {
@@ -248,7 +275,7 @@ fn edit<'a>(command: &'a str, args: &[&[u8]], kind: Kind) -> Option<(Class, &'a 
         _ if is_list_move(command) => "lpush",
         "sort" => "sortstore",
         "smove" => "sadd",
-        "zadd" | "ed.zadd" if is(args.len() - 3, "incr") && is_option(args[args.len() - 4], args.len() == 5) => "zincr",
+        "zadd" | "ed.zadd" if has_incr(args) => "zincr",
         "zincrby" => "zincr",
         "ed.zadd" | "geoadd" | "ed.geoadd" => "zadd",
         "georadius" | "georadiusbymember" => "georadiusstore",
@@ -262,9 +289,13 @@ fn edit<'a>(command: &'a str, args: &[&[u8]], kind: Kind) -> Option<(Class, &'a 
     Some((class_of(kind), name))
 }
 
-/// Whether the word after `previous` is one of `ZADD`'s options, and not a member, which follows a score.
-fn is_option(previous: &[u8], previous_is_key: bool) -> bool {
-    previous_is_key || str::from_utf8(previous).is_ok_and(|word| word.parse::<f64>().is_err())
+/// Whether a `ZADD` has the option `INCR`. The options end at the first score.
+fn has_incr(args: &[&[u8]]) -> bool {
+    let is_number = |word: &[u8]| str::from_utf8(word).is_ok_and(|word| word.parse::<f64>().is_ok());
+    let is_unit =
+        |word: &[u8]| ["ex", "px", "exat", "pxat"].iter().any(|unit| word.eq_ignore_ascii_case(unit.as_bytes()));
+    let mut options = (2..args.len()).take_while(|&at| !is_number(args[at]) || (at > 2 && is_unit(args[at - 1])));
+    options.any(|at| args[at].eq_ignore_ascii_case(b"incr"))
 }
 
 fn class_of(kind: Kind) -> Class {

@@ -65,6 +65,9 @@ const WRITES: &str = "SET #a 1; SET #a 2 EX 100; SET #a 3 KEEPTTL; SET #a 4 NX; 
     XADD #x 1 f v; XADD #x 2 f v; XADD #x MAXLEN 2 3 f v; XGROUP CREATE #x g 0; XGROUP CREATECONSUMER #x g c; \
     XREADGROUP GROUP g d STREAMS #x >; XACK #x g 2; XCLAIM #x g e 0 3 JUSTID; XGROUP SETID #x g 0; XGROUP DELCONSUMER #x g c; \
     XGROUP DESTROY #x g; XSETID #x 9; XDEL #x 2; XTRIM #x MAXLEN 0; XGROUP CREATE #w g 0 MKSTREAM; \
+    XGROUP CREATECONSUMER #w g c; COPY #w #v; COPY #w #v REPLACE; RENAME #w #n; EXPIRE #n -1; PEXPIREAT #v 1; SET #a 1; \
+    GETEX #a PXAT 1; ZADD #z INCR NX 1 a; ZADD #z INCR XX CH 1 a; ZADD #z 1 incr; HSET #h a 1 b 1; HSETEX #h PXAT 1 FIELDS 1 a 2; \
+    HSETEX #h EXAT 1 FIELDS 1 c 2; HSETEX #h FNX EX 0 FIELDS 1 b 2; HSETEX #h EX 0 FIELDS 1 b 2; HSETEX #h PX 0 FIELDS 1 b 2; \
     MULTI|SET #a 1|LPUSH #a x|INCR #a|EXEC; EVAL redis.call(ARGV[1],KEYS[1]) 1 #a del";
 
 struct Raw(TcpStream);
