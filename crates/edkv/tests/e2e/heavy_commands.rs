@@ -156,7 +156,8 @@ fn a_put_overtakes_a_crowd_of_connections_with_one_heavy_command_each() -> Resul
     assert!(ran_first < CROWD / 2, "the put waited for {ran_first} heavy commands");
 
     for member in &mut crowd {
-        (0..4).try_for_each(|_| member.receive().map(drop))?;
+        let replies = (0..4).map(|_| member.receive()).collect::<Result<Vec<_>>>()?;
+        assert!(replies[3].as_array().is_some(), "the transaction got {replies:?}");
     }
     assert_eq!(client.call(&["GET", &counter])?, bulk(&CROWD.to_string()), "each runs exactly once");
     Ok(())
