@@ -1,6 +1,7 @@
 //! Whatever moves and recoveries overlap, no zone holds a quorum of a shard's voters.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ed_raft::NodeId;
 use edkv_core::recovery::QuorumStatus;
@@ -99,6 +100,26 @@ fn a_shard_serves_after_losing_a_zone_just_as_a_move_there_swaps_its_voters() {
     group.cut_off.extend([1, 4]);
     (0..5).for_each(|_| group.wait());
     assert!(!group.serving().is_empty(), "the shard waits for the lost zone");
+}
+
+#[test]
+fn the_wrong_clocks_of_one_zone_are_outvoted_throughout_a_move_in_that_zone() {
+    for (members, old, new) in [([3, 1, 2], 0, 3), ([0, 4, 2], 1, 4)] {
+        let mut group = Group::new().in_three_zones();
+        group.skews.extend([old, new].map(|node| (node, -7_200_000)));
+        group.wait();
+        // The two voters of the zone then overlap for long enough to report their clocks.
+        group.slow_disks.extend((0..5).map(|node| (node, Duration::from_millis(80))));
+        group.begin_moves(&members, &[old]);
+        for _ in 0..10_000 {
+            group.tick();
+            for leader in group.serving() {
+                let time = group.shards[leader as usize].shard_time(group.clocks_of(leader));
+                assert!(time.is_none_or(|it| it >= group.now.unix_ms), "node {leader} would set deadlines in the past");
+            }
+        }
+        assert_eq!(group.finished_move(members[0] as usize), Some(group.target.revision));
+    }
 }
 
 /// `edkv recover` would overwrite a shard that it takes for stuck.

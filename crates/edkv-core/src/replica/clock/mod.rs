@@ -26,7 +26,8 @@ mod steps;
 
 use std::time::Duration;
 
-use ed_raft::{Floor, NodeId, Replica, Term, Time};
+use ed_raft::{Floor, NodeId, Replica, Term, Time, Vote};
+use smallvec::SmallVec;
 
 use self::bounds::ClockBounds;
 pub(crate) use self::bounds::has_stepped;
@@ -311,15 +312,23 @@ impl Clock {
         self.majority.own_when_heard.is_some_and(|then| has_stepped(then, now, self.longest_lease))
     }
 
+    /// The members whose clocks vote: one for each vote. A move gives a zone two voters, whose clocks may share a bad source.
+    fn voters(&self, replica: &Replica) -> SmallVec<[NodeId; 8]> {
+        let membership = replica.membership();
+        let freshness = |&id: &NodeId| (id == replica.id(), self.peers.clock_of(id).map(|it| it.since));
+        let sharer = membership.sharers().map(|it| it.id).max_by_key(freshness);
+        membership.voters().filter(|it| it.vote == Vote::Whole).map(|it| it.id).chain(sharer).collect()
+    }
+
     fn combine(&self, replica: &Replica, now: Now) -> MajorityClock {
         if replica.leading().is_none() {
             return MajorityClock::OWN;
         }
         let (own_clock, reading, now) = (self.own.with_step(now, self.longest_lease), now, now.time);
-        let (membership, me) = (replica.membership(), replica.id());
-        let (own, majority) = (membership.is_voter(me), membership.majority());
-        let others = membership.voters().filter(|it| it.id != me);
-        let known: smallvec::SmallVec<[_; 4]> = others.filter_map(|it| self.clock_of(it.id)).collect();
+        let (voters, me) = (self.voters(replica), replica.id());
+        let (own, majority) = (voters.contains(&me), replica.membership().majority());
+        let others = voters.iter().filter(|&&id| id != me);
+        let known: SmallVec<[_; 4]> = others.filter_map(|&id| self.clock_of(id)).collect();
         let known = known.iter().copied();
         let (lease, silence) = (self.longest_lease, replica.config().heartbeat + SILENCE);
         let votes_until = |clock: &HeardClock| (clock.at + lease).min(clock.since + silence);
@@ -358,8 +367,7 @@ impl Clock {
                 clock.latest.low = clock.latest.low.max(bounds.low);
             }
         }
-        let is_everyone = heard.clone().filter(is_settled).count() + usize::from(own && own_is_settled)
-            == membership.voters().count();
+        let is_everyone = heard.clone().filter(is_settled).count() + usize::from(own && own_is_settled) == voters.len();
         let clocks = known.map(SteppedClock::heard).chain([SteppedClock::own(own_clock, reading, lease, own)]);
         clock.without_steps = without_steps(clocks, majority, is_everyone);
         MajorityClock { at_ms: self.own.latest.monotonic_ms(), good_until, own_when_heard, awaits_reports, ..clock }
