@@ -23,7 +23,7 @@ pub struct Config {
     /// Decides between pre-votes that cross with equal logs: the lowest id wins, after an exclusive or with this. The
     /// members of a group should agree on it. Groups should differ, or one node would win most of their elections.
     pub tie_break: u32,
-    /// How long a voter may be silent before its leader [writes it off](crate::Standing). `None` means never.
+    /// How long a voter may be silent, or store nothing, before its leader [writes it off](crate::Standing). `None` means never.
     pub write_off_after: Option<Duration>,
     /// The limits on uncommitted writes.
     pub window: Window,
@@ -61,7 +61,7 @@ impl Config {
         self.lease * 10
     }
 
-    /// The fewest bytes that count as progress during a shutdown. Heartbeats alone add up to less.
+    /// The fewest bytes that count as progress during a shutdown.
     pub(crate) fn min_progress_bytes(&self) -> u64 {
         self.batch_bytes / 64 + 1
     }

@@ -119,7 +119,7 @@ impl Follower {
         let lease = core.config.lease;
         self.trial_write.take_if(|(write, _)| core.disk.has_completed(*write));
         let (_, since) = *self.trial_write.get_or_insert_with(|| (core.disk.rewrite(), now));
-        let is_busy = now - since >= lease || core.has_backlog || self.dropped_at.is_some_and(|at| now - at < lease);
+        let is_busy = now - since >= lease || core.is_busy() || self.dropped_at.is_some_and(|at| now - at < lease);
         let has_rival = self.rival_at.is_some_and(|at| now - at < lease * LEASES_BETWEEN_PRE_VOTES);
         core.send(leader, Body::StallReport(StallReport { received: core.received, is_busy, has_rival }));
         core.stall_heard_at = Some(now);

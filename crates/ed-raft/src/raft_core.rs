@@ -304,10 +304,15 @@ impl RaftCore {
         self.config.buffer_bytes.saturating_add(self.extra_buffer_bytes)
     }
 
+    /// Whether this replica could not take writes at once if it led: it has entries to apply, or its host waits for its disk.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.has_backlog || self.disk_wait >= self.config.lease
+    }
+
     /// The phase to tell the leader, which hands over only to a replica that could serve at once.
     pub(crate) fn reported_phase(&self, now: Time) -> Phase {
         match self.phase(now) {
-            Phase::Running if self.has_backlog || !self.tester.is_checked() => Phase::Probation,
+            Phase::Running if self.is_busy() || !self.tester.is_checked() => Phase::Probation,
             phase => phase,
         }
     }
@@ -374,7 +379,7 @@ impl RaftCore {
     pub(crate) fn campaign_after(&mut self, free: Time) {
         let quarter = self.config.stagger / 4;
         let delay = if self.config.preferred { self.up_to(quarter / 4) } else { quarter + self.up_to(quarter) };
-        self.campaign_at = free + if self.has_backlog { delay + quarter * 2 } else { delay };
+        self.campaign_at = free + if self.is_busy() { delay + quarter * 2 } else { delay };
     }
 
     /// Schedules the next campaign one election timeout from now, so that the current campaign can finish.

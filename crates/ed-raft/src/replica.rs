@@ -139,8 +139,8 @@ impl Replica {
         }
     }
 
-    /// Reports how long the host has delayed this group's writes for other groups' flushes. Call this before a tick.
-    /// The delay counts as a stall, although no entry of this group is waiting.
+    /// Reports how long the host has delayed this group's writes for its disk. Call this before a tick. The delay counts as a
+    /// stall, although no entry of this group is waiting: a leader resigns for it, and a follower is not handed the lead.
     pub fn note_disk_wait(&mut self, wait: std::time::Duration) {
         self.core.disk_wait = wait;
     }
@@ -835,7 +835,14 @@ impl Replica {
         self.as_leader().ok().map(|leader| leader.tail(&self.core, now))
     }
 
-    /// On a leader, the last index that has reached a quorum, which may not have flushed it yet.
+    /// Reports that follower `id` has stored the first `chunks` of the snapshot that it is being sent.
+    pub fn note_chunks_stored(&mut self, id: NodeId, chunks: u64) {
+        if let Ok((leader, _)) = self.as_leader_mut() {
+            leader.note_chunks_stored(id, chunks);
+        }
+    }
+
+    /// On a leader, the last index that waits for no link to a quorum. It may still wait for their disks.
     pub fn delivered(&self) -> Option<Index> {
         self.as_leader().ok().map(|leader| leader.delivered(&self.core))
     }

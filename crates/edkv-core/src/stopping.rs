@@ -9,9 +9,9 @@ use ed_raft::Time;
 
 use crate::replica::StopStatus;
 
-/// A shutdown gives up after this long without progress, clamped to the range of leases below.
+/// A shutdown gives up after this long without progress, or (below) after so many leases if that is longer.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
-const STALL_LIMIT_IN_LEASES: [u32; 2] = [10, 50];
+const STALL_LIMIT_IN_LEASES: u32 = 10;
 
 /// Decides when a node whose replicas are retiring may exit.
 pub struct Stopping {
@@ -50,9 +50,8 @@ impl Stopping {
         }
         // The extra half lease lets requests in flight get a redirection, and the last records reach the log.
         let done_at = self.retired_at.map(|since| since + self.lease / 2).filter(|&done_at| now >= done_at);
-        let [least, most] = STALL_LIMIT_IN_LEASES.map(|leases| self.lease * leases);
         done_at.is_some_and(|done_at| log_backlog.is_none_or(|age| age < now - done_at))
-            || now - self.progressed_at >= STALL_LIMIT.clamp(least, most)
+            || now - self.progressed_at >= STALL_LIMIT.max(self.lease * STALL_LIMIT_IN_LEASES)
             || (mutant::on("stop-in-a-fixed-time") && now - self.progressed_at >= self.lease * 12)
     }
 }
@@ -87,6 +86,11 @@ mod tests {
     fn a_stop_waits_for_as_long_as_there_is_progress() {
         assert_eq!(exits_in(|second| (second < 500).then_some(second / 9), |_| None), Some(501));
         assert_eq!(exits_in(|second| Some(second.min(30)), |_| None), Some(40));
+    }
+
+    #[test]
+    fn a_short_lease_does_not_make_a_stop_give_up_sooner() {
+        assert_eq!(exits_under(|_| 50, |_| Some(0), |_| None), Some(10));
     }
 
     #[test]

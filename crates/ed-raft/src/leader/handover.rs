@@ -100,13 +100,14 @@ impl Leader {
     /// Whether a voter is retiring, and no majority will remain. The leader then ends its term, so a running voter must
     /// not pass for a dead one while its responses are only in a queue.
     pub(crate) fn is_quorum_leaving(&self, core: &RaftCore, now: Time) -> bool {
-        // `None` for a voter that is gone.
+        // `None` for a voter that is gone, or that would remain only to store nothing.
         let is_retiring = |voter: &Member| {
             let Some(progress) = self.followers.get(&voter.id) else { return Some(core.retiring) };
             let is_retiring = progress.phase == Phase::Retiring;
             let may_be_queued = !is_retiring && progress.answered.is_some();
             let limit = if may_be_queued { core.config.queue_timeout() } else { core.config.lease };
-            (progress.silence(now, self.elected_at) < limit).then_some(is_retiring)
+            let is_of_use = is_retiring || !progress.storing.has_stopped(&core.config);
+            (is_of_use && progress.silence(now, self.elected_at) < limit).then_some(is_retiring)
         };
         let membership = core.log.membership();
         membership.voters().any(|voter| is_retiring(voter) == Some(true))
@@ -128,8 +129,9 @@ impl Leader {
     /// A counter that changes as entries reach followers and disks. It stops changing once the tail is fully
     /// replicated.
     pub(crate) fn progress(&self, core: &RaftCore) -> u64 {
+        let step = core.config.min_progress_bytes();
         let followers =
-            self.followers.values().flat_map(|it| [it.flushed.0, it.bytes_received / core.config.min_progress_bytes()]);
+            self.followers.values().flat_map(|it| [it.flushed.0, it.storing.chunks(), it.bytes_received / step]);
         followers.fold(core.disk.flushed().0, u64::wrapping_add)
     }
 

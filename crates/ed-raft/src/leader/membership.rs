@@ -129,7 +129,7 @@ impl Leader {
         (core.log.commit() >= self.changed_at).then_some(floor)
     }
 
-    /// Whether `member` could be part of a quorum now: verified, responsive, able to vote, and nearly caught up.
+    /// Whether `member` could be part of a quorum now: verified, responsive, storing, able to vote, and nearly caught up.
     pub(crate) fn is_fit(&self, core: &RaftCore, now: Time, member: &Member) -> bool {
         member.standing == Standing::Good && self.is_current(core, now, member)
     }
@@ -142,6 +142,7 @@ impl Leader {
         let is_verified = progress.disk_state.is_some_and(|disk_state| member.is_verified_by(disk_state));
         is_verified
             && progress.is_close(core)
+            && !progress.storing.has_stopped(&core.config)
             && self.is_responsive(core, now, progress)
             && matches!(progress.phase, Phase::Running | Phase::Probation)
     }
@@ -173,7 +174,9 @@ impl Leader {
     pub(crate) fn review_standings(&mut self, core: &mut RaftCore, now: Time) {
         let membership = core.log.membership();
         let stepped = |it: &Member| {
-            let is_absent = now >= self.write_off_at(core, it.id);
+            let stores_nothing =
+                self.followers.get(&it.id).is_some_and(|it| it.storing.is_due_for_write_off(&core.config));
+            let is_absent = stores_nothing || now >= self.write_off_at(core, it.id);
             let standing = write_off::next_standing(it.standing, is_absent, || self.is_current(core, now, it))?;
             Some(membership.with(Member { standing, ..*it }))
         };

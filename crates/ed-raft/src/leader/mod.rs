@@ -1,7 +1,8 @@
 //! The leader role. A leader commits its settle entry, and then serves while a quorum keeps responding.
 //!
 //! This file has what clients see: the lease, the window and barriers. [`replication`] sends the log, with a
-//! [`progress`] record for each follower. [`membership`] adds and removes members, and [`write_off`] sets absent ones aside.
+//! [`progress`] record for each follower, and [`storing`] judges their disks.
+//! [`membership`] adds and removes members, and [`write_off`] sets absent ones aside.
 //! [`handover`] transfers leadership, and [`stalls`] watches its health. A [`keeper`] renews the lease while the leader
 //! is locked.
 //! A [`hold`] delays commits for a moment, and a long [`silence`] ends the term. With nothing to do, a leader may [`sleep`].
@@ -15,6 +16,7 @@ mod replication;
 mod silence;
 mod sleep;
 mod stalls;
+mod storing;
 mod write_off;
 
 use std::borrow::Cow;

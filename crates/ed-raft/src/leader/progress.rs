@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::Contact;
 use super::stalls::Reports;
+use super::storing::Storing;
 use crate::inflow::Meter;
 use crate::log::Log;
 use crate::raft_core::RaftCore;
@@ -81,7 +82,8 @@ pub(super) struct Progress {
     pub(super) questions: Backoff,
     /// When the follower last reported a flush, or had every committed entry on its disk.
     pub(super) advanced_at: Time,
-    /// The bytes that the follower reported receiving while entries or a snapshot were in flight to it.
+    pub(super) storing: Storing,
+    /// The bytes that the follower reported receiving while entries or a snapshot waited only for the link.
     pub(super) bytes_received: u64,
 }
 
@@ -137,6 +139,7 @@ impl Progress {
             probes: Backoff::default(),
             questions: Backoff::default(),
             advanced_at: Time::ZERO,
+            storing: Storing::default(),
             bytes_received: 0,
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Leader;
 use super::progress::{FollowerState, Progress, Transfer};
+use super::storing::Storing;
 use crate::log::trim;
 use crate::raft_core::RaftCore;
 use crate::{
@@ -97,10 +98,11 @@ impl Leader {
         }
     }
 
-    /// The last index that a quorum holds, on disk or not.
+    /// The last index that a quorum holds, on disk or not, or would hold if its disks took entries.
     pub(crate) fn delivered(&self, core: &RaftCore) -> Index {
-        let held = self.quorum_value(core, core.log.last().index, |progress| Some(progress.held));
-        held.unwrap_or_default().max(core.log.commit())
+        let last = core.log.last().index;
+        let reached = |it: &Progress| Some(if it.storing.has_stopped(&core.config) { last } else { it.held });
+        self.quorum_value(core, last, reached).unwrap_or_default().max(core.log.commit())
     }
 
     /// The configured interval, unless a follower grants less than the configured lease, as it does until it has stored
@@ -169,7 +171,8 @@ impl Leader {
         }
         if response.outcome != Outcome::Present {
             progress.answered_append = progress.answered_append.max(response.round_id);
-            progress.append_answered_at = Some(now);
+            let earlier = progress.append_answered_at.replace(now);
+            progress.storing.note_owing(now - earlier.unwrap_or(now), &core.config);
         }
         let flushed_before = progress.flushed;
         match response.outcome {
@@ -179,6 +182,9 @@ impl Leader {
         }
         if progress.flushed > flushed_before || progress.flushed >= core.log.commit() {
             progress.advanced_at = now;
+        }
+        if progress.flushed > flushed_before || progress.flushed >= last_for(core, sender.from) {
+            progress.storing = Storing::default();
         }
         if response.outcome == Outcome::Present {
             self.note_answer(core, now, sender.from, response.round_id.sent);
@@ -263,6 +269,10 @@ impl Leader {
         Some(SnapshotMeta { header: core.header(), committed_meta: core.log.committed_meta().clone() })
     }
 
+    pub(crate) fn note_chunks_stored(&mut self, id: NodeId, chunks: u64) {
+        self.followers.entry(id).and_modify(|progress| progress.storing.note_chunks(chunks));
+    }
+
     pub(crate) fn has_transfer(&self) -> bool {
         self.followers.values().any(|progress| progress.transfer.is_some())
     }
@@ -278,11 +288,15 @@ impl Leader {
     }
 }
 
+/// The last index that follower `id` is to hold.
+fn last_for(core: &RaftCore, id: NodeId) -> Index {
+    // A learner cannot campaign, so it must never hold the longest log: a unanimous election would have no winner.
+    if core.log.membership().is_voter(id) { core.log.last().index } else { core.log.commit() }
+}
+
 /// Sends one follower as many entries as it has credit for. Returns whether there were any.
 fn stream(core: &RaftCore, id: NodeId, progress: &mut Progress, send: &mut impl FnMut(Index, Entries)) -> bool {
-    // A learner cannot campaign, so it must never hold the longest log: a unanimous election would have no winner.
-    let end = if core.log.membership().is_voter(id) { core.log.last().index } else { core.log.commit() };
-    let start = progress.sent;
+    let (start, end) = (progress.sent, last_for(core, id));
     while progress.sent < end && !progress.needs_snapshot(&core.log) && progress.credit(&core.config) > 0 {
         let after = progress.sent;
         let entries = core.log.batch(after, end, core.config.batch_bytes.min(progress.credit(&core.config)));

@@ -153,7 +153,9 @@ impl Leader {
         self.on_receiving(core, now, from, core.config.lease / 2);
         let Some((progress, since)) = self.followers.get_mut(&from).zip(self.health.counted_since()) else { return };
         let bytes = progress.reports.add(report, self.health.clock(), since);
-        if progress.held < progress.sent || progress.is_awaiting_snapshot() {
+        // Heartbeats, and entries that the follower drops, would add up for ever.
+        let waits_for_the_link = !report.is_busy && !progress.storing.has_stopped(&core.config);
+        if waits_for_the_link && (progress.held < progress.sent || progress.is_awaiting_snapshot()) {
             progress.bytes_received = progress.bytes_received.saturating_add(bytes);
         }
     }

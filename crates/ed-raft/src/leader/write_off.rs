@@ -1,4 +1,4 @@
-//! Writing off a voter that has long been silent, and bringing it back. [`Standing`] says why that is safe.
+//! Writing off a voter that has long been silent or stored nothing, and bringing it back. [`Standing`] says why that is safe.
 //!
 //! The other voters can then reboot without it. In return, the voter counts in no majority until they have committed its
 //! return.

@@ -371,6 +371,7 @@ impl Shard {
                 self.receive_chunk(now, Offer { from, transfer, at: now.time }, number, chunk)
             }
             PeerMessage::ChunksStored { transfer, chunks } => {
+                self.replica.note_chunks_stored(from, chunks);
                 if let Some(sample) = self.sending.chunks_stored(now.time, from, transfer, chunks) {
                     self.time_answer(now, from, Some(sample));
                 }

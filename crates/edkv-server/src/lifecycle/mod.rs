@@ -87,66 +87,72 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
     if let Some(vmclock) = &options.vmclock {
         vmclock.watch().map_err(|error| Error::VmClock(vmclock.path.clone(), error))?;
     }
-    threads::runtime()?.block_on(async {
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let mut signalled = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
-        // With SIGXFSZ handled, a limit on file sizes fails the write as a full disk does, and does not kill the
-        // process.
-        let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-        // SIGHUP asks a server to reload its files. The certificates are reloaded anyway, so the node only survives it.
-        let _reload = signal(SignalKind::hangup())?;
-        tokio::spawn(audit::count_suppressed());
-        tokio::spawn(options.security.logins.clone().reload_for_ever());
-        for (port, certificate) in options.security.certificates() {
-            tokio::spawn(reload_for_ever(port, certificate.clone()));
-        }
-        let mut listeners = Listeners::default();
-        let placement = tokio::select! {
-            found = find_cluster(&options, &mut listeners) => found?,
-            () = signalled() => return Ok(()),
-        };
-        let me = identify(&options, &placement).await?;
-        let Some(running) = come_up(&options, me, &placement, &mut listeners, &mut signalled).await? else {
-            return Ok(());
-        };
-        let Running { host, clients, log, standing, directory, reconciler, mut disk_failure } = running;
-        let watchdog = watchdog.and_then(|command| Watchdog::spawn(host, listeners.for_clients(), command));
-        let (cluster, me) = (host.cluster, &host.cluster.me);
-        tracing::info!(node = me.id, client = me.client, cluster = %cluster.placement().cluster_id, "started");
+    let runtime = threads::runtime()?;
+    let outcome = runtime.block_on(run(options, watchdog));
+    // Dropping the runtime would wait for any task that is writing to a hung disk.
+    runtime.shutdown_background();
+    outcome
+}
 
-        let told_to_stop = async {
-            let stopped = async {
-                let cause = tokio::select! {
-                    () = signalled() => Ok(()),
-                    missed = find_missed_addresses(&options, &placement, me) => Err(missed),
-                };
-                shutdown::stop(host, log).await.and(cause)
+async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut signalled = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    // With SIGXFSZ handled, a limit on file sizes fails the write as a full disk does, and does not kill the
+    // process.
+    let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    // SIGHUP asks a server to reload its files. The certificates are reloaded anyway, so the node only survives it.
+    let _reload = signal(SignalKind::hangup())?;
+    tokio::spawn(audit::count_suppressed());
+    tokio::spawn(options.security.logins.clone().reload_for_ever());
+    for (port, certificate) in options.security.certificates() {
+        tokio::spawn(reload_for_ever(port, certificate.clone()));
+    }
+    let mut listeners = Listeners::default();
+    let placement = tokio::select! {
+        found = find_cluster(&options, &mut listeners) => found?,
+        () = signalled() => return Ok(()),
+    };
+    let me = identify(&options, &placement).await?;
+    let Some(running) = come_up(&options, me, &placement, &mut listeners, &mut signalled).await? else {
+        return Ok(());
+    };
+    let Running { host, clients, log, standing, directory, reconciler, mut disk_failure } = running;
+    let watchdog = watchdog.and_then(|command| Watchdog::spawn(host, listeners.for_clients(), command));
+    let (cluster, me) = (host.cluster, &host.cluster.me);
+    tracing::info!(node = me.id, client = me.client, cluster = %cluster.placement().cluster_id, "started");
+
+    let told_to_stop = async {
+        let stopped = async {
+            let cause = tokio::select! {
+                () = signalled() => Ok(()),
+                missed = find_missed_addresses(&options, &placement, me) => Err(missed),
             };
-            let outcome = tokio::select! {
-                outcome = stopped => outcome,
-                () = cluster.accused.notified() => {
-                    watchdog.into_iter().for_each(Watchdog::stop);
-                    return Err(shutdown::close_as_accused(host, standing));
-                }
-                () = cluster.removed.notified() => {
-                    tracing::warn!("{}", Error::Removed(me.id.clone()));
-                    shutdown::leave(host).await;
-                    Ok(())
-                }
-            };
-            shutdown::close_connections(clients).await;
-            watchdog.into_iter().for_each(Watchdog::stop);
-            shutdown::close_log(host, standing, directory);
-            outcome
+            shutdown::stop(host, log).await.and(cause)
         };
-        let mut unreadable = cluster.unreadable.subscribe();
-        tokio::select! {
-            Ok(why) = unreadable.wait_for(Option::is_some) => Err(Error::Unreadable(why.clone().unwrap_or_default())),
-            Some(error) = disk_failure.recv() => Err(Error::Disk(error)),
-            Err(error) = reconciler.run() => Err(Error::Disk(error.into())),
-            outcome = told_to_stop => outcome,
-        }
-    })
+        let outcome = tokio::select! {
+            outcome = stopped => outcome,
+            () = cluster.accused.notified() => {
+                watchdog.into_iter().for_each(Watchdog::stop);
+                return Err(shutdown::close_as_accused(host, standing));
+            }
+            () = cluster.removed.notified() => {
+                tracing::warn!("{}", Error::Removed(me.id.clone()));
+                shutdown::leave(host).await;
+                Ok(())
+            }
+        };
+        shutdown::close_connections(clients).await;
+        watchdog.into_iter().for_each(Watchdog::stop);
+        shutdown::close_log(host, standing, directory);
+        outcome
+    };
+    let mut unreadable = cluster.unreadable.subscribe();
+    tokio::select! {
+        Ok(why) = unreadable.wait_for(Option::is_some) => Err(Error::Unreadable(why.clone().unwrap_or_default())),
+        Some(error) = disk_failure.recv() => Err(Error::Disk(error)),
+        Err(error) = reconciler.run() => Err(Error::Disk(error.into())),
+        outcome = told_to_stop => outcome,
+    }
 }
 
 /// Binds the ports, loads the data, and starts the node. Returns `None` if it is `signalled` while its disk is full.

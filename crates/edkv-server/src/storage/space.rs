@@ -140,8 +140,7 @@ impl SpaceMonitor {
         let Space { is_stuck, passing_bytes, left_bytes, .. } = self.space;
         *disk.room.lock() = DiskRoom { is_stuck, passing_bytes, left_bytes };
         let was_short = disk.is_short.swap(status.is_full, Relaxed);
-        let was_paused = disk.credit.swap(self.space.credit_bytes, Relaxed) == 0;
-        if was_short != status.is_full || (was_paused && self.space.credit_bytes > 0) {
+        if disk.set_credit(self.space.credit_bytes) || was_short != status.is_full {
             disk.sizes.groups().for_each(|group| self.storage.workers.schedule(group, Urgency::Immediate));
         }
         for &group in &self.space.checkpoints_postponed {

@@ -136,5 +136,7 @@ fn shards_that_cannot_commit_hold_up_no_large_put_of_a_sound_shard() -> Result<(
     put_durably(&cluster, &stuck, 8, 1 << 20)?;
     cluster.node("c0").kill();
     assert_eq!(Router::new(&cluster).call(&["SET", &stuck, &"x".repeat(3 << 20)])?, ok());
+    // The earlier puts have raised the budget for a moment.
+    thread::sleep(LEASE * 3);
     put_durably(&cluster, &sound, 1, 20_000)
 }

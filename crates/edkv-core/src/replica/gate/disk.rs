@@ -112,8 +112,7 @@ pub struct DiskLimits {
     pub is_short: bool,
     /// What the disk can still take if it is short.
     pub room: DiskRoom,
-    /// Set while the log has no room until a flush or a reclamation. Holds the age of the node's oldest unflushed
-    /// write, or zero.
+    /// Set while the log has no room until a flush or a reclamation. Holds how long the node has waited for either.
     pub pause: Option<Duration>,
     /// The most bytes that a remote leader should keep uncommitted. A follower cannot refuse entries that a commit
     /// needs.

@@ -1,0 +1,48 @@
+//! Whether a follower *stores*. A follower whose disk is hung or full still answers, and so keeps its leader's lease, but
+//! is of no more use to a commit than a dead one.
+//!
+//! So a follower is judged by what it has flushed. Handovers, membership changes, shutdowns and write-offs all ask here.
+//! Only time in which the follower answers appends counts against it: a silence, or a queue in its link, says nothing of its disk.
+
+use std::time::Duration;
+
+use crate::Config;
+
+/// A follower that has owed a flush for this many leases no longer counts as storing.
+const LEASES_FOR_A_FLUSH: u32 = 5;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Storing {
+    /// How long the follower has answered appends, lacked entries, and stored nothing.
+    owed_for: Duration,
+    /// The most chunks of one snapshot that the follower has stored since its log last grew. A snapshot that is begun
+    /// again and again is no progress.
+    chunks: u64,
+}
+
+impl Storing {
+    /// Notes a response that shows no new flush, and came `elapsed` after the one before.
+    pub(super) fn note_owing(&mut self, elapsed: Duration, config: &Config) {
+        self.owed_for += elapsed.min(config.lease);
+    }
+
+    /// Notes that the follower has stored the first `chunks` of a snapshot.
+    pub(super) fn note_chunks(&mut self, chunks: u64) {
+        if chunks > self.chunks {
+            *self = Self { owed_for: Duration::ZERO, chunks };
+        }
+    }
+
+    pub(super) fn chunks(self) -> u64 {
+        self.chunks
+    }
+
+    pub(super) fn has_stopped(self, config: &Config) -> bool {
+        self.owed_for >= config.lease * LEASES_FOR_A_FLUSH
+    }
+
+    /// Whether the follower has stored nothing for as long as a voter may be silent.
+    pub(super) fn is_due_for_write_off(self, config: &Config) -> bool {
+        self.has_stopped(config) && config.write_off_after.is_some_and(|after| self.owed_for >= after)
+    }
+}
