@@ -63,6 +63,8 @@ pub struct NodeStatus {
     pub meta_group: Option<ReplicaStatus>,
     /// The version of the latest durable placement that the node knows.
     pub placement_version: u64,
+    /// The version of the placement that all of `replicas` follow. Earlier builds do not say.
+    pub version_in_force: Option<u64>,
     /// The version of the users that the node enforces, or 0 if it knows of no change to them.
     pub users_version: u64,
     /// The version of a placement that the node's replica of the meta group holds, but does not know to be durable.
@@ -240,6 +242,9 @@ pub struct ReplicaStatus {
     pub fenced_for: Option<String>,
     /// The version of `durable_keys` in the node's placement, if the shard has committed that rule. Otherwise 0.
     pub durable_keys_version: u64,
+    /// Only for `edkv recover`: the latest users and rule for durable keys in the replica's log, in JSON.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub logged_rules: Option<String>,
     /// The term of the last log entry.
     pub last_term: u64,
     /// The index of the last log entry.

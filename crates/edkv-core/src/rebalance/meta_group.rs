@@ -104,6 +104,13 @@ pub fn unconfirmed_version(host: &impl Host) -> Option<u64> {
     entries.writes().filter_map(|effect| Some(decode(edkv_store::strings_in(effect).next()?).ok()?.version)).last()
 }
 
+/// The last placement in the log of `meta_group`, whether or not that is known to have committed.
+pub(crate) fn last_logged_placement(meta_group: &mut Shard) -> Option<Placement> {
+    let (mut keys, mut chunk) = (meta_group.salvage()?.keys, Vec::new());
+    keys.next_chunk(&mut chunk);
+    decode(edkv_store::strings_in(&chunk).next()?).ok()
+}
+
 /// Runs the planner on the meta group's leader.
 #[derive(Default)]
 pub struct Planning {

@@ -129,7 +129,7 @@ impl<E: Environment> Command<E> {
 
     async fn confirm(&mut self, plan: &Plan) -> Result<(), Problem> {
         let Nodes { environment, view, .. } = &mut self.nodes;
-        if environment.confirm(&view.placement, plan).await { Ok(()) } else { Err(Problem::NotConfirmed) }
+        if environment.confirm(&view.with_logged_rules(), plan).await { Ok(()) } else { Err(Problem::NotConfirmed) }
     }
 
     /// Moves the nodes that are in another cluster to this one, if the operator agrees.
@@ -148,7 +148,8 @@ impl<E: Environment> Command<E> {
             let shards = replaced.map(|it| it.shard).filter(|&group| group != META_GROUP);
             (view.name(node).to_owned(), shards.collect())
         };
-        let plan = Plan::Adopt(view.outsiders.iter().map(losses).collect());
+        let plan =
+            Plan::Adopt { nodes: view.outsiders.iter().map(losses).collect(), rules: self.nodes.rules_of_outsiders() };
         let steps = adoptions(&view.outsiders, &view.placement, None);
         self.confirm(&plan).await?;
         for ((node, group), outcome) in self.nodes.take_steps(steps).await {
@@ -227,7 +228,7 @@ impl<E: Environment> Command<E> {
         let successors = view.nodes.values().filter_map(|node| node.successor.as_ref());
         let dates = successors.map(|it| it.charter.established_at).chain(self.nodes.dates_of_others());
         let date = dates.map(|at| at.saturating_add(1)).fold(view.unix_ms(self.nodes.environment.unix_ms()), u64::max);
-        let placement = view.placement.refounded(id, numbers).dated(date);
+        let placement = view.with_logged_rules().refounded(id, numbers).dated(date);
         let steps = adoptions(&view.nodes, &placement, Some(view.seed(META_GROUP, id, &running)));
         self.pending.insert(META_GROUP);
         let outcomes = self.nodes.take_steps(steps).await;

@@ -13,6 +13,7 @@
 //! | `command`, `survey`, `seeding` | The command's steps. |
 //! | `view`, `plan`, `quorum_status` | What the nodes' replies show, and what is to be done about that. |
 //! | `request`, `desk` | What the command asks of a node, and the node's answers. |
+//! | `rules` | The users and durable keys that a refounding keeps. |
 //! | `steward`, `seed` | The node's files. |
 //! | `successor` | How the machines that a refounding gave up come to stop. |
 //! | [`Life`](crate::replica::Life) | What the placement means for one replica. |
@@ -24,6 +25,7 @@ mod node_tests;
 mod plan;
 mod quorum_status;
 mod request;
+mod rules;
 mod seed;
 mod seeding;
 mod steward;

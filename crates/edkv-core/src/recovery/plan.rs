@@ -41,8 +41,13 @@ pub enum Source {
 /// What the operator is asked to agree to.
 #[derive(Clone, Debug)]
 pub enum Plan {
-    /// These nodes are of another cluster, and are to join this one. Each has the shards whose keys it will set aside.
-    Adopt(Vec<(String, Vec<u32>)>),
+    /// Some nodes are of another cluster, and are to join this one.
+    Adopt {
+        /// Each node, with the shards whose keys it will set aside.
+        nodes: Vec<(String, Vec<u32>)>,
+        /// The users and settings of which only those nodes know a change.
+        rules: BTreeSet<String>,
+    },
     /// No group changes. Empty nodes get the cluster's id.
     Admit,
     /// These groups get new histories, and empty nodes get the cluster's id.

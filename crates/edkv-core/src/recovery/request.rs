@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::desk::Adoption;
+use super::rules::LoggedRules;
 use super::{Seed, Successor, known_version, may_adopt};
 use crate::rebalance::{Host, submit_recovery_step, unlisted_descendants};
 use crate::replica::Shard;
@@ -263,7 +264,13 @@ fn describe(host: &impl Host, placement: &Placement, known: &BTreeMap<ClusterId,
         description.epochs.extend(host.leaders().of(group).map(|leader_info| (group, leader_info.epoch)));
         let is_whole = unlisted_descendants(host, placement, group).is_some();
         host.with_shard(group, |shard: &mut Shard| {
-            description.replicas.push(ReplicaStatus { lacks_slots: !is_whole, ..shard.status(host.now(), name_of) });
+            let logged_rules =
+                LoggedRules::of(shard, placement).map(|it| serde_json::to_string(&it).expect("it is plain data"));
+            description.replicas.push(ReplicaStatus {
+                lacks_slots: !is_whole,
+                logged_rules,
+                ..shard.status(host.now(), name_of)
+            });
             description.closed.extend(shard.closed_by(host.now()).map(|run| (group, run)));
             let numbers = shard.replica().membership().members().iter().map(|member| member.id.0.saturating_add(1));
             description.numbers = numbers.fold(description.numbers, u32::max);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use edkv_cluster::{ClusterId, Placement};
 
 use super::request::{Answer, Body, Description, Request, Step};
+use super::rules::rules_given_up;
 use super::view::View;
 use super::{Environment, Problem, StepError};
 
@@ -101,6 +102,12 @@ impl<E: Environment> Nodes<E> {
     /// When each of the other clusters that the run has met was [established](Placement::established_at).
     pub(super) fn dates_of_others(&self) -> impl Iterator<Item = u64> {
         self.others.values().map(Placement::established_at)
+    }
+
+    /// The users and settings that the outsiders would give up by joining the cluster, in words.
+    pub(super) fn rules_of_outsiders(&self) -> BTreeSet<String> {
+        let placements = self.view.outsiders.values().filter_map(|outsider| self.others.get(&outsider.cluster));
+        placements.flat_map(|given_up| rules_given_up(given_up, &self.view.placement)).collect()
     }
 
     /// Refreshes the view, and fails if no node of the cluster answers.

@@ -8,6 +8,7 @@ use edkv_wire::META_GROUP;
 use edkv_wire::status::{LifeStatus, ReplicaStatus};
 
 use super::request::Description;
+use super::rules::LoggedRules;
 use super::{QuorumStatus, Seed};
 use crate::bootstrap::Stage;
 
@@ -40,6 +41,15 @@ impl View {
         clocks.extend(clocks.len().is_multiple_of(2).then_some(operators));
         clocks.sort_unstable();
         clocks[clocks.len() / 2]
+    }
+
+    /// The placement, with any later users and rule for durable keys that a replica's log holds.
+    pub(super) fn with_logged_rules(&self) -> Placement {
+        let texts = self.nodes.values().flat_map(|node| &node.replicas).filter_map(|it| it.logged_rules.as_deref());
+        let logged = BTreeSet::from_iter(texts).into_iter().filter_map(|text| serde_json::from_str(text).ok());
+        let mut placement = self.placement.clone();
+        LoggedRules::add_all(&Vec::from_iter(logged), &mut placement);
+        placement
     }
 
     pub(super) fn groups(&self) -> impl Iterator<Item = u32> {

@@ -66,6 +66,7 @@ impl Inspection<'_> {
                 Life::AwaitsPlacement | Life::AwaitsId | Life::Deleted | Life::Unreadable(_) => LifeStatus::Waiting,
             },
             fenced_for: self.fenced_for.map(|history| format!("{:016x}", history.0)),
+            logged_rules: None,
             durable_keys_version: if rule == self.wanted_rule { rule.version } else { 0 },
             last_term: replica.last().term.0,
             last_index: replica.last().index.0,

@@ -40,6 +40,7 @@ impl StatusReporter {
             && self.disk_problem().is_none()
             && self.link_problem().is_none()
             && self.address_problem().is_none()
+            && !self.certificates().any(|certificate| has_expired(certificate.expires_at))
             && self
                 .host
                 .cluster
@@ -134,6 +135,8 @@ impl StatusReporter {
             syncs: self.metrics.syncs.totals(),
             meta_group: self.host.replicas.with_shard(META_GROUP, describe),
             placement_version: placement.version,
+            // This is read before the replicas are.
+            version_in_force: Some(self.host.cluster.desk.version_in_force()),
             unconfirmed_version: edkv_core::rebalance::unconfirmed_version(&self.host),
             copies: placement.copies(),
             replicas: self.host.replicas.each_shard(describe).collect(),
@@ -157,8 +160,7 @@ impl StatusReporter {
 
     fn certificate_problems(&self) -> impl Iterator<Item = String> {
         self.certificates().flat_map(|CertificateStatus { port, expires_at, reload_problem }| {
-            let has_expired = expires_at < (clock::now().unix_ms / 1000) as i64;
-            let expired = has_expired
+            let expired = has_expired(expires_at)
                 .then(|| format!("the {port} certificate has expired, so new connections fail; replace its files"));
             expired
                 .into_iter()
@@ -171,4 +173,8 @@ impl StatusReporter {
         let skew = |shard: &mut Shard| shard.clock_skew_ms(clock::now());
         self.host.replicas.each_group(skew).flatten().max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
     }
+}
+
+fn has_expired(unix_seconds: i64) -> bool {
+    unix_seconds < (clock::now().unix_ms / 1000) as i64
 }

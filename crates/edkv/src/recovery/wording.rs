@@ -33,6 +33,9 @@ const ADOPTING: &str = "\
 An earlier recovery has left these nodes in another cluster. They will join this one, and forget the placement that they have.
 Each saves its keys of the shards shown in its data directory, and is rebuilt. PUTS THAT ONLY THEY CONFIRMED ARE LOST.";
 
+const RULES_GIVEN_UP: &str = "\
+They know of changes that this cluster lacks, which may be revocations. Make these changes again afterwards:";
+
 const ONLY_ADMITTING: &str = "\
 No shard has lost its quorum, and none will change. But some nodes wait with empty disks, and this gives them the cluster's id,
 so that they are rebuilt. If their volumes are only unmounted, mount them instead.";
@@ -40,12 +43,16 @@ so that they are rebuilt. If their volumes are only unmounted, mount them instea
 pub(super) fn warning(placement: &Placement, plan: &Plan, files: &Files) -> String {
     let (groups, silent) = match plan {
         Plan::Admit => return ONLY_ADMITTING.to_owned(),
-        Plan::Adopt(nodes) => {
+        Plan::Adopt { nodes, rules } => {
             let row = |(node, shards): &(String, Vec<u32>)| match shards.is_empty() {
                 true => vec![node.clone(), "nothing".into()],
                 false => vec![node.clone(), group_names(shards)],
             };
-            return format!("{ADOPTING}\n\n{}", table(&["NODE", "GIVES UP"], nodes.iter().map(row)));
+            let mut text = format!("{ADOPTING}\n\n{}", table(&["NODE", "GIVES UP"], nodes.iter().map(row)));
+            if !rules.is_empty() {
+                text += &format!("\n\n{RULES_GIVEN_UP} {}.", Vec::from_iter(rules.iter().cloned()).join(", "));
+            }
+            return text;
         }
         Plan::Recover { groups, silent } => (groups, silent),
     };
@@ -59,7 +66,10 @@ pub(super) fn warning(placement: &Placement, plan: &Plan, files: &Files) -> Stri
         text += &format!("\n{FROM_A_BACKUP}");
     }
     if groups.iter().any(|planned| planned.group == META_GROUP) {
-        text += &format!("\n{REFOUNDING}");
+        let (patterns, users) = (placement.settings.durable_keys.as_str(), placement.users.durable_names());
+        text += &format!(
+            "\n{REFOUNDING}\n  The cluster goes on with durable_keys = {patterns:?}, and the durable users {users:?}."
+        );
     }
     if !silent.is_empty() {
         text += &format!("\n{SILENT_NODES} {}.", silent.join(", "));

@@ -1,5 +1,6 @@
 //! A change of the users reaches every node, and outlasts faults, backups and recoveries.
 
+use std::fs;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
@@ -11,7 +12,7 @@ use edkv_wire::META_GROUP;
 
 use super::{change, expect, log_in, say, shown};
 use crate::init::edkv;
-use crate::recovery::lose_majority;
+use crate::recovery::{lose_majority, start_listening};
 use crate::support::{led_by_a0, losing, single, small, start, wait_until};
 
 fn await_users(node: &Node, names: &str) -> Result<()> {
@@ -148,4 +149,66 @@ fn users_outlast_a_restore_and_a_recovery() -> Result<()> {
     let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
     assert!(printed.contains("ACL LIST"), "{printed}");
     has_the_users(&cluster)
+}
+
+/// Starts a cluster with the users `billing` and `eve`, which `a0` has saved.
+fn with_two_users() -> Result<Cluster> {
+    let cluster = start(Options { shards: 2, ..small() })?;
+    for name in ["billing", "eve"] {
+        change(&mut cluster.node("a0").connect()?, &format!("SETUSER {name} on >pw +@all ~*"))?;
+    }
+    let file = cluster.node("a0").data_dir().join("cluster_meta");
+    wait_until("a0 to save the users", || Ok(fs::read_to_string(&file)?.contains("\"eve\"")))?;
+    Ok(cluster)
+}
+
+fn tighten_the_rules(cluster: &Cluster) -> Result<()> {
+    let mut admin = cluster.node("b0").connect()?;
+    change(&mut admin, "DELUSER eve").and_then(|()| change(&mut admin, "SETUSER billing durable"))?;
+    edkv(cluster, &["config", "set", "durable_keys", "trip:*", "--timeout=60s"], 0).map(drop)
+}
+
+#[test]
+fn a_recovery_keeps_the_changes_that_only_the_last_nodes_log_holds() -> Result<()> {
+    let cluster = with_two_users()?;
+    let (a0, file) = (cluster.node("a0"), cluster.node("a0").data_dir().join("cluster_meta"));
+    let earlier = fs::read(&file)?;
+    tighten_the_rules(&cluster)?;
+    let statuses = cluster.nodes().iter().map(Node::status).collect::<Result<Vec<_>>>()?;
+    let last = statuses.iter().filter_map(|status| Some(status.meta_group.as_ref()?.commit_index)).max();
+    wait_until("a0 to log the changes", || {
+        let stored = edkv_server::inspect(&a0.data_dir(), None)?.replicas;
+        Ok(stored.iter().find(|it| it.shard == META_GROUP).map(|it| it.last_index) >= last)
+    })?;
+    // As if a0 had died before it saved the placement.
+    cluster.kill_all();
+    fs::write(&file, earlier)?;
+
+    lose_majority(&cluster)?;
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    let placement = a0.placement()?;
+    assert!(placement.users.get("eve").is_none());
+    assert_eq!((placement.settings.durable_keys.as_str(), &*placement.users.durable_names()), ("trip:*", "billing"));
+    cluster.nodes().iter().try_for_each(|node| await_users(node, "[billing default]"))
+}
+
+#[test]
+fn a_node_that_missed_a_recovery_gives_up_no_later_rule_in_silence() -> Result<()> {
+    let cluster = with_two_users()?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    a0.stop()?;
+    tighten_the_rules(&cluster)?;
+    wait_until("c0 to save the rule", || {
+        Ok(fs::read_to_string(c0.data_dir().join("cluster_meta"))?.contains("trip:*"))
+    })?;
+    cluster.kill_all();
+    b0.wipe_disk().and_then(|()| start_listening(&[a0, b0]))?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    assert!(printed.contains("goes on with durable_keys = \"\""), "{printed}");
+
+    start_listening(&[c0])?;
+    let id = format!("--cluster-id={}", a0.placement()?.latest_id());
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", &id], 0)?;
+    assert!(printed.contains("durable_keys = \"trip:*\", the user billing, the user eve."), "{printed}");
+    Ok(())
 }
