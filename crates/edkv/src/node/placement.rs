@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use edkv_client::{Client, Connection, Error, ShardInfo};
-use edkv_cluster::{AdminOp, NodeEntry, Placement};
+use edkv_client::{Client, Connection, Error, NodeInfo, ShardInfo};
+use edkv_cluster::{AdminOp, Node, NodeEntry, Placement};
 use edkv_wire::resp::Reply;
 use edkv_wire::{ErrorReply, META_GROUP};
 use futures_util::future::join_all;
@@ -169,6 +169,18 @@ impl PlacementClient {
 
     pub(crate) async fn status(&self) -> ClusterStatus {
         ClusterStatus::take(&self.client, self.time_limit).await
+    }
+
+    /// Like [`Self::status`], for the nodes and shards of `placement`, which the client may not know yet.
+    pub(crate) async fn status_of(&self, placement: &Placement) -> ClusterStatus {
+        let info = |Node { id, zone, client, .. }: &Node| NodeInfo {
+            id: id.clone(),
+            zone: zone.clone(),
+            address: client.clone(),
+            replica: None,
+        };
+        let asked = ClusterStatus::ask(&self.client, placement.nodes.iter().map(info).collect(), self.time_limit).await;
+        ClusterStatus::of(asked.nodes, placement.slots.shard_count(), self.client.named_cluster_id())
     }
 
     /// Whether a node is running at this client address.

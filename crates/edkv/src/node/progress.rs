@@ -1,5 +1,6 @@
 //! Reporting the progress of replica moves and leader transfers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use edkv_client::ShardInfo;
@@ -10,6 +11,7 @@ use serde::Serialize;
 
 use super::placement::PlacementClient;
 use super::room;
+use crate::cluster_status::ClusterStatus;
 use crate::remote::{Exit, Failure, Report, line};
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
@@ -46,6 +48,8 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
     let (added, mut was_dead) = (newcomer, None);
     loop {
         let (placement, shards) = cluster.fetch().await?;
+        // A shard does not move while it is being split. Its moves are still to come.
+        let placement = Placement { splitting: None, ..placement };
         if let Some(why) = op.filter(|_| wait).and_then(|op| undone(&placement, op)) {
             bar.finish_and_clear();
             let why = format!("a later operation has undone this one: {why}");
@@ -55,6 +59,7 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         // A node that was dead already is only being given new addresses, and is started afterwards.
         let was_dead = *was_dead.get_or_insert(dead.is_some());
         let mut progress = Progress::of(&placement, &placement.outcome(), &shards, op);
+        let mut lacks_room = false;
         if progress.moves_left == 0 || !progress.under_way.is_empty() {
             moved_at = bar.elapsed();
         } else if bar.elapsed() > moved_at + STALLED_AFTER {
@@ -64,7 +69,17 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                 let note = format!("Moves that wait for room: {}. {}", progress.moves_left, room::ADVICE);
                 progress = Progress::of(&placement, &outcome, &shards, op);
                 progress.notes.push(note);
+                lacks_room = true;
             }
+        }
+        if progress.done && shards_to_confirm(&placement, op).next().is_some() {
+            progress.handovers_left = unconfirmed_handovers(&placement, &cluster.status_of(&placement).await, op);
+            if progress.handovers_left == 0 {
+                // A leader serves on for a round trip after it has begun to hand a shard back.
+                tokio::time::sleep(POLL_EVERY).await;
+                progress.handovers_left = unconfirmed_handovers(&placement, &cluster.status_of(&placement).await, op);
+            }
+            progress.done = progress.handovers_left == 0;
         }
         let silence = dead.map(|NodeEntry { id, client, .. }| {
             format!("{id} does not answer at {client}, so repair has given its replicas to other nodes")
@@ -86,6 +101,13 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                             and it gets its share.";
                 return Err(Failure::new(Exit::Failed, &why, next));
             }
+            if lacks_room && progress.done {
+                return Err(Failure::new(
+                    Exit::Unknown,
+                    "not every replica is in its place",
+                    &progress.notes.join("\n"),
+                ));
+            }
             let json = serde_json::to_value(&progress).expect("it is plain data");
             return Ok(Report { exit: Exit::Done, text: line(summary), advice: progress.notes.join("\n"), json });
         }
@@ -106,13 +128,42 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
     }
 }
 
+fn is_rehomed(op: Option<&AdminOp>, shard: u32) -> bool {
+    matches!(op, Some(AdminOp::Home { shards, .. }) if shards.contains(&shard))
+}
+
+fn is_drained(node: &Node) -> bool {
+    matches!(node.state, NodeState::Draining | NodeState::Removing)
+}
+
+/// The shards that have a new home, or a replica on a node that must not lead.
+fn shards_to_confirm(placement: &Placement, op: Option<&AdminOp>) -> impl Iterator<Item = u32> {
+    placement.slots.shards().filter(move |&shard| is_rehomed(op, shard) || placement.holders(shard).any(is_drained))
+}
+
+/// How many of those shards lack a leader that says itself that it serves, and that follows `placement`. Gossip may be out of
+/// date, and a new leader that has yet to hear of the change hands its shard straight back.
+fn unconfirmed_handovers(placement: &Placement, status: &ClusterStatus, op: Option<&AdminOp>) -> usize {
+    let statuses = status.nodes.iter().filter_map(|node| node.status.as_ref());
+    let current = statuses.filter(|it| it.version_in_force.unwrap_or(it.placement_version) >= placement.version);
+    let (current, mut homes) = (BTreeSet::from_iter(current.map(|it| &it.node)), placement.homes());
+    let is_confirmed = |&shard: &u32| match status.leader(shard).and_then(|it| placement.node_named(&it.node.id)) {
+        None => !is_rehomed(op, shard),
+        Some(leader) => {
+            let may_lead = leader == homes.node_of(shard) || !(is_rehomed(op, shard) || is_drained(leader));
+            may_lead && current.contains(&leader.id)
+        }
+    };
+    shards_to_confirm(placement, op).count() - shards_to_confirm(placement, op).filter(is_confirmed).count()
+}
+
 /// What has become of `op`, which was in force, if the placement no longer heads for its goal. Its moves then end too.
 fn undone(placement: &Placement, op: &AdminOp) -> Option<String> {
     let state = |id: &String| placement.node_named(id).map(|node| node.state);
     let stays =
         |id| state(id).is_some_and(|it| it != NodeState::Removing).then(|| format!("{id} is not being removed"));
     let leaves = |id| state(id).is_none_or(|it| it == NodeState::Removing).then(|| format!("{id} is to be removed"));
-    let is_drained = |id| state(id).is_none_or(|it| matches!(it, NodeState::Draining | NodeState::Removing));
+    let is_drained = |id: &String| placement.node_named(id).is_none_or(is_drained);
     match op {
         AdminOp::Remove(id) => stays(id),
         AdminOp::Replace { old, new } => stays(old).or_else(|| leaves(&new.id)),
@@ -151,9 +202,7 @@ impl Progress {
         let mut homes = placement.homes();
         let must_hand_over = |shard: &&ShardInfo| {
             let leader = shard.leader.as_ref().and_then(|id| placement.node_named(id));
-            let is_rehomed = matches!(op, Some(AdminOp::Home { shards, .. }) if shards.contains(&shard.shard));
-            let must_go_home = is_rehomed
-                || leader.is_some_and(|leader| matches!(leader.state, NodeState::Draining | NodeState::Removing));
+            let must_go_home = is_rehomed(op, shard.shard) || leader.is_some_and(is_drained);
             must_go_home && leader != Some(homes.node_of(shard.shard))
         };
         let handovers_left = shards.iter().filter(must_hand_over).count();
@@ -194,9 +243,8 @@ fn describe_move(placement: &Placement, group: u32) -> String {
     format!("{what} from {} to {}", ids(&placed.leaving), ids(&Vec::from_iter(placed.arriving())))
 }
 
-fn describe_stranded(outcome: &Placement, Node { number, id, zone, state, .. }: &Node) -> Option<String> {
-    let is_drained = matches!(state, NodeState::Draining | NodeState::Removing);
-    let kept = is_drained.then(|| outcome.shards_on(*number).count()).filter(|&kept| kept > 0)?;
+fn describe_stranded(outcome: &Placement, node @ Node { number, id, zone, .. }: &Node) -> Option<String> {
+    let kept = is_drained(node).then(|| outcome.shards_on(*number).count()).filter(|&kept| kept > 0)?;
     Some(format!(
         "{id} keeps {kept} replicas, as a follower: they have nowhere to go until zone {zone} has another node."
     ))

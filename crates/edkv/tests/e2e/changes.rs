@@ -150,8 +150,9 @@ fn a_drain_that_does_not_fit_is_refused_or_else_waits_for_room() -> Result<()> {
     succeed(&cluster, "node drain a0 --no-wait")?;
     succeed(&cluster, "config set max_memory 64MiB")?;
     limit_is(64 << 20)?;
-    let printed = succeed(&cluster, "node progress")?;
-    assert!(printed.contains("Moves that wait for room"), "{printed}");
+    let Output { status, stderr, .. } = edkv(&cluster, "node progress")?;
+    let printed = String::from_utf8(stderr)?;
+    assert!(status.code() == Some(5) && printed.contains("Moves that wait for room"), "{status}: {printed}");
     succeed(&cluster, "config set max_memory 1GiB")?;
     succeed(&cluster, "node pace 4")?;
     wait_until_empty(cluster.node("a0"))?;
@@ -520,4 +521,34 @@ fn a_cluster_with_passwords_and_tls_outlives_all_its_original_nodes_and_then_a_p
     cluster.admin(&AdminOp::Home { shards: vec![0], zone: "b".to_owned() })?;
     cluster.wait_ready()?;
     router.check(&records)
+}
+
+#[test]
+fn a_drain_is_not_done_while_a_split_keeps_its_shard_from_moving() -> Result<()> {
+    let cluster = start(Options { shards: 1, nodes_per_zone: 2, ..led_by_a0() })?;
+    let holder = |zone| cluster.replicas(0).find(|node| node.zone() == zone).context("each zone has a replica");
+    // The split waits for this replica, and is then declined.
+    holder("c")?.kill();
+    cluster.admin(&AdminOp::Split(8192))?;
+    succeed(&cluster, &format!("node drain {}", holder("b")?.id()))?;
+    let (placement, drained) = (cluster.current_placement()?, holder("b")?.id());
+    assert!(placement.holders(0).all(|node| node.id != drained), "{placement:?}");
+    Ok(())
+}
+
+/// A leader that follows an earlier placement would hand its shard back to an earlier home.
+#[test]
+fn a_new_home_is_not_done_until_its_leader_follows_the_placement() -> Result<()> {
+    let cluster = start(Options { nodes_per_zone: 2, ..single() })?;
+    let shard = (0..2).find(|&it| cluster.home_node(it).id() != cluster.home_node(META_GROUP).id());
+    let shard = shard.context("each node has shards")?;
+    cluster.change_network(|network| network.isolate(&[cluster.home_node(shard).id()]));
+    cluster.admin(&AdminOp::Pace(3))?;
+    let mut command = cluster.tool(&["home", "a", &format!("--shards={shard}"), "--timeout=60s"])?;
+    let mut home = Process(command.stderr(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(home.0.stderr.take().context("it was asked for")?).lines();
+    assert_eq!(lines.next().transpose()?.as_deref(), Some("Handovers left: 1."));
+    cluster.heal();
+    ensure!(home.wait_for_exit()?.success());
+    Ok(())
 }
