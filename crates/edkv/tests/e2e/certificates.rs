@@ -102,3 +102,16 @@ fn the_peers_authority_is_changed_without_a_restart() -> Result<()> {
     assert!(replicas.iter().any(|replica| replica.death_notices_used > 0));
     Ok(())
 }
+
+#[test]
+fn a_node_whose_certificate_has_expired_is_not_ready() -> Result<()> {
+    let cluster = start(Options { secure: true, ..single() })?;
+    let (node, ours, name) = (cluster.node("a0"), authority(&cluster)?, "a0.lab.edkv");
+    install(&ours.issue_until(name, 2100)?, &ours.files(name))?;
+    wait_for_metric(node, "expiry_timestamp_seconds", "peer", YEAR_2100)?;
+    node.set_clock_offset(100 * 365 * 86_400)?;
+    wait_until("a0 to be unready", || Ok(!node.status()?.ready))?;
+    assert!(node.status()?.problems.iter().any(|problem| problem.contains("the peer certificate has expired")));
+    install(&ours.issue_until(name, 2200)?, &ours.files(name))?;
+    node.wait_ready()
+}
