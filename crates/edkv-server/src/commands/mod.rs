@@ -12,6 +12,7 @@ mod client;
 mod cluster;
 mod counting;
 mod endpoint;
+mod import;
 mod info;
 mod masters;
 mod monitor;
@@ -46,6 +47,7 @@ fn rows() -> impl Iterator<Item = Command> {
         backup::rows,
         client::rows,
         cluster::rows,
+        import::rows,
         info::rows,
         monitor::rows,
         placement::rows,

@@ -183,7 +183,7 @@ fn load_small_files(options: &Options, cluster: &Cluster, log: &Log, recovered: 
     cluster.watchwords.set(Watchwords::load(&disk, me.number, |sealed| key.as_ref()?.open(sealed))?);
     cluster.witnesses.set(Witnesses::load(&disk, NodeId(me.number), log.standing())?);
     cluster.desk.set_disk_incarnation(recovered.incarnation);
-    Ok(())
+    cluster.imported.load(&disk)
 }
 
 /// How many replicas are loaded side by side. At least two, so that one can compute while the other waits for the device.

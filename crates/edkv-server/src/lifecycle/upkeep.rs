@@ -33,7 +33,7 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
         drop(member_file.create());
         drop(spawn_blocking(move || save_small_files(host.cluster, &disk)).await);
         let removal = placements.wait_for(|latest| latest.removed.len() > placement.removed.len());
-        tokio::select! { _ = removal => {}, () = sleep(SAVE_EVERY) => {} }
+        tokio::select! { _ = removal => {}, () = host.cluster.imported.offered.notified() => {}, () = sleep(SAVE_EVERY) => {} }
     }
 }
 
@@ -41,7 +41,10 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
 pub(super) fn save_small_files(cluster: &Cluster, disk: &Reserve) -> io::Result<()> {
     let (placement, key) = (cluster.placement(), sealing_key(cluster.peer_tls.as_ref()));
     let saved = cluster.watchwords.save(disk, &placement, |secret| key.as_ref()?.seal(secret));
-    saved.and(cluster.witnesses.save(disk, &placement)).and(cluster.heard_of.save(disk, &placement))
+    saved
+        .and(cluster.witnesses.save(disk, &placement))
+        .and(cluster.heard_of.save(disk, &placement))
+        .and(cluster.imported.save(disk, &placement))
 }
 
 /// The key that hides the watchwords on the disk.

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, watch};
 use super::errands::Errands;
 use super::foreign_callers::ForeignCallers;
 use super::heard_of::HeardOf;
+use super::imported::Imported;
 use super::late::Late;
 use super::slot_owners::SlotOwners;
 use crate::clock;
@@ -55,6 +56,7 @@ pub(crate) struct Cluster {
     pub(crate) detector: Detector,
     pub(crate) availability: Availability,
     pub(crate) heard_of: Late<HeardOf>,
+    pub(crate) imported: Imported,
     pub(crate) foreign_callers: ForeignCallers,
     pub(crate) watchwords: Late<Watchwords>,
     pub(crate) witnesses: Late<Witnesses>,
@@ -108,6 +110,7 @@ impl Cluster {
             detector: Detector::default(),
             availability: Availability::default(),
             heard_of: Late::new(),
+            imported: Imported::default(),
             foreign_callers: ForeignCallers::default(),
             watchwords: Late::new(),
             witnesses: Late::new(),

@@ -10,6 +10,7 @@ mod errands;
 mod foreign_callers;
 mod heard_of;
 mod host;
+mod imported;
 mod inbox;
 mod late;
 mod leadership;
