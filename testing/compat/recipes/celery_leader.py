@@ -8,6 +8,7 @@ use_edkv(app, ["10.0.0.1:7000", "10.0.1.1:7000", "10.0.2.1:7000"])
 
 import contextlib
 import time
+import uuid
 from collections.abc import Callable, Iterator, Sequence
 from queue import Empty
 from typing import Any
@@ -16,6 +17,7 @@ import redis
 from celery import states  # type: ignore[import-untyped]
 from celery.backends.redis import RedisBackend, ResultConsumer  # type: ignore[import-untyped]
 from kombu.transport import redis as transport
+from kombu.utils.json import loads
 from redis.backoff import ConstantBackoff, NoBackoff
 from redis.exceptions import AskError, AuthenticationError, ClusterDownError, MovedError, ResponseError
 from redis.retry import Retry
@@ -24,6 +26,21 @@ PREFIX = "{celery}"
 REPLY_SECONDS = 6  # A node may hold a command for 5 s.
 LEADERLESS_SECONDS = 30  # A caller gets an error once no node has served for this long.
 NO_REPLY = redis.ConnectionError, redis.TimeoutError
+POLL_SECONDS = 0.1  # An idle worker waits on one queue, and looks at its other queues and priorities this often.
+
+# Pops from the first of the queues that has a task. KEYS[1] keeps a copy, for a worker that has missed the reply.
+POP_ONCE = """
+local last = redis.call('HMGET', KEYS[1], 'number', 'queue', 'task')
+if tonumber(last[1] or 0) >= tonumber(ARGV[1]) then return {last[2], last[3]} end
+for at = 2, #KEYS do
+    local task = redis.call('RPOP', KEYS[at])
+    if task then
+        redis.call('HSET', KEYS[1], 'number', ARGV[1], 'queue', KEYS[at], 'task', task)
+        redis.call('EXPIRE', KEYS[1], 86400)
+        return {KEYS[at], task}
+    end
+end
+"""
 
 
 class NotApplied(redis.ConnectionError):
@@ -63,7 +80,7 @@ class LeaderConnection(redis.Connection):
             return self._find_leader(moved.host, moved.port, redirections - 1) if redirections else None
         except AuthenticationError:
             raise
-        except (ClusterDownError, *NO_REPLY):
+        except (AskError, ClusterDownError, *NO_REPLY):
             return None
         return host, port
 
@@ -86,9 +103,9 @@ class LeaderConnection(redis.Connection):
             raise kind(f"the leader has changed: {error}") from error
 
 
-def insist(step: Callable[..., object], *args: Any) -> None:
+def insist(step: Callable[..., Any], *args: Any) -> Any:
     """Repeats a `step` that does no harm if it is applied twice, until it has been answered."""
-    Retry(ConstantBackoff(0.1), -1, NO_REPLY).call_with_retry(lambda: step(*args), lambda _: None)
+    return Retry(ConstantBackoff(0.1), -1, NO_REPLY).call_with_retry(lambda: step(*args), lambda _: None)
 
 
 class QoS(transport.QoS):
@@ -117,10 +134,40 @@ def polled_again(client: Any) -> Iterator[None]:
 class Channel(transport.Channel):
     QoS = QoS
     connection_class = LeaderConnection  # type: ignore[assignment]
+    _brpop_sent_at: Any
 
-    def _brpop_read(self, **options: Any) -> Any:
+    def __init__(self, *args: Any, **options: Any) -> None:
+        self.popped_key, self.pops, self.has_popped = f"{PREFIX}popped:{uuid.uuid4()}", 0, True
+        super().__init__(*args, **options)
+
+    def _brpop_start(self, timeout: float | None = None) -> None:
+        """Waits for a task, and leaves it in its queue. A crash could take the reply to `BRPOP`, and so the task."""
+        if keys := self._queue_keys():
+            self._in_poll, self._brpop_sent_at = self.client.connection, time.monotonic()
+            wait = ["BLMOVE", keys[0], keys[0], "RIGHT", "RIGHT", POLL_SECONDS]
+            with contextlib.suppress(Empty), polled_again(self.client):
+                self.client.connection.send_command(*(["PING"] if self.has_popped else wait))
+
+    def _brpop_read(self, **options: Any) -> bool:
         with polled_again(self.client):
-            return super()._brpop_read(**options)
+            self._in_poll = False
+            self.client.connection.read_response()
+        if self._closing:
+            raise Empty
+        keys, self.pops = [self.popped_key, *self._queue_keys()], self.pops + 1
+        with self.conn_or_acquire() as client:
+            popped = insist(client.eval, POP_ONCE, len(keys), *keys, self.pops)
+        self.has_popped = bool(popped)
+        if not popped:
+            raise Empty
+        queue = popped[0].decode().removeprefix(PREFIX).rsplit(self.sep, 1)[0]
+        self._queue_cycle.rotate(queue)
+        self.connection._deliver(loads(popped[1].decode()), queue)
+        return True
+
+    def _queue_keys(self) -> list[str]:
+        queues = self._queue_cycle.consume(len(self.active_queues))
+        return [PREFIX + self._q_for_pri(queue, priority) for priority in self.priority_steps for queue in queues]
 
     def _receive(self) -> Any:
         with polled_again(self.subclient):

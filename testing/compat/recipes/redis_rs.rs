@@ -10,7 +10,7 @@ use redis::cluster_async::ClusterConnection;
 use redis::cluster_routing::{RoutingInfo, SingleNodeRoutingInfo};
 use redis::{Arg, AsyncConnectionConfig, Client, Cmd, ErrorKind, IntoConnectionInfo, Pipeline, RedisConnectionInfo};
 use redis::{RedisError, RedisFuture, RedisResult, TlsCertificates, TlsMode, Value, cmd};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OnceCell};
 
 /// A node may hold a command for 5 s.
 const TIMEOUT: Duration = Duration::from_secs(6);
@@ -20,7 +20,7 @@ const TIMEOUT: Duration = Duration::from_secs(6);
 ///
 /// As with Redis, clones share their watches, so a task that uses `WATCH` must `connect` for itself.
 #[derive(Clone)]
-pub(crate) struct Connection(ClusterConnection, Arc<Mutex<Watcher>>);
+pub(crate) struct Connection(ClusterConnection, Arc<Mutex<Watcher>>, Arc<Waiter>);
 
 impl ConnectionLike for Connection {
     fn req_packed_command<'a>(&'a mut self, command: &'a Cmd) -> RedisFuture<'a, Value> {
@@ -34,6 +34,7 @@ impl ConnectionLike for Connection {
                 let Some(mut node) = node else { return Ok(Value::Okay) };
                 node.req_packed_command(command).await
             }),
+            _ if awaits_data(command) => Box::pin(self.2.send(command)),
             _ => self.0.req_packed_command(command),
         }
     }
@@ -77,6 +78,22 @@ impl ConnectionLike for Connection {
 fn is_barred_from_transactions(command: &Cmd) -> bool {
     let Some(Arg::Simple(name)) = command.args_iter().next() else { return false };
     ["WATCH", "MULTI", "EXEC", "DISCARD"].iter().any(|barred| name.eq_ignore_ascii_case(barred.as_bytes()))
+}
+
+fn awaits_data(command: &Cmd) -> bool {
+    let is_among = |words: &str, arg: Arg<&[u8]>| matches!(arg, Arg::Simple(arg) if words.split(' ').any(|word| arg.eq_ignore_ascii_case(word.as_bytes())));
+    let is_named = |names| command.args_iter().next().is_some_and(|name| is_among(names, name));
+    is_named("BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH BZPOPMIN BZPOPMAX BZMPOP")
+        || (is_named("XREAD XREADGROUP") && command.args_iter().any(|arg| is_among("BLOCK", arg)))
+}
+
+/// A connection with no timeout. A pop that has timed out still waits in the node, and takes a job for nobody.
+struct Waiter(ClusterClient, OnceCell<ClusterConnection>);
+
+impl Waiter {
+    async fn send(&self, command: &Cmd) -> RedisResult<Value> {
+        self.1.get_or_try_init(|| self.0.get_async_connection()).await?.clone().req_packed_command(command).await
+    }
 }
 
 /// If a watch's connection breaks, redis-rs would send the transaction on another. The node aborts that only if it has seen
@@ -146,14 +163,15 @@ pub(crate) async fn connect(
     let (user, password) = (format!("default@{cluster_id}"), password.unwrap_or("none".into()));
     let login = RedisConnectionInfo::default().set_username(&user).set_password(&password);
     let watcher = Watcher { login, ca: ca.clone(), nodes: HashMap::new(), watching: None };
-    let client = ClusterClient::builder([format!("redis://{address}")]).response_timeout(TIMEOUT);
-    let mut client = client.username(user).password(password);
-    if ca.is_some() {
-        client = client.tls(TlsMode::Secure).certs(TlsCertificates { client_tls: None, root_cert: ca });
-    }
-    let redis = client.build()?.get_async_connection().await?;
+    let builder = || {
+        let client = ClusterClient::builder([format!("redis://{address}")]).username(&user).password(&password);
+        let certificates = TlsCertificates { client_tls: None, root_cert: ca.clone() };
+        if ca.is_some() { client.tls(TlsMode::Secure).certs(certificates) } else { client }
+    };
+    let waiter = Waiter(builder().build()?, OnceCell::new());
+    let redis = builder().response_timeout(TIMEOUT).build()?.get_async_connection().await?;
     tokio::spawn(keep_looking_for_leaders(redis.clone()));
-    Ok(Connection(redis, Arc::new(Mutex::new(watcher))))
+    Ok(Connection(redis, Arc::new(Mutex::new(watcher)), Arc::new(waiter)))
 }
 
 /// A timeout does not make redis-rs look for another leader, but a `MOVED` does. Asking random nodes provokes a `MOVED`.
