@@ -18,7 +18,7 @@ import load
 SUFFIX = ".marked"
 OWN = b"own-"
 """In the keys that have rules of their own, and that the feed's rules leave alone."""
-REFUSALS = "MOVED", "TRYAGAIN", "CLUSTERDOWN", "DISKFULL", "OOM"
+REFUSALS = "MOVED", "ASK", "TRYAGAIN", "CLUSTERDOWN", "DISKFULL", "OOM"
 Words = tuple[bytes, ...]
 Batch = tuple[str, str, int, float, list[Words], list[Any], list[float]]
 """As in `wire.py`."""

@@ -44,6 +44,11 @@ pub trait Node: Sized + 'static {
     /// A monotonic clock that is very cheap to read, and may be a few milliseconds behind. Its origin is its own.
     fn coarse_time(&self) -> Time;
 
+    /// Drops `waker` once `delay` has passed. Returns false if the host has no timers.
+    fn wake_after(&self, _delay: Duration, _waker: Waker) -> bool {
+        false
+    }
+
     /// The shard that owns `slot`. Takes no lock.
     fn shard_of(&self, slot: u16) -> u32;
     /// Every shard's slots. Takes no shard's lock, but is too slow for the way of a put.
@@ -82,6 +87,15 @@ pub trait Node: Sized + 'static {
     fn redirection(&self, shard: u32, now: Now) -> Refusal;
     /// The client address of another node to ask about `shard`: that of `leader`, or else of one that may know more.
     fn address_to_ask(&self, shard: u32, leader: Option<NodeId>) -> Option<String>;
+    /// This node's client address. A host need know it only while it has a replica of `shard`.
+    fn own_address(&self, shard: u32) -> Option<String> {
+        let id = self.lock(shard)?.replica().id();
+        self.client_address(id)
+    }
+    /// Whether the process of `node` is known to have ended.
+    fn has_died(&self, _node: NodeId) -> bool {
+        false
+    }
     /// The client address of `node`, which may be this one.
     fn client_address(&self, node: NodeId) -> Option<String>;
     /// If this node has no replica of `shard`: the `replica` address of a live node in its zone that has one.

@@ -38,7 +38,9 @@ pub use self::call::{
 };
 pub use self::commands::slots::{count_keys_by_slot, count_keys_in_slot, keys_in_slot};
 pub use self::commands::withheld::conclude_on_shards;
-pub use self::dispatch::{BRIEF_HOLD, Command, Flags, Function, Lookahead, Lull, Part, Requests, Table, as_admin};
+pub use self::dispatch::{
+    BRIEF_HOLD, Command, Flags, Function, Greeting, Lookahead, Lull, Part, Requests, Table, as_admin,
+};
 pub use self::host::{Attempt, Audited, Caller, Node, Observed, Right};
 pub use self::push::silence::reply_row;
 pub use self::push::tracking::tracking_rows;

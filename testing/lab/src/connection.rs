@@ -12,6 +12,7 @@ const READ_BYTES: usize = 256 << 10;
 
 trait Duplex: Read + Write + Send {
     fn socket(&self) -> &TcpStream;
+    fn close_tls(&mut self) {}
 }
 
 impl Duplex for TcpStream {
@@ -23,6 +24,10 @@ impl Duplex for TcpStream {
 impl Duplex for rustls::StreamOwned<rustls::ClientConnection, TcpStream> {
     fn socket(&self) -> &TcpStream {
         &self.sock
+    }
+
+    fn close_tls(&mut self) {
+        self.conn.send_close_notify();
     }
 }
 
@@ -64,6 +69,12 @@ impl Connection {
     /// Closes the connection at once. Dropping it may not: a process that another thread is starting shares its socket.
     pub fn hang_up(self) -> Result<()> {
         Ok(self.stream.socket().shutdown(std::net::Shutdown::Both)?)
+    }
+
+    /// Sends TLS's closing record, and leaves the socket open.
+    pub fn close_tls(&mut self) -> Result<()> {
+        self.stream.close_tls();
+        Ok(self.stream.flush()?)
     }
 
     /// Sends a command and waits for its reply.

@@ -55,6 +55,8 @@ pub enum Awaited {
     Durability(Wait),
     /// The shard no longer refuses for this reason.
     EndOf(Refusal),
+    /// The shard no longer serves.
+    EndOfService,
     /// The shard no longer [throttles](super::Throttled) writes.
     Admission,
     /// The feed has a change after this id, or can no longer be read. Without an id: the feed is no longer starting.
@@ -217,6 +219,7 @@ impl Shard {
                 bottleneck.is_none() || self.writable(now).is_err()
             }
             Awaited::Freshness => self.freshness.time_for_read(now.time, &self.replica).is_some(),
+            Awaited::EndOfService => !self.is_serving(now),
             Awaited::Deadline => false,
             Awaited::Feed(seen) => self.has_feed_moved(now, seen),
             Awaited::EndOf(Refusal::WindowFull) => !self.is_serving(now) || self.gate(now.time).has_new_room(),

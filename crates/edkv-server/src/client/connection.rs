@@ -42,6 +42,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_AHEAD_AFTER: Duration = Duration::from_secs(1);
 /// The most requests that are read ahead. One client that never reads must not take the memory of all.
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
+/// How much input is searched for TLS's closing record. About as much would fill the kernel's buffer, and hide TCP's too.
+const MAX_SEARCHED_BYTES: usize = 256 << 10;
 /// Without this limit the kernel buffers megabytes of replies for a client that does not read, outside `max_memory`.
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 const EVICTED: &[u8] = b"-OOM closing this connection, because clients have used up their share of max_memory\r\n";
@@ -163,7 +165,22 @@ impl Connection {
                 Poll::Ready(Err(error)) => self.failure = Some(error),
                 Poll::Ready(Ok(())) | Poll::Pending => {}
             }
+        } else if matches!(self.stream, Stream::Tls(..)) && self.failure.is_none() {
+            self.failure = self.look_for_close(cx).err();
         }
+    }
+
+    /// Reads on behind a command that has waited. TLS closes with a record, and a client may keep its socket open until that
+    /// is answered, so the kernel cannot tell that the client has left.
+    fn look_for_close(&mut self, cx: &mut Context) -> io::Result<()> {
+        if self.runner.session.awaits_data() || self.runner.has_been_held(clock::boot_time()) {
+            while !self.runner.is_at_end() && self.input.unread().len() < MAX_SEARCHED_BYTES {
+                if self.poll_read(cx)?.is_pending() {
+                    break;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The second stage: parses the requests of a `cohort` and prefetches their keys together, and then runs each

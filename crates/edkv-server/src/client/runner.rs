@@ -76,6 +76,11 @@ impl Runner {
         self.session.begin_batch(is_within_request || self.has_backlog);
     }
 
+    /// Whether the next command has been held for so long that its client may have given it up.
+    pub(super) fn has_been_held(&self, now: Time) -> bool {
+        self.session.held_since().is_some_and(|since| now - since >= BRIEF_HOLD)
+    }
+
     /// Runs the session on `input`. The run's time counts from `began`, which must be recent.
     pub(super) fn run(
         &mut self,
@@ -92,7 +97,7 @@ impl Runner {
             self.resets.check(socket, began)?;
         }
         // A library that has timed out closes the connection, and goes on elsewhere. Its held write must not land later.
-        let was_held = self.session.held_since().is_some_and(|since| began - since >= BRIEF_HOLD);
+        let was_held = self.has_been_held(began);
         // Nor may a pop that has waited take a job for nobody. The push may be noticed before the end of the input is.
         if (was_held || self.session.awaits_data()) && (self.at_end || has_hung_up(socket)?) {
             self.session.drop_requests();

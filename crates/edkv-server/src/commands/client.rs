@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use ed_raft::Time;
-use edkv_session::{Args, Flags, Result, bad_input, number, quoted};
+use edkv_session::{Args, Flags, Greeting, Result, bad_input, number, quoted};
 
 use super::{Call, Caller, Command, counting};
 use crate::observe::clients::{Activity, Client, Labels, Usage, label};
@@ -37,6 +37,7 @@ fn accept_switch(call: &mut Call, args: Args) -> Result {
 
 /// `CLIENT ID`
 fn id(call: &mut Call, _: Args) -> Result {
+    call.note_greeting(Greeting::ClientId);
     let id = call.caller.client.id as i64;
     call.out().int(id);
     Ok(())
@@ -50,7 +51,10 @@ fn info(call: &mut Call, _: Args) -> Result {
 /// `CLIENT SETINFO field value`
 fn set_info(call: &mut Call, args: Args) -> Result {
     match args[2].to_ascii_lowercase().as_slice() {
-        b"lib-name" => call.caller.client.labels.lock().library = label(args[3]),
+        b"lib-name" => {
+            call.note_greeting(Greeting::Name(args[3]));
+            call.caller.client.labels.lock().library = label(args[3]);
+        }
         b"lib-ver" => call.caller.client.labels.lock().library_version = label(args[3]),
         _ => return Err(bad_input(format!("Unrecognized option '{}'", quoted(args[2])))),
     }

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::task::Waker;
+use std::time::Duration;
 
 use ed_raft::{NodeId, Refusal, Time};
 use edkv_core::covered::Covered;
@@ -131,6 +132,22 @@ impl Node for Context {
         // With no known leader, a node that has no replica redirects to the home replica, which will know more.
         let node = leader.or_else(|| (!placement.group(shard).is_held_by(me)).then(|| placement.home_node(shard)))?;
         (node.number != me).then(|| node.client.clone())
+    }
+
+    fn own_address(&self, _: u32) -> Option<String> {
+        self.client_address(self.host.cluster.id())
+    }
+
+    fn has_died(&self, node: NodeId) -> bool {
+        self.host.cluster.closed_peers.lock().contains(&node)
+    }
+
+    fn wake_after(&self, delay: Duration, waker: Waker) -> bool {
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            drop(waker);
+        });
+        true
     }
 
     fn client_address(&self, node: NodeId) -> Option<String> {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ed_raft::Time;
+use ed_raft::{Refusal, Time};
 use edkv_core::replica::{DataCommand, Outcome, Program, Ran};
 use edkv_core::waiters::KeyWait;
 use edkv_store::Blocked;
@@ -14,7 +14,7 @@ use super::data::common_slot;
 use super::withheld::{Answer, conclude};
 use super::{Progress, feed};
 use crate::dispatch::route;
-use crate::{Args, Call, Caller, Node, Result, Stop, Suspended};
+use crate::{Args, Call, Caller, Node, Result, Stop, Suspended, bad_input};
 
 /// A longer timeout has no limit.
 const LONGEST: Duration = Duration::from_secs(1 << 30);
@@ -25,6 +25,8 @@ const BYTES_PER_KEY: usize = 1024;
 pub(crate) struct BlockedCommand {
     since: Time,
     deadline: Time,
+    /// The node has ended the wait before its deadline.
+    is_cut_short: bool,
     /// See [`Blocked::pinned`].
     pinned: Vec<(usize, Vec<u8>)>,
     /// Whether the last try found nothing, as opposed to being refused.
@@ -38,12 +40,20 @@ impl BlockedCommand {
     fn new(now: Time, blocked: &mut Blocked, ran: Ran) -> Self {
         let memory = blocked.wants.iter().map(|(key, _)| BYTES_PER_KEY + 3 * key.len()).sum();
         let pinned = std::mem::take(&mut blocked.pinned);
-        Self { since: now, deadline: deadline(now, blocked.timeout), pinned, found_nothing: true, ran, memory }
+        Self {
+            since: now,
+            deadline: deadline(now, blocked.timeout),
+            is_cut_short: false,
+            pinned,
+            found_nothing: true,
+            ran,
+            memory,
+        }
     }
 
     /// Returns false if the command had already been timed out.
     pub(super) fn time_out(&mut self) -> bool {
-        std::mem::replace(&mut self.deadline, Time::ZERO) > Time::ZERO
+        !std::mem::replace(&mut self.is_cut_short, true)
     }
 }
 
@@ -64,8 +74,15 @@ pub(crate) fn run<N: Node>(call: &mut Call<N>, command: DataCommand, args: Args)
         call.routing.batch.restart_clock(call.now.time);
     }
     // Nothing is taken for a client that has stopped waiting, since it may have gone.
-    if let Some(blocked) = blocked.as_ref().filter(|blocked| call.now.time >= blocked.deadline) {
+    if let Some(blocked) = blocked.as_ref().filter(|blocked| blocked.is_cut_short || call.now.time >= blocked.deadline)
+    {
         call.node.lock(call.node.shard_of(slot)).into_iter().for_each(|mut it| it.end_key_wait(call.caller.id()));
+        if blocked.is_cut_short && call.routing.is_stopping {
+            return Err(route::refuse(call, slot, Refusal::NotLeader(None)));
+        } else if blocked.deadline == Time::NEVER {
+            // A program that has set no timeout expects no nil.
+            return Err(bad_input("the wait has been ended, since the node can read no more requests behind it"));
+        }
         let start = call.out().len();
         call.out().nil_array();
         call.ran = blocked.ran;

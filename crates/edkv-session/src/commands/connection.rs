@@ -11,7 +11,7 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let rows = [
         Command::new("ed.hold", 2, Flags::NONE, hold),
         Command::new("ed.resume", -1, Flags::NONE, resume),
-        Command::new("asking", 1, Flags::NONE, ignore),
+        Command::new("asking", 1, Flags::NONE, asking),
         Command::new("echo", 2, Flags::NONE, ping),
         Command::new("ping", -1, Flags::NONE, ping),
         Command::new("quit", -1, Flags::IMMEDIATE, quit),
@@ -48,7 +48,13 @@ fn resume<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     call.ok()
 }
 
-/// A command that needs no action, such as `ASKING`.
+/// `ASKING`: the client has read an `ASK`, and so every earlier reply.
+fn asking<N: Node>(call: &mut Call<N>, _: Args) -> Result {
+    call.routing.batch.unseen.note_asking();
+    call.ok()
+}
+
+/// A command that needs no action, such as `READONLY`.
 fn ignore<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     call.ok()
 }

@@ -1,6 +1,10 @@
 //! The refusals that still stand. A client sends a refused command again, so the commands that followed it on the same
 //! shard must be refused too, or they would overtake it. A refusal stands for the slots that its shard had, so it
 //! outlasts a split.
+//!
+//! Within a batch, the refusal is repeated word for word, so that the client sends all those commands the same way. Nothing
+//! shows where a pipeline ends, so the refusal then stands until the client has shown that it has seen it: with `ED.RESUME`, or
+//! [as a Redis library does](super::unseen). Only a client that has sent `ED.HOLD` and no `ED.RESUME` keeps order by itself.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -8,13 +12,14 @@ use std::time::Duration;
 use ed_raft::{Refusal, Time};
 
 use super::Dialect;
+use super::unseen::Unseen;
 
 /// A batch ends this long after its first refusal at the latest, even if every read ends in the middle of a request.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
 
-type Slots = RangeInclusive<u16>;
+pub(super) type Slots = RangeInclusive<u16>;
 
-/// The requests that arrived together, such as one pipeline.
+/// The requests that arrived together.
 #[derive(Default)]
 pub(crate) struct Batch {
     /// The time from which the batch's commands count as held.
@@ -23,6 +28,8 @@ pub(crate) struct Batch {
     refused: Vec<(Slots, Refusal)>,
     /// When the first of those did.
     refused_at: Time,
+    /// Whether any shard refused a request of the batch before.
+    pub(super) follows_refusal: bool,
     // Off until the connection sends `ED.RESUME`. Keeps a pipelined write from overtaking a refused one: of eight runs
     // of torture's `greedy`, none then failed a call before its timeout, against three. Off because a refusal stands
     // until the client resumes, so the client must take part. Turn it on in a client that pipelines writes and sends
@@ -36,6 +43,8 @@ pub(crate) struct Batch {
     // stands until the client resumes, so the client must take part. Turn it on in a client that sends refused commands
     // again, as the recipe for redis-py does. See journal/bugs/237-a-sync-overtook-its-put.md.
     is_strict: bool,
+    /// The refusals of a Redis library's earlier batches.
+    pub(crate) unseen: Unseen,
 }
 
 /// A refusal that stands in a command's way.
@@ -46,11 +55,14 @@ pub(super) enum Standing {
 
 impl Batch {
     /// Call when input arrives. `continues` means that it was sent together with the previous input.
-    pub(crate) fn begin(&mut self, continues: bool, now: Time) {
+    pub(crate) fn begin(&mut self, continues: bool, dialect: Dialect, now: Time) {
         if !continues || now - self.refused_at > MAX_BATCH_AGE {
+            self.follows_refusal = !self.refused.is_empty() || (continues && self.follows_refusal);
             let refused = self.refused.drain(..);
             if let Some(unresumed) = &mut self.unresumed {
                 unresumed.extend(refused);
+            } else if dialect == Dialect::Redis {
+                refused.for_each(|(slots, _)| self.unseen.add(slots));
             }
         }
         if self.refused.is_empty() {
@@ -86,7 +98,7 @@ impl Batch {
         }
     }
 
-    /// Whether any refusal may stand in a command's way.
+    /// Whether any refusal may be [standing](Self::standing).
     #[inline]
     pub(crate) fn has_refusals(&self) -> bool {
         !self.refused.is_empty() || self.unresumed.as_ref().is_some_and(|it| !it.is_empty())

@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use edkv_wire::ErrorReply;
 
-/// How long a Redis library's command is held. This outlasts a failover, and the stalls of a healthy cluster.
-const LIBRARY_HOLD: Duration = Duration::from_secs(5);
 /// A hold that no client mistakes for a dead node. Also the limit of a client that deals with refusals.
 pub const BRIEF_HOLD: Duration = Duration::from_millis(200);
 /// The most that `ED.HOLD` can set.
@@ -38,9 +36,9 @@ impl Dialect {
     }
 
     /// How long a command that its shard refuses is held.
-    pub(super) fn hold_limit(self) -> Duration {
+    pub(super) fn hold_limit(self, of_library: Duration) -> Duration {
         match self {
-            Self::Redis => LIBRARY_HOLD,
+            Self::Redis => of_library,
             Self::Informed(limit) => limit,
             Self::Edkv => Duration::ZERO,
         }

@@ -3,11 +3,14 @@
 mod authorize;
 mod batch;
 mod dialect;
+pub(crate) mod library;
 mod lookahead;
+mod refusals;
 pub(crate) mod route;
 mod spelling;
 mod streak;
 mod table;
+mod unseen;
 
 use edkv_store::fits_arity;
 use edkv_wire::ErrorReply;
@@ -16,6 +19,7 @@ pub use self::authorize::as_admin;
 use self::authorize::{audited, authorize};
 pub use self::dialect::BRIEF_HOLD;
 pub(crate) use self::dialect::Dialect;
+pub use self::library::Greeting;
 pub(crate) use self::lookahead::{FirstKey, Parsed};
 pub use self::lookahead::{Lookahead, Part, Requests};
 pub(crate) use self::route::Routing;

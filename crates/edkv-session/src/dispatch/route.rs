@@ -10,7 +10,10 @@ use edkv_core::flow::tuning::LONGEST_THROTTLE;
 use edkv_core::replica::{Awaited, Now, Outcome, Program, Request, Shard, Unserved};
 use edkv_wire::{ErrorReply, Receipt, SlotMap};
 
-use super::batch::{Batch, Standing};
+use super::batch::Batch;
+use super::library::{Library, USUAL_HOLD};
+use super::refusals::{check_batch, follows_unseen_refusal, is_routed_by_key, note_refusal, send_back};
+pub(crate) use super::refusals::{check_order, refuse, reply, reply_without_guess};
 use super::{BRIEF_HOLD, Dialect, Lull};
 use crate::commands::feed::Following;
 use crate::commands::replica::{self, Reader};
@@ -23,6 +26,7 @@ const SPLIT_POLL: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub(crate) struct Routing {
     pub(crate) dialect: Dialect,
+    pub(crate) library: Library,
     pub(crate) batch: Batch,
     pub(crate) write_rate: WriteRate,
     /// Whether a write has come since the host last asked.
@@ -43,12 +47,6 @@ pub(crate) struct Routing {
     pub(crate) listed_by: Option<SlotMap>,
     /// The client is one of ours that computes each shard's slots from the number of shards.
     pub(crate) ignores_splits: bool,
-}
-
-impl Routing {
-    fn hold_limit(&self) -> Duration {
-        if self.is_stopping { Duration::ZERO } else { self.dialect.hold_limit() }
-    }
 }
 
 /// Runs `program` on the shard of `slot`, within the running command's work limit.
@@ -78,7 +76,7 @@ pub(crate) fn serve_at<N: Node, const IS_ON_REPLICA: bool>(
     {
         shard
     } else {
-        return Err(refuse(call, slot, Refusal::NotLeader(None)));
+        return Err(lacks_replica(call, slot));
     };
     if !shard.owns(slot) {
         return Err(await_new_map(call, shard, slot));
@@ -160,7 +158,7 @@ pub(crate) fn enter<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, writes: bool
     } else {
         call.node.lock(number)
     };
-    let Some(shard) = shard else { return Err(refuse(call, slot, Refusal::NotLeader(None))) };
+    let Some(shard) = shard else { return Err(lacks_replica(call, slot)) };
     if !shard.owns(slot) {
         return Err(await_new_map(call, shard, slot));
     }
@@ -176,9 +174,54 @@ fn approach<N: Node>(call: &mut Call<N>, slot: u16, number: u32, writes: bool) -
     call.routing.last_shard = Some(number);
     call.routing.has_written |= writes;
     if call.routing.batch.has_refusals() {
-        check_order(call, slot, writes)?;
+        check_batch(call, slot, writes)?;
+    }
+    if !call.routing.batch.unseen.is_empty() && follows_unseen_refusal(call, slot) {
+        return Err(keep_behind(call, slot, number));
     }
     Ok(())
+}
+
+/// Holds or redirects a command like any other, but [sends it back](super::unseen) where it would have been served.
+#[cold]
+fn keep_behind<N: Node>(call: &mut Call<N>, slot: u16, number: u32) -> Stop {
+    call.streak.end();
+    let Some(shard) = call.node.lock(number) else { return lacks_replica(call, slot) };
+    if let Err(refusal) = shard.serving(call.now) {
+        return hold_or_refuse(call, shard, slot, refusal.into());
+    }
+    drop(shard);
+    send_back(call, slot).into()
+}
+
+/// Holds or redirects a command for a shard of which this node has no replica, or has yet to load it.
+#[cold]
+fn lacks_replica<N: Node>(call: &mut Call<N>, slot: u16) -> Stop {
+    let (number, since, now) = (call.node.shard_of(slot), began(call), call.now.time);
+    let is_held = call.routing.library.retries_one_by_one()
+        && !call.is_on_replica()
+        && now < held_until(call)
+        && !leads_on(call, number, since, &reply(call, slot, Refusal::NotLeader(None)))
+        && call.node.wake_after(next_look(since, now) - now, call.wakeups.for_suspended());
+    if is_held { Stop::Suspend(Suspended::OnErrands) } else { refuse(call, slot, Refusal::NotLeader(None)) }
+}
+
+/// Whether `reply` takes a library's command, held `since` then, nearer to the leader of shard `number`. A follower names a
+/// dead leader until its lease ends, and a library that finds nobody there sends each command to a random node.
+fn leads_on<N: Node>(call: &Call<N>, number: u32, since: Time, reply: &ErrorReply) -> bool {
+    let leader = || call.node.redirection(number, call.now);
+    let is_dead = || matches!(leader(), Refusal::NotLeader(Some(leader)) if call.node.has_died(leader));
+    let held_for = call.now.time - since;
+    // The library sees its leader go before this node does, and asks a random node. It always does that for an `ED.` command.
+    if call.routing.library.scatters_after_a_dead_end()
+        && held_for < BRIEF_HOLD
+        && call.command.is_some_and(|command| !command.name.starts_with("ed."))
+        && call.node.led_elsewhere_since(number, call.now) < Some(since)
+    {
+        return false;
+    }
+    // A leader that has not been replaced by then is alive, and refuses only this node's connections.
+    matches!(reply, ErrorReply::Moved { .. }) && (held_for >= USUAL_HOLD || !is_dead())
 }
 
 /// Holds a command whose shard has been split, until the node's map has the new shard.
@@ -285,7 +328,7 @@ pub(crate) fn hold<N: Node>(
     deadline: Time,
     waker: impl FnOnce() -> Waker,
 ) -> Result<(), ErrorReply> {
-    let (number, now, limit) = (shard.number(), call.now.time, deadline.min(since + call.routing.hold_limit()));
+    let (number, now, limit) = (shard.number(), call.now.time, deadline.min(since + hold_limit(call)));
     let is_elsewhere =
         matches!(shard.replica().guess(now).unwrap_or(refusal), Refusal::NotLeader(Some(_))) || shard.has_moved_away();
     // The reply takes locks of its own.
@@ -295,7 +338,7 @@ pub(crate) fn hold<N: Node>(
     // Gossip may name a leader that the replica has not heard from. At first that is more likely the one that has gone.
     if is_hopeless || is_elsewhere || (is_library && now - since >= BRIEF_HOLD) {
         let reply = reply(call, slot, refusal);
-        if is_hopeless || !is_library || matches!(reply, ErrorReply::Moved { .. }) {
+        if is_hopeless || !is_library || leads_on(call, number, since, &reply) {
             return Err(reply);
         }
     }
@@ -313,80 +356,19 @@ pub(crate) fn suspend<N: Node>(call: &Call<N>, shard: &mut Shard, awaited: Await
 
 /// The time at which the running command may be held no longer.
 pub(crate) fn held_until<N: Node>(call: &Call<N>) -> Time {
-    began(call) + call.routing.hold_limit()
+    began(call) + hold_limit(call)
+}
+
+fn hold_limit<N: Node>(call: &Call<N>) -> Duration {
+    let Routing { dialect, library, is_stopping, .. } = *call.routing;
+    match dialect.hold_limit(library.hold_limit(call.routing.batch.follows_refusal)) {
+        _ if is_stopping => Duration::ZERO,
+        // A command on a whole node is of no use there once the lead has gone, and cannot be redirected.
+        limit if dialect == Dialect::Redis && !is_routed_by_key(call) => limit.min(USUAL_HOLD),
+        limit => limit,
+    }
 }
 
 fn began<N: Node>(call: &Call<N>) -> Time {
     call.routing.batch.began().unwrap_or(call.now.time)
-}
-
-/// Refuses a command that would overtake a refused one.
-pub(crate) fn check_order<N: Node>(call: &Call<N>, slot: u16, writes: bool) -> Result<(), ErrorReply> {
-    match call.routing.batch.standing(slot, writes, call.routing.dialect) {
-        None => Ok(()),
-        Some(Standing::Unresumed(Refusal::NotLeader(_))) => Err(reply_until_resumed(call, slot)),
-        Some(Standing::OfThisBatch(refusal) | Standing::Unresumed(refusal)) => Err(reply(call, slot, refusal)),
-    }
-}
-
-/// Refuses a command, and with it the connection's later writes to the same shard.
-#[cold]
-pub(crate) fn refuse<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) -> Stop {
-    note_refusal(call, slot, refusal);
-    reply(call, slot, refusal).into()
-}
-
-fn note_refusal<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) {
-    let map = call.node.slots();
-    call.routing.batch.note_refusal(map.slots_of(map.shard_of(slot)), refusal, call.now.time);
-}
-
-/// The reply to a command that follows a redirection of an earlier batch. That redirection may have gone stale.
-#[cold]
-fn reply_until_resumed<N: Node>(call: &Call<N>, slot: u16) -> ErrorReply {
-    let number = call.node.shard_of(slot);
-    let serving = call.node.lock(number).map(|shard| shard.serving(call.now));
-    match serving.unwrap_or(Err(Refusal::NotLeader(None))) {
-        Ok(_) => ErrorReply::TryAgain(format!("shard {number}: an earlier command was refused").into()),
-        Err(refusal) => reply(call, slot, refusal),
-    }
-}
-
-/// The error reply for a refusal. Every such error means that the command was not applied.
-#[cold]
-pub(crate) fn reply<N: Node>(call: &Call<N>, slot: u16, refusal: Refusal) -> ErrorReply {
-    let shard = call.node.shard_of(slot);
-    let refusal = match refusal {
-        Refusal::NotLeader(None) if !call.routing.dialect.trusts_moved() => call.node.redirection(shard, call.now),
-        other => other,
-    };
-    if call.is_on_replica()
-        && call.routing.dialect != Dialect::Edkv
-        && let Some(address) = replica::ask_in_zone(call, slot)
-    {
-        return ErrorReply::Other(format!("ASK {slot} {}", call.routing.dialect.spell(address)).into());
-    }
-    if let Refusal::NotLeader(Some(leader)) = refusal
-        && call.is_on_replica()
-        && let Some(address) = call.node.client_address(leader)
-    {
-        return ErrorReply::Moved { slot, address: call.routing.dialect.spell(address) };
-    }
-    reply_without_guess(call.node, call.routing.dialect, shard, slot, refusal)
-}
-
-pub(crate) fn reply_without_guess(
-    node: &impl Node,
-    dialect: Dialect,
-    shard: u32,
-    slot: u16,
-    refusal: Refusal,
-) -> ErrorReply {
-    let Refusal::NotLeader(leader) = refusal else {
-        return dialect.not_now(format!("shard {shard}: {refusal}"));
-    };
-    match node.address_to_ask(shard, leader) {
-        Some(address) => ErrorReply::Moved { slot, address: dialect.spell(address) },
-        None => ErrorReply::ClusterDown(format!("shard {shard} has no leader; `edkv status` says why").into()),
-    }
 }

@@ -2,6 +2,7 @@
 //!
 //! A push is written between two replies, and so is charged to the connection like a reply.
 
+pub(crate) mod leads;
 pub(crate) mod publishing;
 pub(crate) mod silence;
 pub(crate) mod subscribing;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use edkv_push::{Hub, Inbox, Kind, Notice};
 use edkv_wire::resp::{Protocol, Writer};
 
+use self::leads::Leads;
 use self::publishing::Outbox;
 use self::silence::Silence;
 use self::subscribing::Subscriptions;
@@ -27,6 +29,7 @@ pub(crate) struct Pushes {
     /// Whether the connection has ever used any of the parts below. Until then a command pays only for this flag.
     is_used: bool,
     pub(crate) subscriptions: Subscriptions,
+    pub(crate) leads: Leads,
     pub(crate) outbox: Outbox,
     caching: Option<Box<Caching>>,
     silence: Silence,
@@ -38,8 +41,18 @@ pub(crate) struct Pushes {
 
 impl Pushes {
     pub(crate) fn new(inbox: Arc<Inbox>) -> Self {
-        let (subscriptions, outbox, silence) = Default::default();
-        Self { inbox, is_used: false, subscriptions, outbox, silence, caching: None, deferred: None, has_missed: false }
+        let (subscriptions, leads, outbox, silence) = Default::default();
+        Self {
+            inbox,
+            is_used: false,
+            subscriptions,
+            leads,
+            outbox,
+            silence,
+            caching: None,
+            deferred: None,
+            has_missed: false,
+        }
     }
 
     #[inline(always)]
@@ -101,6 +114,7 @@ fn check_listener<N: Node>(call: &mut Call<N>) -> Result {
 pub(crate) fn exchange<N: Node>(call: &mut Call<N>) {
     publishing::send_due(call);
     let mut mail = call.pushes.inbox.take();
+    leads::check(call, &mail.notices);
     let is_withheld = matches!(call.progress, Some(Progress::Withheld(_)));
     let has_news = !mail.notices.is_empty() || !mail.invalidations.keys.is_empty() || !mail.redirected.keys.is_empty();
     let Call { pushes, replies, caller, .. } = call;

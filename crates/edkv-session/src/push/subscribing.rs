@@ -73,6 +73,10 @@ impl Subscriptions {
         self.by_kind[kind as usize].len()
     }
 
+    pub(super) fn sharded(&self) -> impl Iterator<Item = &[u8]> {
+        self.by_kind[Kind::Sharded as usize].iter().map(|channel| &**channel)
+    }
+
     /// Whether a user with `grant` could make all these subscriptions now.
     pub(crate) fn are_allowed<N: Node>(&self, grant: &Grant) -> bool {
         SUBSCRIBE.into_iter().map(str::as_bytes).zip(&self.by_kind).all(|(word, names)| {
@@ -132,6 +136,7 @@ fn subscribe<N: Node>(call: &mut Call<N>, kind: Kind, args: Args) -> Result {
     names.iter().try_for_each(|name| check_name(name).map_err(bad_input))?;
     if kind == Kind::Sharded {
         let slot = common_slot(names.iter().copied())?;
+        super::leads::require(call, slot)?;
         // Until then, the leader may not know that this node holds the shard, and would send it nothing.
         let is_member = |shard: N::Locked<'_>| shard.replica().membership().member(shard.replica().id()).is_some();
         if !broker.holds_slot(slot) || !call.node.lock(call.node.shard_of(slot)).is_some_and(is_member) {

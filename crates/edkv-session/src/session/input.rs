@@ -171,6 +171,7 @@ impl Run<'_> {
                 return Err(Suspended::Yielding);
             }
         }
+        call.routing.batch.unseen.note_request(self.input, request.wire_bytes);
         call.routing.write_rate.set_request_bytes(request.wire_bytes);
         let observed_from = call.caller.observes_next().then(|| call.replies.end());
         let outcome = match args.len() {

@@ -38,7 +38,7 @@ pub enum Suspended {
         /// The shard that has the session's waker.
         shard: u32,
     },
-    /// The command has asked other nodes to do [errands](edkv_core::errand), and their answers will wake the session.
+    /// The host will wake the session, as when other nodes have answered the command's [errands](edkv_core::errand).
     OnErrands,
     /// The command is heavy, and needs a [permit](Call::require_permit).
     ForPermit {
@@ -117,7 +117,10 @@ impl<N: Node> Session<N> {
 
     /// Call when input arrives. `continues` means that it was sent together with the previous input.
     pub fn begin_batch(&mut self, continues: bool) {
-        self.routing.batch.begin(continues || self.input.is_skipping(), self.now.time);
+        // What waits behind a held command shares its time limit.
+        if self.held_since().is_none() {
+            self.routing.batch.begin(continues || self.input.is_skipping(), self.routing.dialect, self.now.time);
+        }
     }
 
     /// Answers the waits that have ended, and runs the requests in `input`. Returns how many bytes were consumed. A
@@ -202,6 +205,7 @@ impl<N: Node> Session<N> {
                 }
                 Ticket::Wait(number) => waits::poll(&mut self.split(node).0, number),
                 Ticket::Mail => push::exchange(&mut self.split(node).0),
+                Ticket::Lead(shard) => push::leads::review(&mut self.split(node).0, shard),
                 Ticket::Heard => self.pushes.subscriptions.note_heard(),
                 Ticket::Room => {
                     self.pushes.outbox.note_room();
@@ -251,7 +255,7 @@ impl<N: Node> Session<N> {
 
     fn cancel_waits(&self, node: &N) {
         let waiting = self.replies.waiters().map(|waiter| node.shard_of(waiter.slot));
-        for number in waiting.chain(self.suspended_on()).collect::<BTreeSet<_>>() {
+        for number in waiting.chain(self.suspended_on()).chain(self.pushes.leads.shards()).collect::<BTreeSet<_>>() {
             if let Some(mut shard) = node.lock(number) {
                 shard.cancel_waits(self.caller.id());
             }

@@ -15,6 +15,8 @@ pub(crate) enum Ticket {
     Feed,
     /// The inbox has mail.
     Mail,
+    /// This node may have ceased to lead a shard, for whose channels the session needs that.
+    Lead(u32),
     /// Every publishing node has heard of the new subscriptions.
     Heard,
     /// The queues that took the last message have room again.

@@ -37,7 +37,7 @@
 //! | anything else | sends it as a command |
 
 #[path = "../../../../testing/compat/recipes/redis_rs.rs"]
-mod recipe;
+pub(crate) mod recipe;
 
 use std::io::{BufRead, BufReader, Lines, PipeReader, PipeWriter, Write, pipe};
 use std::process::Command;
@@ -90,6 +90,26 @@ fn node_redis_comes_through_a_handover_and_a_crash() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn redis_rs_comes_through_a_handover_and_a_crash() -> Result<()> {
     try_out(Puppet::redis_rs)
+}
+
+/// Each library keeps the connection on which `a0` has redirected it, and must show that it has read that reply.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn every_library_follows_a_lead_that_comes_back() -> Result<()> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    let phpredis: Connect = |cluster| Puppet::script(cluster, "php", &["puppet.php", "RedisCluster"]);
+    let mut cases = vec![(phpredis, "set", " 1", "true")];
+    cases.extend(LIBRARIES.iter().flat_map(|&(_, it)| [(it, "set", " 1", "OK"), (it, "count", "", "1")]));
+    cases.extend(LIBRARIES[..2].iter().map(|&(_, connect)| (connect, "burst", " 40", "40 40")));
+    let mut puppets = cases.iter().map(|(connect, ..)| connect(&cluster)).collect::<Result<Vec<_>>>()?;
+    for zone in ["b", "a"] {
+        puppets.iter_mut().try_for_each(|puppet| ask_until_answered(puppet, "set b 1").map(drop))?;
+        crate::holding::order::settle_lead(&cluster, zone)?;
+    }
+    for (number, (puppet, (_, order, rest, expected))) in puppets.iter_mut().zip(cases).enumerate() {
+        puppet.expect(&format!("{order} {{b}}{number}{rest}"), expected)?;
+    }
+    Ok(())
 }
 
 /// A handover can fall in the middle of a pipeline. redis-rs sends all of a pipeline again if any part is refused.
@@ -1201,7 +1221,7 @@ fn crash(cluster: &Cluster, puppet: &mut Puppet) -> Result<()> {
     wait_for("the count to go on", || puppet.expect("count trips", "4"))
 }
 
-fn id_of(cluster: &Cluster) -> Result<String> {
+pub(crate) fn id_of(cluster: &Cluster) -> Result<String> {
     Ok(wait_for("a placement", || cluster.current_placement())?.cluster_id.to_string())
 }
 

@@ -60,11 +60,10 @@ fn fred_writes_again_after_a_handover_of_a_second() -> Result<()> {
     Ok(())
 }
 
-/// The handover outlasts the time for which `a0` holds a command.
+/// The handover outlasts the time for which `a0` holds the commands of most libraries.
 #[test]
-#[should_panic(expected = "known issue: fred never writes again")]
 fn fred_writes_again_after_a_slow_handover() {
-    assert!(fred_writes_after_a_handover(None).unwrap(), "known issue: fred never writes again");
+    assert!(fred_writes_after_a_handover(None).unwrap(), "fred never writes again");
 }
 
 /// The other disks hang from before the release until fred has its reply, or for `at_most` after its call. The lease is

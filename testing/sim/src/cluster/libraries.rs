@@ -1,6 +1,6 @@
 //! Runs in which clients behave as stock Redis libraries do, and talk to [real sessions](super::sessions).
 //!
-//! Each library plays one script after another. It follows `MOVED`, replaces a broken connection in silence, and sends a
+//! Each library plays one script after another. It follows `MOVED` and `ASK`, replaces a broken connection in silence, and sends a
 //! transaction wherever its slot seems to be, whichever connection had the `WATCH`.
 
 use std::collections::BTreeMap;
@@ -128,6 +128,10 @@ impl Cluster {
         });
         replies.extend(connection.poll(node));
         if let Some((sent, replies)) = library.awaited.take_if(|(_, replies)| replies.len() == commands.len()) {
+            if replies.iter().any(is_ask) {
+                connection.send(&["ASKING".to_owned()]);
+                connection.poll(node);
+            }
             if self.now - sent > edkv_session::BRIEF_HOLD && library.step == Step::Burst {
                 self.stats.count(Count::HeldPipelines);
             }
@@ -165,6 +169,7 @@ impl Cluster {
                 let name = address.split(':').next().unwrap_or_default();
                 library.master = self.machine_named(name).unwrap_or(library.master);
             }
+            (Some(reply), ..) if is_ask(reply) => {}
             (Some(_), ..) => library.master = self.any_machine(),
             (None, Step::Watch, Reply::Simple(_)) => library.step = Step::Rival,
             (None, Step::Rival, Reply::Array(_)) => library.step = Step::Swap,
@@ -203,5 +208,10 @@ impl Cluster {
 }
 
 fn is_refusal(reply: &Reply) -> bool {
-    matches!(reply, Reply::Error(error) if error.is_refusal())
+    matches!(reply, Reply::Error(error) if error.is_refusal()) || is_ask(reply)
+}
+
+/// On a client address, `ASK` always names the node that gives it.
+fn is_ask(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(ErrorReply::Other(words)) if words.starts_with("ASK "))
 }

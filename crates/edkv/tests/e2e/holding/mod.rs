@@ -1,5 +1,8 @@
 //! A plain connection, such as a Redis library's, is held in place of `TRYAGAIN`, and is not left without its replies.
 
+pub(crate) mod order;
+mod recipes;
+
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,8 +17,12 @@ use crate::support::{bulk, impatient, is_refusal, losing, ok, receipt, single, s
 
 /// A lone node whose disk hangs, so that shard 0's window is full. Returns a key of that shard too.
 fn with_a_full_window() -> Result<(Cluster, String)> {
+    fill_a_window(losing())
+}
+
+fn fill_a_window(options: Options) -> Result<(Cluster, String)> {
     let cluster =
-        start(Options { shards: 2, replicas: 1, window: Window { entries: 20, ..losing().window }, ..losing() })?;
+        start(Options { shards: 2, replicas: 1, window: Window { entries: 20, ..options.window }, ..options })?;
     let (key, mut filler) = (key_for_shard(0, 2), impatient(cluster.node("a0"))?);
     cluster.node("a0").set_flushes(Flushes::Hung)?;
     while !is_refusal(&filler.call(&["SET", &format!("{{{key}}}filler"), "1"])?) {}
@@ -63,12 +70,22 @@ fn after_five_seconds_everything_that_waited_gets_clusterdown() -> Result<()> {
 /// A library that times out closes its connection, and writes again on another.
 #[test]
 fn a_held_write_is_dropped_once_its_client_has_hung_up() -> Result<()> {
-    let (cluster, key) = with_a_full_window()?;
+    give_up_a_held_write(losing(), Connection::hang_up)
+}
+
+/// Python's asyncio keeps the socket open until the node has closed TLS too.
+#[test]
+fn a_held_write_is_dropped_once_its_client_has_closed_tls() -> Result<()> {
+    give_up_a_held_write(Options { secure: true, ..losing() }, |mut library| library.close_tls().map(|()| library))
+}
+
+fn give_up_a_held_write<T>(options: Options, close: impl FnOnce(Connection) -> Result<T>) -> Result<()> {
+    let (cluster, key) = fill_a_window(options)?;
     let (mut library, other) = (cluster.node("a0").connect()?, key_for_shard(1, 2));
     library.send_raw(format!("SET {key} stale\r\nSET {other} stale\r\n").as_bytes())?;
     await_blocked_clients(&cluster, 1.0)?;
     thread::sleep(Duration::from_millis(300));
-    drop(library);
+    let _closed = close(library)?;
     cluster.node("a0").set_flushes(Flushes::Normal)?;
     await_blocked_clients(&cluster, 0.0)?;
 

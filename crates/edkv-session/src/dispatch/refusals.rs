@@ -1,0 +1,132 @@
+//! The reply to a command that its shard has refused, or that would overtake such a command.
+
+use ed_raft::Refusal;
+use edkv_wire::ErrorReply;
+
+use super::batch::Standing;
+use super::{Dialect, Keys};
+use crate::commands::replica;
+use crate::{Call, Node, Result, Stop};
+
+/// Refuses a command that would overtake a refused one, and that cannot be suspended.
+pub(crate) fn check_order<N: Node>(call: &mut Call<N>, slot: u16, writes: bool) -> Result<(), ErrorReply> {
+    check_batch(call, slot, writes)?;
+    if follows_unseen_refusal(call, slot) { Err(send_back(call, slot)) } else { Ok(()) }
+}
+
+/// Whether a library finds the running command's node by a key. It sends `SCAN`, for one, to a node of its own choice.
+pub(super) fn is_routed_by_key<N: Node>(call: &Call<N>) -> bool {
+    // Only a wait for durability runs without its command.
+    call.command.is_none_or(|command| !matches!(command.keys, Keys::None)) || call.is_in_exec()
+}
+
+/// Whether the running command may have been sent before its client read [a refusal](super::unseen) for `slot`.
+pub(super) fn follows_unseen_refusal<N: Node>(call: &mut Call<N>, slot: u16) -> bool {
+    // A replica's reads may miss any recent write, and a subscriber sends no `ASKING`.
+    call.routing.batch.unseen.stands(slot)
+        && call.routing.dialect == Dialect::Redis
+        && is_routed_by_key(call)
+        && !call.is_on_replica()
+        && call.command_name() != "ssubscribe"
+}
+
+/// Redirects a command that [follows an unseen refusal](follows_unseen_refusal): to this node, unless another leads.
+#[cold]
+pub(super) fn send_back<N: Node>(call: &mut Call<N>, slot: u16) -> ErrorReply {
+    let number = call.node.shard_of(slot);
+    let serving = call.node.lock(number).map(|shard| shard.serving(call.now));
+    let address = match (serving, call.node.own_address(number)) {
+        (Some(Err(refusal @ Refusal::NotLeader(Some(_)))), _) => return reply(call, slot, refusal),
+        (Some(_), Some(address)) => call.routing.dialect.spell(address),
+        _ => return reply(call, slot, Refusal::NotLeader(None)),
+    };
+    let redirection = call.routing.batch.unseen.send_back(slot, call.routing.library, call.now.time);
+    if redirection.ends_connection {
+        call.close_after_reply();
+    }
+    if redirection.is_moved { ErrorReply::Moved { slot, address } } else { ask(slot, &address) }
+}
+
+fn ask(slot: u16, address: &str) -> ErrorReply {
+    ErrorReply::Other(format!("ASK {slot} {address}").into())
+}
+
+/// Refuses a command that would overtake one of its own batch, or one for which the client owes an `ED.RESUME`.
+pub(super) fn check_batch<N: Node>(call: &Call<N>, slot: u16, writes: bool) -> Result<(), ErrorReply> {
+    match call.routing.batch.standing(slot, writes, call.routing.dialect) {
+        None => Ok(()),
+        Some(Standing::Unresumed(Refusal::NotLeader(_))) => Err(reply_until_resumed(call, slot)),
+        Some(Standing::OfThisBatch(refusal) | Standing::Unresumed(refusal)) => Err(reply(call, slot, refusal)),
+    }
+}
+
+/// Refuses a command, and with it the connection's later writes to the same shard.
+#[cold]
+pub(crate) fn refuse<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) -> Stop {
+    note_refusal(call, slot, refusal);
+    reply(call, slot, refusal).into()
+}
+
+pub(super) fn note_refusal<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) {
+    let map = call.node.slots();
+    call.routing.batch.note_refusal(map.slots_of(map.shard_of(slot)), refusal, call.now.time);
+}
+
+/// The reply to a command that follows a redirection of an earlier batch. That redirection may have gone stale.
+#[cold]
+fn reply_until_resumed<N: Node>(call: &Call<N>, slot: u16) -> ErrorReply {
+    let number = call.node.shard_of(slot);
+    let serving = call.node.lock(number).map(|shard| shard.serving(call.now));
+    match serving.unwrap_or(Err(Refusal::NotLeader(None))) {
+        Ok(_) => ErrorReply::TryAgain(format!("shard {number}: an earlier command was refused").into()),
+        Err(refusal) => reply(call, slot, refusal),
+    }
+}
+
+/// The error reply for a refusal. Every such error means that the command was not applied.
+#[cold]
+pub(crate) fn reply<N: Node>(call: &Call<N>, slot: u16, refusal: Refusal) -> ErrorReply {
+    let shard = call.node.shard_of(slot);
+    let refusal = match refusal {
+        Refusal::NotLeader(None) if !call.routing.dialect.trusts_moved() => call.node.redirection(shard, call.now),
+        other => other,
+    };
+    if call.is_on_replica()
+        && call.routing.dialect != Dialect::Edkv
+        && let Some(address) = replica::ask_in_zone(call, slot)
+    {
+        return ask(slot, &call.routing.dialect.spell(address));
+    }
+    if let Refusal::NotLeader(Some(leader)) = refusal
+        && call.is_on_replica()
+        && let Some(address) = call.node.client_address(leader)
+    {
+        return ErrorReply::Moved { slot, address: call.routing.dialect.spell(address) };
+    }
+    let reply = reply_without_guess(call.node, call.routing.dialect, shard, slot, refusal);
+    if matches!(reply, ErrorReply::ClusterDown(_))
+        && call.routing.dialect == Dialect::Redis
+        && call.routing.library.defers_after_clusterdown()
+        && is_routed_by_key(call)
+        && let Some(address) = call.node.own_address(shard)
+    {
+        return ErrorReply::Moved { slot, address: call.routing.dialect.spell(address) };
+    }
+    reply
+}
+
+pub(crate) fn reply_without_guess(
+    node: &impl Node,
+    dialect: Dialect,
+    shard: u32,
+    slot: u16,
+    refusal: Refusal,
+) -> ErrorReply {
+    let Refusal::NotLeader(leader) = refusal else {
+        return dialect.not_now(format!("shard {shard}: {refusal}"));
+    };
+    match node.address_to_ask(shard, leader) {
+        Some(address) => ErrorReply::Moved { slot, address: dialect.spell(address) },
+        None => ErrorReply::ClusterDown(format!("shard {shard} has no leader; `edkv status` says why").into()),
+    }
+}

@@ -1,0 +1,173 @@
+//! No command overtakes a refused one of its connection, and no refusal makes a library repeat or reorder its writes.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use edkv_lab::{Cluster, Connection, Flushes, Options, wait_for};
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::Reply;
+
+use super::{await_blocked_clients, while_stopping, with_a_full_window};
+use crate::libraries::move_lead;
+use crate::support::{address, bulk, is_refusal, losing, ok, single, start, wait_until};
+
+/// Moves shard 0 to `zone`, and waits until it serves there and every node knows that.
+pub(crate) fn settle_lead(cluster: &Cluster, zone: &str) -> Result<()> {
+    move_lead(cluster, zone)?;
+    cluster.nodes().iter().try_for_each(|node| {
+        wait_until("the news of the leader", || Ok(node.shards()?[0].leader == Some(format!("{zone}0"))))
+    })
+}
+
+fn connect_as(cluster: &Cluster, node: &str, library: &str) -> Result<Connection> {
+    let mut connection = cluster.node(node).connect()?;
+    assert_eq!(connection.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?, ok());
+    Ok(connection)
+}
+
+/// The first and the last word of an error.
+fn redirection(reply: Reply) -> String {
+    let Reply::Error(error) = reply else { return format!("{reply:?}") };
+    let text = error.to_string();
+    let words = Vec::from_iter(text.split(' '));
+    format!("{} {}", words[0], words[words.len() - 1])
+}
+
+/// `a0` has redirected a write of the connection, and then got the lead.
+fn after_a_refusal(connect: impl Fn(&Cluster) -> Result<Connection>) -> Result<(Cluster, Connection)> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    let mut client = connect(&cluster)?;
+    settle_lead(&cluster, "b")?;
+    assert!(is_refusal(&client.call(&["RPUSH", "b", "first"])?));
+    settle_lead(&cluster, "a")?;
+    Ok((cluster, client))
+}
+
+#[test]
+fn a_new_leader_serves_nothing_behind_a_refusal_until_the_library_has_read_it() -> Result<()> {
+    let (cluster, mut library) = after_a_refusal(|cluster| connect_as(cluster, "a0", "redis-py"))?;
+    library.send_raw(b"RPUSH b second\r\nLLEN b\r\nED.SYNC b\r\nSET a other-shard\r\nDBSIZE\r\n")?;
+    for _ in 0..3 {
+        assert_eq!(redirection(library.receive()?), format!("ASK {}", address(&cluster, "a0")));
+    }
+    assert_eq!([library.receive()?, library.receive()?], [ok(), Reply::Int(1)]);
+
+    library.send_raw(b"ASKING\r\nRPUSH b first\r\nRPUSH b second\r\n")?;
+    assert_eq!([library.receive()?, library.receive()?, library.receive()?], [ok(), Reply::Int(1), Reply::Int(2)]);
+    Ok(())
+}
+
+#[test]
+fn a_client_that_knows_only_moved_is_served_once_it_has_followed_one() -> Result<()> {
+    let (cluster, mut client) = after_a_refusal(|cluster| cluster.node("a0").connect())?;
+    assert_eq!(redirection(client.call(&["RPUSH", "b", "second"])?), format!("MOVED {}", address(&cluster, "a0")));
+    assert_eq!(client.call(&["RPUSH", "b", "second"])?, Reply::Int(1));
+    assert_eq!(client.call(&["LPOP", "b"])?, bulk("second"));
+    Ok(())
+}
+
+#[test]
+fn a_client_that_follows_no_redirection_is_disconnected_with_nothing_applied() -> Result<()> {
+    let (cluster, mut client) = after_a_refusal(|cluster| cluster.node("a0").connect())?;
+    let mut count = 0;
+    wait_until("the end of the connection", || {
+        count += 1;
+        Ok(client.call(&["RPUSH", "b", &count.to_string()]).map(|reply| assert!(is_refusal(&reply))).is_err())
+    })?;
+    assert_eq!(cluster.node("a0").connect()?.call(&["LLEN", "b"])?, Reply::Int(0));
+    Ok(())
+}
+
+/// The lease is long, so `b0` follows `a0` for seconds after it has found its port closed.
+#[test]
+fn a_follower_holds_a_command_rather_than_name_a_leader_that_has_died() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let (mut library, dead) = (connect_as(&cluster, "b0", "ioredis")?, format!("MOVED {}", address(&cluster, "a0")));
+    assert_eq!(redirection(library.call(&["GET", "trip"])?), dead);
+    cluster.node("a0").kill();
+    let mut was_following = false;
+    wait_until("another reply", || {
+        was_following = cluster.node("b0").shards()?[0].leader.as_deref() == Some("a0");
+        Ok(redirection(library.call(&["GET", "trip"])?) != dead)
+    })?;
+    assert!(was_following, "b0 named the dead leader for as long as it followed it");
+    Ok(())
+}
+
+/// ioredis asks a random node as soon as its connection to the leader has closed.
+#[test]
+fn a_follower_waits_for_news_of_its_leader_before_it_redirects_ioredis() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut library = connect_as(&cluster, "b0", "ioredis")?;
+    library.call(&["GET", "trip"])?;
+    let began = Instant::now();
+    assert_eq!(redirection(library.call(&["GET", "trip"])?), format!("MOVED {}", address(&cluster, "a0")));
+    assert!(began.elapsed() >= Duration::from_millis(200));
+    Ok(())
+}
+
+#[test]
+fn a_stopping_node_gives_redis_py_no_clusterdown() -> Result<()> {
+    let cluster = start(single())?;
+    let mut library = connect_as(&cluster, "a0", "redis-py")?;
+    library.call(&["MULTI"])?;
+    while_stopping(&cluster, || {
+        library.call(&["SET", "trip", "booked"])?;
+        assert_eq!(redirection(library.call(&["EXEC"])?), format!("MOVED {}", address(&cluster, "a0")));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_node_that_is_loading_holds_the_command_of_a_library_that_a_refusal_would_reorder() -> Result<()> {
+    let cluster = start(single())?;
+    let node = cluster.node("a0");
+    node.stop()?;
+    // Opening the log takes a flush.
+    node.set_flushes(Flushes::Hung)?;
+    node.start()?;
+    let mut library = wait_for("the client port", || connect_as(&cluster, "a0", "ioredis"))?;
+    // The node has tried the write by the time that it sends the first reply.
+    library.send_raw(b"PING\r\nSET trip booked\r\n")?;
+    library.receive()?;
+    node.set_flushes(Flushes::Normal)?;
+    assert_eq!(library.receive()?, ok());
+    Ok(())
+}
+
+/// Each command comes later than the one before, and is refused sooner.
+#[test]
+fn redis_py_is_refused_before_its_timeout_and_ioredis_never() -> Result<()> {
+    let (cluster, key) = with_a_full_window()?;
+    let (mut ioredis, mut other) = (connect_as(&cluster, "a0", "ioredis")?, cluster.node("a0").connect()?);
+    let mut redis_py = Connection::open(cluster.node("a0").addresses().client, Duration::from_millis(4990))?;
+    redis_py.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?;
+    ioredis.send(&["INCR", &key])?;
+    await_blocked_clients(&cluster, 1.0)?;
+    other.send(&["INCR", &key])?;
+    assert_eq!(redirection(redis_py.call(&["INCR", &key])?), format!("MOVED {}", address(&cluster, "a0")));
+    assert!(matches!(other.receive()?, Reply::Error(ErrorReply::ClusterDown(_))));
+    cluster.node("a0").set_flushes(Flushes::Normal)?;
+    assert_eq!(ioredis.receive()?, Reply::Int(1));
+    Ok(())
+}
+
+#[test]
+fn a_wait_for_data_is_refused_at_a_stop_and_gets_no_nil() -> Result<()> {
+    let cluster = start(single())?;
+    let wait = |request: &str| {
+        let mut worker = cluster.node("a0").connect()?;
+        worker.send(&Vec::from_iter(request.split(' '))).map(|()| worker)
+    };
+    let workers = ["BLPOP jobs 0", "BZPOPMIN rides 600", "XREAD BLOCK 0 STREAMS trips $"].map(wait);
+    await_blocked_clients(&cluster, 3.0)?;
+    thread::scope(|scope| {
+        let stopping = scope.spawn(|| cluster.node("a0").stop());
+        for worker in workers {
+            let reply = worker?.receive()?;
+            assert!(is_refusal(&reply), "{reply:?}");
+        }
+        stopping.join().expect("it returns its errors")
+    })
+}

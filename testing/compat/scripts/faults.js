@@ -1,0 +1,85 @@
+// ioredis and node-redis, with faults at chosen points: `node faults.js SCENARIO HOST:PORT...`.
+// crates/edkv/tests/e2e/holding/recipes.rs runs this, and brings about each fault that it prints.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Cluster, Command, Redis } from "ioredis";
+
+import * as ioredis from "../recipes/ioredis.js";
+import * as nodeRedis from "../recipes/node-redis.js";
+
+const [name, seed] = process.argv.slice(2);
+const [host, port] = [seed.split(":")[0], Number(seed.split(":")[1])];
+const IN_SHARD_0 = "3560"; // Its slot is 0.
+
+async function fault(words) {
+  console.log(words);
+  await once(process.stdin, "data");
+}
+
+async function untilAnswered(call) {
+  for (;;) {
+    try {
+      return await call();
+    } catch (error) {
+      console.error(error.message);
+      await sleep(50);
+    }
+  }
+}
+
+const scenarios = {
+  async longWait() {
+    const [first, second] = await Promise.all([ioredis, nodeRedis].map((recipe) => recipe.connect(host, port)));
+    const jobs = Promise.all([
+      untilAnswered(async () => (await first.blpop("first", 0))[1]),
+      untilAnswered(async () => (await second.blPop("second", 0)).element),
+    ]);
+    await sleep(7500); // Longer than a recipe waits for any other reply.
+    const producer = new Redis(port, host);
+    for (const queue of ["first", "second"]) await producer.rpush(queue, "trip:1", "trip:2", "trip:3");
+    assert.deepEqual(await jobs, ["trip:1", "trip:1"]);
+  },
+
+  async dyingLeader() {
+    const [redis, numbers] = [await ioredis.connect(host, port), Array.from({ length: 40 }, (_, at) => at + 1)];
+    await redis.exists(IN_SHARD_0);
+    await fault("home b");
+    await fault("pause b0");
+    redis.slots[new Command("get", [IN_SHARD_0]).getSlot()] = [seed];
+    const replies = redis.pipeline(numbers.map((number) => ["rpush", IN_SHARD_0, number])).exec();
+    await sleep(300);
+    await fault("kill b0");
+    assert.deepEqual(await replies, numbers.map((number) => [null, number]));
+  },
+
+  // A node that is stopping says `CLUSTERDOWN` at once. The script stands for one.
+  async clusterDown() {
+    const script = "if redis.call('INCR', KEYS[1]) == 1 then return {err = 'CLUSTERDOWN stopping'} end return 'done'";
+    assert.equal(await (await ioredis.connect(host, port)).eval(script, 1, "tries"), "done");
+  },
+
+  async brokenConnection() {
+    const [redis, operator] = [await nodeRedis.connect(host, port), new Redis(port, host)];
+    const calls = Promise.allSettled([redis.blPop("{trip}new", 0), redis.rPush("{trip}bill", "981")]);
+    while (!(await operator.info()).includes("blocked_clients:1")) await sleep(20);
+    await operator.client("KILL", "TYPE", "normal");
+    assert.deepEqual((await calls).map((call) => call.status), ["rejected", "rejected"]);
+    assert.equal(await operator.llen("{trip}bill"), 0);
+  },
+
+  async shardedMessages() {
+    const connect = () => new Cluster([{ host, port }], { shardedSubscribers: true }).on("error", console.error);
+    const [subscriber, publisher, heard] = [connect(), connect(), []];
+    await subscriber.on("smessage", (_, message) => heard.push(message)).ssubscribe(IN_SHARD_0);
+    await fault("home b");
+    await subscriber.exists(IN_SHARD_0);
+    for (let number = 0; heard.length < 50; await sleep(20)) await publisher.spublish(IN_SHARD_0, number++);
+    assert.deepEqual(heard, [...new Set(heard)]);
+  },
+};
+
+await scenarios[name]();
+process.exit();
