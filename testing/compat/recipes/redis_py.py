@@ -3,7 +3,10 @@
 import ssl
 import time
 from bisect import bisect
+from collections.abc import Callable
 from contextvars import ContextVar
+from functools import partial
+from typing import Any
 
 from redis import SSLConnection, exceptions
 from redis.cluster import PipelineStrategy, RedisCluster
@@ -13,6 +16,9 @@ REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED", "ASK"}
 FOR_EVERY_MASTER = dict.fromkeys(["DBSIZE", "KEYS", "SCAN", "FLUSHALL", "FLUSHDB"], RedisCluster.PRIMARIES)
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeline is being sent.
+TAKEN = ContextVar("taken", default=None)  # What the running `durably` has popped.
+TIMEOUT_AT = {"BLPOP": -1, "BRPOP": -1, "BZPOPMIN": -1, "BZPOPMAX": -1, "BLMPOP": 1, "BZMPOP": 1}
+POPS = {"LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "LMPOP", "ZMPOP", *TIMEOUT_AT}
 PIECE_BYTES = 32 << 10  # This much fits in the sockets' buffers.
 
 
@@ -148,6 +154,8 @@ class Cluster(RedisCluster):
         self.has_old_slots = False
 
     def execute_command(self, *args, **options):
+        if (taken := TAKEN.get()) and taken.redis is self and args[0].upper() in POPS:
+            return taken.pop(args, options)
         if needs_fresh_masters(args, options):
             self.nodes_manager.initialize()
         return super().execute_command(*args, **options)
@@ -165,13 +173,99 @@ def connect(host, port, password=None, ca_file=None, cluster_id=None):
     return Cluster(host, port, socket_timeout=6, decode_responses=True, **login, **tls)  # A node may hold a command for 5 s.
 
 
-def durably(redis, key, read):
-    """Returns the result of `read` once no failover can erase it. `read` may use any keys in the slot of `key`."""
-    deadline, failed_reads = time.monotonic() + 30, 0
+class Taken:
+    """The pops of one `durably`. A failed sync does not say whether a pop was lost, so each pop asks for its own fate.
+
+    When `read` runs again, its pops give what they gave before.
+    """
+
+    def __init__(self, redis: Cluster, key: str) -> None:
+        self.redis, self.key = redis, key
+        self.pops: list[tuple[tuple[Any, ...], Any]] = []
+        self.given = 0
+        self.waited = 0.0
+
+    def clock(self) -> float:
+        """Stands still during a pop, which may wait for hours."""
+        return time.monotonic() - self.waited
+
+    def pop(self, args: tuple[Any, ...], options: dict[str, Any]) -> Any:
+        began, at = time.monotonic(), TIMEOUT_AT.get(args[0].upper())
+        deadline = began + ((float(args[at]) or float("inf")) if at else 0)
+        try:
+            while args not in (unused := [command for command, _ in self.pops[self.given :]]):
+                value, receipt = until_answered(lambda: self.pop_with_receipt(args, options))
+                if value not in (None, [], set()):
+                    self.pops.append((args, value))
+                    if not until_answered(partial(self.has_survived, receipt)):
+                        self.pops.pop()
+                elif time.monotonic() >= deadline:
+                    return value
+                else:
+                    time.sleep(0.05)
+        finally:
+            self.waited += time.monotonic() - began
+        self.pops.insert(self.given, self.pops.pop(self.given + unused.index(args)))
+        self.given += 1
+        return self.pops[self.given - 1][1]
+
+    def pop_with_receipt(self, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
+        """A pop never waits in a transaction."""
+        with self.redis.pipeline(transaction=True) as transaction:
+            transaction.execute_command(*args, **options)
+            transaction.execute_command("ED.MARK", self.key)
+            return transaction.execute()
+
+    def has_survived(self, receipt: str) -> bool:
+        try:
+            self.redis.execute_command("ED.FATE", self.key, receipt)
+        except exceptions.ResponseError as error:
+            if error.status_code != "LOST":
+                raise
+            return False
+        return True
+
+
+def until_answered(ask: Callable[[], Any]) -> Any:
+    """Asks again through a failover. The error after 30 s is not one that `durably` retries."""
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            return ask()
+        except (exceptions.ResponseError, *NO_REPLY) as error:
+            is_aborted = isinstance(error, exceptions.ExecAbortError)  # As after another client's lost `WATCH`.
+            if not (isinstance(error, NO_REPLY) or is_aborted or error.status_code in MAY_PASS):
+                raise
+            if time.monotonic() > deadline:
+                raise TimeoutError("The shard has not answered for 30 s.") from error
+        time.sleep(0.05)
+
+
+def durably(redis: Cluster, key: str, read: Callable[[], Any]) -> Any:
+    """Returns the result of `read` once no failover can erase it. `read` may read or pop any keys in the slot of `key`.
+
+    If this raises, the error's `popped` has what has been popped.
+    """
+    token = TAKEN.set(taken := Taken(redis, key))
+    try:
+        value = read_until_synced(redis, key, read, taken)
+        if taken.given < len(taken.pops):
+            raise RuntimeError("`read` ran again, and left out a pop that had taken something.")
+        return value
+    except Exception as error:
+        error.popped = [value for _, value in taken.pops]
+        raise
+    finally:
+        TAKEN.reset(token)
+
+
+def read_until_synced(redis: Cluster, key: str, read: Callable[[], Any], taken: Taken) -> Any:
+    deadline, failed_reads = taken.clock() + 30, 0
     while True:
         try:
             mark = redis.execute_command("ED.MARK", key)
             failed_reads += 1
+            taken.given = 0
             value = read()
             failed_reads = 0
             redis.execute_command("ED.SYNC", key, mark)
@@ -180,7 +274,7 @@ def durably(redis, key, read):
             # If the sync reports a loss or fails, discard the value and retry. An error that is not a reply may be a
             # broken connection, but if `read` fails twice in a row while marks succeed, the error comes from `read`.
             is_reply = isinstance(error, exceptions.ResponseError)
-            if not (error.status_code in MAY_PASS if is_reply else failed_reads < 2) or time.monotonic() > deadline:
+            if not (error.status_code in MAY_PASS if is_reply else failed_reads < 2) or taken.clock() > deadline:
                 raise
             if is_reply:
                 failed_reads = 0
