@@ -367,7 +367,7 @@ impl Shard {
         if gate.awaits_disk_for_snapshot() || !gate.has_room_for_snapshot(bytes, self.checkpointing.bytes()) {
             return self.receiving.postpone(offer);
         }
-        let store = Store::new(self.hash_seed.unwrap_or(self.rng.u64(..)));
-        self.receiving.accept(now.time, offer, bytes, store, &mut self.output);
+        // A scan of this replica may be under way, so the new store keeps the order.
+        self.receiving.accept(now.time, offer, bytes, self.store.empty_twin(), &mut self.output);
     }
 }
