@@ -50,8 +50,8 @@ pub struct Placement {
     pub ids: Vec<ClusterId>,
     /// The placements from which the cluster was refounded, oldest first.
     pub foundings: Vec<Founding>,
-    /// The secret by which replicas hash keys, so that every history of a shard scans in one order. The meta group draws
-    /// it when it first stores a placement, which is before any recovery.
+    /// The secret by which replicas hash keys, so that every history of a shard scans in one order. `edkv init` draws it.
+    /// A cluster from an earlier build gets it when the meta group first stores a placement, which is before any recovery.
     pub hash_seed: Option<u64>,
     /// The number of nodes at `edkv init`. Those nodes have the lowest numbers.
     pub initial_nodes: u32,

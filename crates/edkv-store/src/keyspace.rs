@@ -24,11 +24,15 @@ pub(crate) struct Keyspace {
     pub table: Table,
     /// See [`Store::name_order`](crate::Store::name_order).
     pub order_name: u64,
+    /// See [`Store::seed_digest`](crate::Store::seed_digest).
+    pub seed_digest: u64,
     /// Bounded by the window, through `Context::room`.
     undo_log: UndoLog,
     /// The number of the running transaction's first step in the undo log, or of the next transaction's.
     unfinished: usize,
     last_writes: LastWrites,
+    /// See [`Store::foreign_cursor`](crate::Store::foreign_cursor).
+    pub foreign_cursor: Option<u64>,
     /// The hash, the length and the bytes of the key that was named last.
     remembered: (u64, u8, [u8; LONGEST_REMEMBERED_KEY]),
 }
@@ -40,6 +44,8 @@ impl Keyspace {
             remembered: (table.key(&[]).hash, 0, [0; _]),
             table,
             order_name: hasher.hash(b"cursor"),
+            seed_digest: hasher.hash(b"seed"),
+            foreign_cursor: None,
             undo_log: UndoLog::new(),
             unfinished: 0,
             last_writes: LastWrites::default(),

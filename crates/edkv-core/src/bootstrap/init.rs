@@ -79,8 +79,10 @@ pub enum Outcome {
     Cancelled,
 }
 
+/// Leaves out the hash seed, which each run draws for itself.
 fn checksum(placement: &Placement) -> u32 {
-    crc32fast::hash(&postcard::to_stdvec(placement).expect("plain data can be written to memory"))
+    let placement = Placement { hash_seed: None, ..placement.clone() };
+    crc32fast::hash(&postcard::to_stdvec(&placement).expect("plain data can be written to memory"))
 }
 
 impl Init {
@@ -106,6 +108,12 @@ impl Init {
         placement.durable_keys_version = placement.durable_keys_version.max(users.version);
         placement.users = users;
         self.claim.file = checksum(&self.placement);
+        self
+    }
+
+    /// Gives the first replicas one order of keys. `secret` must not follow from the entropy, which the cluster's id reveals.
+    pub fn with_hash_seed(mut self, secret: u64) -> Self {
+        Arc::make_mut(&mut self.placement).hash_seed = Some(secret);
         self
     }
 

@@ -277,6 +277,8 @@ impl Shard {
     ///
     /// Two histories may happen to give one name. That is harmless if both have the cluster's order. Only a first history
     /// can lack that order, and the name's last bit then sets it apart.
+    ///
+    /// Followers share their leader's epoch, so the seed's digest sets apart those that have another order.
     #[inline(always)]
     fn name_order(&mut self, current: Receipt) {
         self.store.name_order(self.order_in(current.history, current.epoch));
@@ -284,16 +286,29 @@ impl Shard {
 
     #[inline(always)]
     fn order_in(&self, history: u64, epoch: u64) -> u64 {
-        history.wrapping_add(epoch) << 1 | u64::from(self.hash_seed.is_none())
+        let has_own_order = self.hash_seed.is_none();
+        let digest = if has_own_order && self.leading.is_some() { 0 } else { self.store.seed_digest() };
+        history.wrapping_add(epoch).wrapping_add(digest) << 1 | u64::from(has_own_order)
+    }
+
+    /// Whether `cursor` is of this replica's order, in an epoch after `epoch`.
+    fn has_order_of(&self, cursor: u64, epoch: u64) -> bool {
+        let meta = self.replica.committed_meta();
+        meta.history().is_some_and(|history| {
+            let mut later = meta.epochs().iter().rev().take_while(|later| later.term.0 > epoch);
+            later.any(|later| edkv_store::is_of_order(cursor, self.order_in(history.0, later.term.0)))
+        })
+    }
+
+    /// Whether this replica may take a scan on from `cursor`, or begin it again. Followers with different orders would
+    /// begin each other's scans again for ever, so they leave that to the leader.
+    pub fn may_scan_from(&self, cursor: u64) -> bool {
+        cursor == 0 || self.leading.is_some() || self.store.resumes(cursor) || self.has_order_of(cursor, 0)
     }
 
     /// Whether the scan that has come to `cursor` may have begun before the shard's last split.
     pub fn may_predate_split(&self, cursor: u64) -> bool {
-        let meta = self.replica.committed_meta();
-        self.splits().last().zip(meta.history()).filter(|_| cursor != 0).is_some_and(|(split, history)| {
-            let mut later = meta.epochs().iter().rev().take_while(|epoch| epoch.term.0 > split.epoch);
-            !later.any(|epoch| edkv_store::is_of_order(cursor, self.order_in(history.0, epoch.term.0)))
-        })
+        cursor != 0 && self.splits().last().is_some_and(|split| !self.has_order_of(cursor, split.epoch))
     }
 
     /// Any one key.
@@ -560,8 +575,13 @@ impl Shard {
         out: &mut Writer,
     ) -> Result<Outcome, Unserved> {
         if self.leading.is_none() {
-            let (receipt, time) = self.begin_follower_read(now, after)?;
-            return request.read_only(&mut self.store, receipt, time, out);
+            let ((receipt, time), start) = (self.begin_follower_read(now, after)?, out.len());
+            let outcome = request.read_only(&mut self.store, receipt, time, out)?;
+            if self.store.foreign_cursor().is_some_and(|cursor| !self.may_scan_from(cursor)) {
+                out.truncate(start);
+                return Err(Unserved::ForLeader);
+            }
+            return Ok(outcome);
         }
         let committed = self.serving(now)?;
         self.name_order(committed);

@@ -1,7 +1,8 @@
-//! A scan's cursor that is kept while its shard gets a new history.
+//! A scan's cursor that is kept while its shard gets a new history, or that is used on followers.
 
 use std::collections::BTreeSet;
 
+use edkv_core::replica::Unserved;
 use edkv_store::{Scan, Work};
 
 use crate::group::Group;
@@ -41,4 +42,48 @@ fn a_scan_misses_no_key_in_a_history_whose_id_ends_in_the_same_bits() {
         let fewest = (1..=8).map(|high| keys_found(first_seed, high << 20)).min();
         assert_eq!(fewest, Some(KEYS as usize), "with {first_seed:?}");
     }
+}
+
+/// A group without the cluster's hash seed, with a large hash, and whose followers are being read.
+fn with_a_hash() -> Group {
+    let mut group = Group::new();
+    (0..KEYS).for_each(|field| _ = group.call(0, &format!("HSET hash {field} value")));
+    group.wait();
+    [1, 2].into_iter().for_each(|node| group.begin_reading(node));
+    group
+}
+
+/// One step of a scan of that hash: the next cursor, and the fields.
+fn step(group: &mut Group, node: u32, cursor: &str) -> Result<(String, BTreeSet<u32>), Unserved> {
+    let reply = group.read_replica(node, &format!("HSCAN hash {cursor} COUNT 600 NOVALUES"))?;
+    let mut numbers = reply.lines().skip(1).filter(|line| !line.starts_with(['*', '$']));
+    Ok((numbers.next().unwrap().to_owned(), numbers.map(|it| it.parse().unwrap()).collect()))
+}
+
+#[test]
+fn a_scan_of_a_follower_misses_no_field_although_the_follower_takes_a_snapshot() {
+    let mut group = with_a_hash();
+    let (cursor, first) = step(&mut group, 2, "0").unwrap();
+    group.cut_off.insert(2);
+    for _ in 0..40 {
+        group.set(0, b"photo", &vec![0; 1 << 20]).unwrap();
+        group.wait();
+    }
+    group.cut_off.clear();
+    group.wait();
+    _ = step(&mut group, 2, "0");
+    group.wait();
+    let (end, rest) = step(&mut group, 2, &cursor).unwrap();
+    assert_eq!((end.as_str(), first.union(&rest).count()), ("0", KEYS as usize));
+}
+
+#[test]
+fn only_the_leader_begins_again_a_scan_that_comes_from_a_replica_with_another_order() {
+    let mut group = with_a_hash();
+    let (of_follower, _) = step(&mut group, 1, "0").unwrap();
+    assert_eq!(step(&mut group, 2, &of_follower), Err(Unserved::ForLeader));
+    let (of_leader, first) = step(&mut group, 0, &of_follower).unwrap();
+    assert_eq!(step(&mut group, 1, &of_leader), Err(Unserved::ForLeader));
+    let (end, rest) = step(&mut group, 0, &of_leader).unwrap();
+    assert_eq!((end.as_str(), first.union(&rest).count()), ("0", KEYS as usize));
 }

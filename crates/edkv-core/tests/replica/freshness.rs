@@ -12,7 +12,7 @@ const MS: Duration = Duration::from_millis(1);
 
 impl Group {
     /// Runs a command as on the node's `replica` address. The reply must not be withheld.
-    fn read_replica(&mut self, node: u32, line: &str) -> Result<String, Unserved> {
+    pub(crate) fn read_replica(&mut self, node: u32, line: &str) -> Result<String, Unserved> {
         let args: Vec<&[u8]> = line.split(' ').map(str::as_bytes).collect();
         let command = DataCommand { spec: edkv_store::lookup(args[0]).unwrap(), has_receipt: false };
         let (now, mut out, mut ran) = (self.clocks_of(node), Writer::default(), Ran::NOTHING);
@@ -29,7 +29,7 @@ impl Group {
         Ok(String::from_utf8_lossy(&out.as_bytes()[1..]).trim_end().to_owned())
     }
 
-    fn begin_reading(&mut self, node: u32) {
+    pub(crate) fn begin_reading(&mut self, node: u32) {
         assert!(matches!(self.read_replica(node, "EXISTS key"), Err(Unserved::Unproven { .. })));
         self.pass(5 * MS);
     }

@@ -160,6 +160,7 @@ impl Store {
         out: &mut Writer,
         commands: impl FnOnce(&mut Transaction, &mut Writer),
     ) -> Result<Outcome, MustWait> {
+        self.keyspace.foreign_cursor = None;
         let (index, room) = (self.keyspace.last_speculation() + 1, usize::MAX);
         let context = Context { now_ms, uncertainty_ms, index, room, memory_room: room, growth: Growth::ANY };
         let Self { keyspace, scratch, ceiling, feed, .. } = self;
@@ -503,6 +504,17 @@ impl Store {
     /// A key, chosen at random but not evenly. As in [`Self::scan`], it may have expired.
     pub fn random_key(&mut self) -> Option<&[u8]> {
         self.keyspace.table.any(self.scratch.random()).map(Record::key)
+    }
+
+    /// The cursor of a collection's scan that the last [`Self::read_only`] has begun again, since it was of another order.
+    pub fn foreign_cursor(&self) -> Option<u64> {
+        self.keyspace.foreign_cursor
+    }
+
+    /// A number that stores share if they have one seed, and that does not reveal the seed.
+    #[inline]
+    pub fn seed_digest(&self) -> u64 {
+        self.keyspace.seed_digest
     }
 
     /// Whether a scan would go on from `cursor`, and not begin again.

@@ -292,9 +292,25 @@ impl<'a> Transaction<'a> {
         self.shared_nodes = Some(0);
     }
 
-    /// See [`Store::name_order`](crate::Store::name_order).
-    pub(crate) fn order_name(&self) -> u64 {
+    /// The [name of the order](crate::Store::name_order), for a scan that has come to `cursor`.
+    pub(crate) fn order_for(&mut self, cursor: u64) -> u64 {
+        if cursor != 0 && !crate::is_of_order(cursor, self.keyspace.order_name) {
+            self.keyspace.foreign_cursor = Some(cursor);
+        }
         self.keyspace.order_name
+    }
+
+    /// Whether the data is at its memory limit.
+    pub(crate) fn is_full(&self) -> bool {
+        matches!(self.context.growth, Growth::Refused(_))
+    }
+
+    /// Runs `write`, which only changes numbers that are already stored. The memory limit does not refuse their few new bytes.
+    pub(crate) fn renumber<T>(&mut self, write: impl FnOnce(&mut Self) -> T) -> T {
+        let before = self.growth;
+        let result = write(self);
+        self.growth = self.growth.min(before);
+        result
     }
 
     /// Whether the work limit has been reached.

@@ -118,10 +118,11 @@ async fn init(
     backup: Option<&Backup>,
     credentials: Credentials,
 ) -> Result<Report, Failure> {
-    let entropy = getrandom::u64().map_err(|error| anyhow::anyhow!("cannot draw a cluster id: {error}"))?;
+    let draw = || getrandom::u64().map_err(|error| anyhow::anyhow!("cannot draw a random number: {error}"));
     let mut init = match args.cancel {
         true => Init::cancel(file),
-        false => Init::new(file, backup.map(|it| it.checksum), entropy)
+        false => Init::new(file, backup.map(|it| it.checksum), draw()?)
+            .with_hash_seed(draw()?)
             .with_users(backup.map(|it| it.users.clone()).unwrap_or_default())
             .within(allowed_versions(args, file, backup)?),
     };

@@ -16,21 +16,21 @@ use crate::support::{Process, ROOT, Router, address, bulk, is_refusal, losing, r
 
 const SEARCH: &str = "GEOSEARCH {k}drivers FROMLONLAT 4.9 52.3 BYRADIUS 50 km ASC COUNT 1";
 
-fn start_with_addresses(options: Options) -> Result<Cluster> {
+pub(crate) fn start_with_addresses(options: Options) -> Result<Cluster> {
     start(Options { has_replica_addresses: true, ..options })
 }
 
-fn open_replica(cluster: &Cluster, node: &Node) -> Result<Connection> {
+pub(crate) fn open_replica(cluster: &Cluster, node: &Node) -> Result<Connection> {
     Connection::open_as(node.addresses().replica.context("it has one")?, PATIENCE, &cluster.credentials())
 }
 
 /// The last reply to `pipeline`, whose commands have semicolons between them.
-fn call(connection: &mut Connection, pipeline: &str) -> Result<Reply> {
+pub(crate) fn call(connection: &mut Connection, pipeline: &str) -> Result<Reply> {
     let mut replies = pipeline.split("; ").map(|line| connection.call(&Vec::from_iter(line.split(' '))));
     replies.try_fold(Reply::Nil, |_, reply| reply)
 }
 
-fn await_reply(connection: &mut Connection, pipeline: &str, wanted: &Reply) -> Result<()> {
+pub(crate) fn await_reply(connection: &mut Connection, pipeline: &str, wanted: &Reply) -> Result<()> {
     wait_for(pipeline, || {
         let reply = call(connection, pipeline)?;
         ensure!(reply == *wanted, "the reply is {reply:?}");
@@ -38,7 +38,7 @@ fn await_reply(connection: &mut Connection, pipeline: &str, wanted: &Reply) -> R
     })
 }
 
-fn is_moved_to(reply: &Reply, node: &Node) -> bool {
+pub(crate) fn is_moved_to(reply: &Reply, node: &Node) -> bool {
     matches!(reply, Reply::Error(ErrorReply::Moved { address, .. }) if *address == node.entry().client)
 }
 

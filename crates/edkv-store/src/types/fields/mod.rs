@@ -210,7 +210,8 @@ impl<'a> Names<'a> {
 
 /// `HSCAN` or `SSCAN`. `flag` is the option that leaves out a hash's values.
 pub(super) fn scan(mut call: Call, kind: Kind, flag: Option<&str>) -> Result {
-    let (cursor, order) = (Scan::cursor(call.args[1])?, call.transaction.order_name());
+    let cursor = Scan::cursor(call.args[1])?;
+    let order = call.transaction.order_for(cursor);
     let opened = open(&mut call, kind)?;
     let (fields, work) = (opened.fields(), call.transaction.work());
     // Valkey does not look at the options if the key is missing.

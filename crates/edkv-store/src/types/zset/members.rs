@@ -244,7 +244,8 @@ pub(super) fn zexpires(mut call: Call) -> Result {
 pub(super) fn zscan(call: Call) -> Result {
     /// Valkey returns a set of up to this size in one step, in order.
     const MAX_WHOLE: usize = 128;
-    let (key, cursor, order) = (call.args[0], Scan::cursor(call.args[1])?, call.transaction.order_name());
+    let (key, cursor) = (call.args[0], Scan::cursor(call.args[1])?);
+    let order = call.transaction.order_for(cursor);
     let set = peek(call.transaction, key)?;
     // Valkey does not look at the options if the key is missing.
     let (scan, no_scores) = Scan::of_elements(if set.len() == 0 { &[] } else { &call.args[2..] }, Some("noscores"))?;
