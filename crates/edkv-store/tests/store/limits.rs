@@ -70,6 +70,24 @@ fn the_memory_limit_stops_only_growth() {
     assert_eq!(allowed.map(|line| leader.run(line)), ["OK", "35", "1", "OK", "0", "1", "1"]);
 }
 
+#[test]
+fn the_memory_limit_lets_any_consumer_of_an_unread_group_drain_a_stream() {
+    for consumer in ["known", "new"] {
+        let mut leader = Leader::new();
+        leader.exec(&["XGROUP CREATE s g 0 MKSTREAM", "XGROUP CREATECONSUMER s g known"]);
+        (0..300).for_each(|it| _ = leader.run(&format!("XADD s 1700000000000-{it} f v")));
+        (leader.context.growth, leader.context.now_ms) = (Growth::Refused(OUT_OF_MEMORY), 1_700_000_000_000);
+        let read = |options| format!("XREADGROUP GROUP g {consumer} COUNT 1 {options} s >");
+        assert_refused(&mut leader, "OOM", |leader| leader.run(&read("STREAMS")));
+        assert_refused(&mut leader, "OOM", |leader| leader.exec(&["SET {s}a 1", &read("NOACK STREAMS")]));
+        for it in 0..300 {
+            let reply = leader.run(&read("NOACK STREAMS"));
+            assert!(reply.contains(&format!("1700000000000-{it} ")), "{reply}");
+        }
+        assert!(!leader.run("XINFO CONSUMERS s g").contains("new"), "names could fill a full node");
+    }
+}
+
 /// With 882 fields, the hash's only segment is full.
 #[test]
 fn the_memory_limit_lets_a_field_be_overwritten_in_a_hash_of_any_size() {

@@ -8,7 +8,7 @@ use edkv_wire::resp::{Protocol, Writer};
 use super::batch::{Batch, cost_of_names};
 use super::groups::History;
 use super::id::StreamId;
-use super::layout::{Group, GroupNames, Pending, Stream, put, write_entries, write_entry};
+use super::layout::{Consumer, Group, GroupNames, Pending, Stream, put, write_entries, write_entry};
 use crate::commands::arguments::{integer, keyword, timeout_ms};
 use crate::commands::{Call, Error, Result, shown};
 use crate::transaction::{Blocked, Want};
@@ -180,8 +180,16 @@ pub(super) fn xreadgroup(mut call: Call) -> Result {
             None => delivery.of_new_entries(call, &stream, state, &mut edits)?,
             Some(after) => delivery.again(call, &stream, after, &mut edits).map(|()| false)?,
         };
-        group.touch(&mut edits, &stream, consumer, call.transaction.now_ms(), got_new && !options.no_ack)?;
-        stream.write(call.transaction, edits).map(|()| got_new || histories[place].is_some())
+        // `NOACK` is how a full node is drained. Its consumer owns no entry, and so can do without a record.
+        let is_draining = options.no_ack && call.transaction.is_full();
+        if !is_draining || stream.get::<Consumer>(&group.consumers().end(consumer)).is_some() {
+            group.touch(&mut edits, &stream, consumer, call.transaction.now_ms(), got_new && !options.no_ack)?;
+        }
+        match is_draining {
+            true => call.transaction.renumber(|transaction| stream.write(transaction, edits))?,
+            false => stream.write(call.transaction, edits)?,
+        }
+        Ok(got_new || histories[place].is_some())
     })?;
     if let (false, Some(timeout)) = (has_entries, options.block) {
         call.transaction.block(Blocked::new(options.keys, &Want::EntryFor(group.0.into()), timeout));
