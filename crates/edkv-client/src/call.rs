@@ -241,7 +241,7 @@ impl Call {
     /// outcome.
     pub(crate) fn finish(self, outcome: Outcome) {
         if let Some(ticket) = self.ticket {
-            ticket.record_outcome(&self.request, self.shard, &outcome);
+            ticket.record_outcome(&self.request, &outcome);
         }
         let _ = self.caller.send(outcome);
     }

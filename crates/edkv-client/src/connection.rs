@@ -173,10 +173,10 @@ impl Connection {
     /// connection.
     pub(crate) async fn greet(&mut self) -> io::Result<Greeting> {
         let (mut requests, asked) = (Vec::new(), Instant::now());
-        for request in [&["ED.HOLD", "0"][..], &["ED.IDS"], &["ED.TICKET"], &["ED.DEADLINE"]] {
+        for request in [&["ED.HOLD", "0"][..], &["ED.IDS"], &["ED.TICKET"], &["ED.DEADLINE"], &["ED.FAMILIES"]] {
             encode_request(&mut requests, request);
         }
-        match &self.pipeline(&requests, 4).await?[..] {
+        match &self.pipeline(&requests, 5).await?[..] {
             [Reply::Error(error), ..] => Err(io::Error::other(format!("ED.HOLD was answered with \"{error}\""))),
             replies => Ok(Greeting {
                 cluster_ids: parse_ids(&replies[1]),

@@ -89,11 +89,6 @@ impl Client {
         }
     }
 
-    /// Whether a shard in the client's map has been split, or was born of a split.
-    pub(crate) async fn has_been_split(&self, shard: u32) -> Result<bool, Error> {
-        Ok(!self.owner_in(&self.slots().slots_of(shard)).await?.former_streams.is_empty())
-    }
-
     /// Asks at once who owns [the key](key_in) of `slots`.
     pub(crate) fn owner_in(&self, slots: &Slots) -> impl Future<Output = Result<Owner, Error>> + use<> {
         let (key, map) = (key_in(slots), self.slots());

@@ -33,8 +33,8 @@ const SHUNNED_FOR: Duration = Duration::from_secs(1);
 pub struct Replicas {
     client: Client,
     zone: Arc<str>,
-    /// By shard.
-    after: Arc<BTreeMap<u32, Receipt>>,
+    /// The latest of each shard and history.
+    after: Arc<BTreeMap<(u32, u64), Receipt>>,
 }
 
 /// A client's connections to `replica` addresses.
@@ -61,10 +61,8 @@ impl Replicas {
     /// Returns a handle whose reads also show the write or read behind `receipt`, unless a failover has erased that.
     pub fn after(&self, receipt: Receipt) -> Self {
         let mut later = self.clone();
-        let known = Arc::make_mut(&mut later.after).entry(receipt.shard).or_insert(receipt);
-        if known.history != receipt.history || (known.epoch, known.index) < (receipt.epoch, receipt.index) {
-            *known = receipt;
-        }
+        let known = Arc::make_mut(&mut later.after).entry((receipt.shard, receipt.history)).or_insert(receipt);
+        *known = receipt.max(*known);
         later
     }
 
@@ -76,7 +74,7 @@ impl Replicas {
     /// `None` if the leader must be read instead.
     async fn read_in_zone(&self, shard: u32, request: &Request) -> Option<Outcome> {
         // The client's map is older than a split, so it cannot tell which receipt is this key's.
-        if self.after.last_key_value().is_some_and(|(&last, _)| last >= self.client.shard_count()) {
+        if self.after.last_key_value().is_some_and(|(_, last)| last.shard >= self.client.shard_count()) {
             return None;
         }
         let node = self.client.holder_in(shard, &self.zone).filter(|_| request.bytes.len() <= MAX_REQUEST_BYTES)?;
@@ -86,9 +84,11 @@ impl Replicas {
         if pool.failed_at.lock().is_some_and(|at| at.elapsed() < SHUNNED_FOR) {
             return None;
         }
-        let exchange = self.exchange(&pool, address, self.after.get(&shard), request);
+        let exchange = self.exchange(&pool, address, self.after.values().find(|it| it.shard == shard), request);
+        // A receipt with another history may cover more shards than its own, as that of a sync across a split does.
+        let is_enough = |read: Receipt| read.shard == shard && self.after.values().all(|it| it.history == read.history);
         match within(self.client.options().suspect_after * PATIENCE, exchange).await {
-            Ok(Ok(value)) if value.receipt.is_none_or(|it| it.shard == shard) => Some(Ok(Response { value, node })),
+            Ok(Ok(value)) if value.receipt.is_none_or(is_enough) => Some(Ok(Response { value, node })),
             Ok(_) => None,
             Err(_) => {
                 (*pool.failed_at.lock(), *pool.idle.lock()) = (Some(Instant::now()), Vec::new());

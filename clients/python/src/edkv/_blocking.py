@@ -61,11 +61,11 @@ class BlockingPipelines(BlockingReads):
 
     def pipeline(self) -> Pipeline:
         """Returns an empty pipeline. Its calls share round trips, and those on one slot take effect in order."""
-        return Pipeline(self._inner._send_in_order)
+        return Pipeline(self._inner)
 
     def transaction(self) -> Pipeline:
         """Returns an empty transaction. Its keys must be in one slot, and a failover keeps all its writes or none."""
-        return Pipeline(self._inner._send_in_order, is_transaction=True)
+        return Pipeline(self._inner, is_transaction=True)
 
 
 class BlockingWrites(BlockingPipelines):

@@ -1,7 +1,7 @@
 """One call: its requests, the meaning of their replies, and whether it may be sent again."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Generic, TypeVar
 
 import redis
@@ -106,6 +106,13 @@ class Call(Generic[T]):
             raise Unavailable(f"shard {self.shard} is unavailable, and nothing was changed: {self.outcome}")
         raise Unknown(f"a write to shard {self.shard} may or may not have been applied: {self.outcome}")
 
+    def failures(self) -> Iterator[tuple["Call[Any]", Error]]:
+        """This call if it has failed, or else each of its parts that has, with the error."""
+        try:
+            self.result()
+        except Error as error:
+            yield self, error
+
 
 class Transaction(Call[Answer[None]]):
     """Several calls in one `MULTI`, which is sent, refused or left unanswered as one call is."""
@@ -115,6 +122,9 @@ class Transaction(Call[Answer[None]]):
             raise Rejected("the keys of a transaction must be in one slot: give them the same {hash tag}")
         super().__init__(["ED.MARK", parts[0].key], self._conclude_parts, writes=any(part.writes for part in parts))
         self._parts, self.requests = parts, _with_mark([part.words for part in parts], self.key)
+
+    def failures(self) -> Iterator[tuple[Call[Any], Error]]:
+        yield from list(super().failures()) or (failure for part in self._parts for failure in part.failures())
 
     def _conclude_parts(self, executed: Any) -> Answer[None]:
         *replies, mark = executed

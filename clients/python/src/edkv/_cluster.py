@@ -24,7 +24,7 @@ class Cluster:
         self._first: int | None = None
         """The cluster's first id, which is also each shard's first history."""
         self._histories: set[int] = set()
-        """The later histories that have answered. Each is from one recovery."""
+        """The other histories that have answered. Each is from one recovery, or from one cut in a family."""
         self._recovered: set[int] = set()
         """The shards that have answered from such a history. Their first one is over."""
 
@@ -43,17 +43,19 @@ class Cluster:
             return self.id
 
     def is_news(self, receipt: Receipt) -> bool:
-        """Whether the receipt is the first sign of some recovery. Its node then has an id that the client may lack."""
+        """Whether the receipt may be the first sign of a recovery, whose id the client would lack."""
         if self._first in (None, receipt.history) or receipt.history in self._histories:
             return False
         self._histories.add(receipt.history)
         return True
 
-    def is_replaced(self, receipt: Receipt) -> bool:
+    def is_replaced(self, receipt: Receipt, is_mark_or_sync: bool) -> bool:
         """Notes the receipt of an answer, and returns whether its history is over. This covers the time until the
-        client has the recovery's id, and recoveries from before there were lists of ids.
+        client has the recovery's id, and recoveries from before there were lists of ids. A mark's or a sync's history
+        may only stand for a family of shards, and so proves no recovery.
         """
         if self._first in (None, receipt.history):
             return receipt.shard in self._recovered
-        self._recovered.add(receipt.shard)
+        if not is_mark_or_sync:
+            self._recovered.add(receipt.shard)
         return False

@@ -53,12 +53,6 @@ async def owners_in(client: "AsyncClient", ranges: Sequence[range]) -> list[Owne
     return [owner(call) for call in calls]
 
 
-async def has_been_split(client: "AsyncClient", shard: int) -> bool:
-    """Whether a shard in the client's map has been split, or was born of a split."""
-    [owner] = await owners_in(client, [client._map.slots().ranges[shard]])
-    return bool(owner.former_streams)
-
-
 async def on_every_shard(
     client: "AsyncClient", run: Callable[[list[bytes]], Awaitable[list[T]]]
 ) -> list[tuple[Owner, T]]:

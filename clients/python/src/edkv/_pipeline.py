@@ -7,7 +7,7 @@ up to that wait, and `execute` lets it go on.
 import functools
 import types
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Sequence
+from collections.abc import Callable, Coroutine, Generator, Sequence
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._call import Argument, Call, Transaction
@@ -18,9 +18,6 @@ from ._types import Answer
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-Send = Callable[[Sequence[Call[Any]]], Awaitable[None]]
-"""Gives each call its outcome, in order. A scope, or an attempt of `durably`, also notes the receipts."""
 
 
 class Queued(Generic[T]):
@@ -83,8 +80,8 @@ def queueing(method: Callable[Concatenate[Any, P], Coroutine[Any, Any, T]]) -> C
 class Batch:
     """What the blocking pipeline and the asyncio one share. Queueing a call never waits."""
 
-    def __init__(self, send: Send, *, is_transaction: bool = False) -> None:
-        self._send, self._is_transaction = send, is_transaction
+    def __init__(self, owner: "Pipelines", *, is_transaction: bool = False) -> None:
+        self._owner, self._is_transaction = owner, is_transaction
         self._queued: list[Queued[Any]] = []
         self._lacks_a_call = False
 
@@ -118,11 +115,13 @@ class Batch:
             if self._is_transaction and lacks_a_call:
                 raise Rejected("a call of this transaction could not be queued, so none was sent")
             if self._is_transaction and calls:
-                await self._send([transaction := Transaction(calls)])
+                await self._owner._send_in_order([transaction := Transaction(calls)])
                 transaction.result()
             else:
-                await self._send(calls)
+                await self._owner._send_in_order(calls)
         except Error as error:
+            if lacks_a_call or any(call.writes for call in calls):
+                self._owner._note_failed_write(error)
             for it in queued:
                 it._outcome = error
             raise
@@ -157,12 +156,15 @@ class Pipelines(ABC):
 
     @abstractmethod
     async def _send_in_order(self, calls: Sequence[Call[Any]]) -> None:
-        """See `Send`."""
+        """Gives each call its outcome, in order. A scope, or an attempt of `durably`, also notes the receipts."""
+
+    def _note_failed_write(self, error: Exception) -> None:  # noqa: B027
+        """Only a scope needs to know."""
 
     def pipeline(self) -> AsyncPipeline:
         """Returns an empty pipeline. Its calls share round trips, and those on one slot take effect in order."""
-        return AsyncPipeline(self._send_in_order)
+        return AsyncPipeline(self)
 
     def transaction(self) -> AsyncPipeline:
         """Returns an empty transaction. Its keys must be in one slot, and a failover keeps all its writes or none."""
-        return AsyncPipeline(self._send_in_order, is_transaction=True)
+        return AsyncPipeline(self, is_transaction=True)

@@ -235,9 +235,9 @@ class Pool:
     async def _dial_at(self, address: str, route: str, give_up: GiveUp, until: float) -> Dialled:
         # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,
         # receives no write.
-        questions: list[Args] = [("ED.IDS",), ("ED.TICKET",), ("ED.DEADLINE",)]
+        questions: list[Args] = [("ED.IDS",), ("ED.TICKET",), ("ED.DEADLINE",), ("ED.FAMILIES",)]
         asked_at = time.monotonic()
-        connection, (ids, pair, node_ms) = await self._greet(address, route, questions, give_up, until)
+        connection, (ids, pair, node_ms, _) = await self._greet(address, route, questions, give_up, until)
         try:
             cluster_id = self._cluster.accept(ids)
         except redis.RedisError:

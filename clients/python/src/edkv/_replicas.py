@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
+After = Mapping[tuple[int, int], Receipt]
+"""The latest receipt of each shard and history."""
+
 SHUNNED_FOR = 1.0
 """How long a replica that has not answered gets no more reads."""
 
@@ -29,14 +32,15 @@ class ReplicaRouter:
         self._runtime, self._map, self._pool, self._dial = runtime, map_, pool, dial
         self._failed_at: dict[str, float] = {}
 
-    async def attempt(self, call: Call[Any], zone: str, after: Mapping[int, Receipt]) -> bool:
+    async def attempt(self, call: Call[Any], zone: str, after: After) -> bool:
         """Returns whether the call has its outcome. If not, the leader must be read."""
         call.shard = self._map.shard_of(call.key)
         address = self._map.replica_address(call.shard, zone)
         # With a map that is older than a split, the client cannot tell which receipt is this key's.
-        if address is None or max(after, default=0) >= self._map.shard_count():
+        if address is None or any(it.shard >= self._map.shard_count() for it in after.values()):
             return False
-        first: list[Args] = [("ED.AFTER", str(after[call.shard]))] if call.shard in after else []
+        own = next((it for it in after.values() if it.shard == call.shard), None)
+        first: list[Args] = [("ED.AFTER", str(own))] if own else []
         requests: list[Args] = [*first, *call.requests, *[("ED.AFTER",)] * len(first)]
         async with self._runtime.turn(address, MAX_IMMEDIATE_PER_NODE, time.monotonic() + self._map.time_limit):
             if time.monotonic() < self._failed_at.get(address, -math.inf) + SHUNNED_FOR:
@@ -47,7 +51,9 @@ class ReplicaRouter:
         if first and replies[0] != b"OK":
             return False
         call.conclude(call.deciding_reply(replies[len(first) :][: len(call.requests)]))
-        return call.receipt is not None and call.receipt.shard == call.shard
+        read = call.receipt
+        # A receipt with another history may cover more shards than its own, as that of a sync across a split does.
+        return read is not None and read.shard == call.shard and all(history == read.history for _, history in after)
 
     async def _is_too_long(self, silence: float) -> bool:
         return silence > self._map.time_limit
@@ -60,15 +66,16 @@ class AsyncReplicas(ReadCommands):
     than an earlier one did, unless it is given that one's receipt.
     """
 
-    def __init__(self, client: "AsyncClient", zone: str, after: Mapping[int, Receipt]) -> None:
+    def __init__(self, client: "AsyncClient", zone: str, after: After) -> None:
         self._client, self._zone, self._after = client, zone, after
 
     def after(self, receipt: Receipt) -> "AsyncReplicas":
         """Returns a handle whose reads also show the write or read behind `receipt`, unless a failover erased that."""
-        known = self._after.get(receipt.shard, receipt)
-        if known.history == receipt.history and (known.epoch, known.index) > (receipt.epoch, receipt.index):
+        line = receipt.shard, receipt.history
+        known = self._after.get(line, receipt)
+        if (known.epoch, known.index) > (receipt.epoch, receipt.index):
             return self
-        return AsyncReplicas(self._client, self._zone, {**self._after, receipt.shard: receipt})
+        return AsyncReplicas(self._client, self._zone, {**self._after, line: receipt})
 
     async def _answer(self, call: Call[Answer[T]]) -> Answer[T]:
         if await self._client._replica_router.attempt(call, self._zone, self._after):

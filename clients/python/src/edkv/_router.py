@@ -241,7 +241,7 @@ class Router:
                     await self._pool.close(address)
             call.conclude(reply)
             receipt = call.outcome if isinstance(call.outcome, Receipt) else call.receipt
-            if receipt and self._cluster.is_replaced(receipt):
+            if receipt and self._cluster.is_replaced(receipt, isinstance(call.outcome, Receipt)):
                 call.receipt = None
                 call.outcome = Unanswered("the answer is from a history that a recovery has replaced")
             if not isinstance(call.outcome, NotApplied | Unanswered):

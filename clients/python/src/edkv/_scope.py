@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 from ._call import Argument, Call
 from ._commands import WriteCommands, unchanged, write
 from ._errors import Error, Lost, Rejected, Unavailable
-from ._owners import has_been_split, on_every_shard
+from ._owners import on_every_shard
 from ._pipeline import Pipelines
 from ._scope_state import InFlight, ScopeState, ShardPlan
 from ._types import Answer, Data, Receipt
@@ -43,7 +43,9 @@ class AsyncScope(WriteCommands, Pipelines):
         return await self._write([name, key, *rest], unchanged)
 
     async def mark(self, key: Data) -> None:
-        """Marks `key`'s shard. Every later sync of this scope covers all clients' work on that shard."""
+        """Marks `key`'s shard. Every later sync of this scope covers all clients' work on that shard, and on every
+        shard that splits have parted from it.
+        """
         await self._operate(InFlight(marks=True), lambda: self._mark([key]))
 
     async def mark_all(self) -> None:
@@ -96,11 +98,6 @@ class AsyncScope(WriteCommands, Pipelines):
         unproven. Returns those queries.
         """
         unproven = {part: part.unproven(following) for part, following in succeeded.items()}
-        for part, following in succeeded.items():
-            # After a split, `following` stays in the split's epoch, and so says nothing of later ones.
-            later = [it for it in part.adopted if it.epoch > following.epoch]
-            if later and await has_been_split(self._client, part.origin.shard):
-                unproven[part] += later
         fates = {it: self._client._fate_call(it) for receipts in unproven.values() for it in receipts}
         await self._client._router.run(list(fates.values()), began)
         with self._lock:
@@ -109,7 +106,7 @@ class AsyncScope(WriteCommands, Pipelines):
                     self._state.note_loss(fate.outcome.losses[0])
             for part, following in succeeded.items():
                 if all(fates[receipt].outcome is True for receipt in unproven[part]):
-                    self._state.synced(part, planned_at, following, unproven[part])
+                    self._state.synced(part, planned_at, following)
         return list(fates.values())
 
     async def _wait_for_operations(self) -> BaseException | None:
@@ -178,10 +175,8 @@ class AsyncScope(WriteCommands, Pipelines):
                 for call in calls:
                     if call.receipt:
                         self._state.note(call.key, call.receipt)
-                    try:
-                        call.result()
-                    except Error as error:
-                        if call.writes or isinstance(error, Lost):
+                    for part, error in call.failures():
+                        if part.writes or isinstance(error, Lost):
                             self._state.note_failure(operation, error)
 
         await self._operate(operation, make_calls)

@@ -3,6 +3,9 @@
 Several syncs may run at once, and any sync may be interrupted. So starting a sync removes nothing from this state,
 and a shard's start advances only after the shard has confirmed the sync. The scope holds its lock around every
 access.
+
+A receipt of a lower epoch covers more only within one `Line`. After a split, a shard's receipts that cover its
+relatives too have other histories, and each of those is synced by itself.
 """
 
 import threading
@@ -16,11 +19,16 @@ from ._types import Loss, Operation, Receipt
 MAX_OPERATIONS = 1024
 """How many operations are kept for `Lost.operations`. The limit does not affect what a sync covers."""
 
+Line = tuple[int, int]
+"""The shard and the history of some receipts."""
+
 
 @dataclass
 class Start:
     receipt: Receipt
     """A receipt of the lowest epoch that no sync has covered yet."""
+    latest: Receipt
+    """A receipt of the highest epoch."""
     touched_at: int = 0
     marked: bool = False
     """The scope cannot see the work done on a marked shard, so every later sync includes that shard."""
@@ -30,10 +38,17 @@ class Start:
 
 @dataclass(frozen=True)
 class ShardPlan:
-    """What one sync of the scope covers on one shard."""
+    """What one sync of the scope covers on one line."""
 
     origin: Receipt
+    latest: Receipt
     adopted: tuple[Receipt, ...]
+
+    def unreached(self, following: Receipt) -> Receipt | None:
+        """A receipt that the sync has not reached, although it has returned `following`."""
+        if self.latest.epoch > following.epoch:
+            return self.latest
+        return next((it for it in self.adopted if _position(it) > _position(following)), None)
 
     def unproven(self, following: Receipt) -> list[Receipt]:
         """The adopted receipts that may be made up, although the sync has returned `following`. It does not say where
@@ -46,15 +61,15 @@ class ShardPlan:
             has_higher = receipt.epoch == following.epoch or any(index >= receipt.index for index in indexes)
             return has_higher and any(index <= receipt.index for index in indexes)
 
-        return [it for it in self.adopted if not _is_beyond(it, following) and not lies_between_others(it)]
+        return [] if self.unreached(following) else [it for it in self.adopted if not lies_between_others(it)]
 
 
 def _position(receipt: Receipt) -> tuple[int, int]:
     return receipt.epoch, receipt.index
 
 
-def _is_beyond(receipt: Receipt, other: Receipt) -> bool:
-    return _position(receipt) > _position(other)
+def _line(receipt: Receipt) -> Line:
+    return receipt.shard, receipt.history
 
 
 @dataclass(eq=False)
@@ -80,7 +95,7 @@ class ScopeState:
         self.in_flight: set[InFlight] = set()
         self.last_failure: BaseException | None = None
         """The error of the last write or mark that failed, even if that was never in flight."""
-        self.starts: dict[int, Start] = {}
+        self.starts: dict[Line, Start] = {}
         self._operations: deque[tuple[int, Operation]] = deque()
         self._truncated_at = 0
         self._losses: dict[int, Loss] = {}
@@ -123,11 +138,9 @@ class ScopeState:
 
     def _lower_start(self, receipt: Receipt) -> Start:
         self.now += 1
-        start = self.starts.setdefault(receipt.shard, Start(receipt))
-        start.touched_at = self.now
-        if receipt.history != start.receipt.history:
-            self.poison(Rejected(f"receipts {start.receipt} and {receipt} cannot both be of this cluster"))
-        elif receipt.epoch < start.receipt.epoch:
+        start = self.starts.setdefault(_line(receipt), Start(receipt, receipt))
+        start.touched_at, start.latest = self.now, max(start.latest, receipt, key=_position)
+        if receipt.epoch < start.receipt.epoch:
             start.receipt = receipt
         return start
 
@@ -143,21 +156,21 @@ class ScopeState:
             raise type(self._poisoned)(*self._poisoned.args)
 
     def plan(self) -> list[ShardPlan]:
-        return [ShardPlan(start.receipt, tuple(sorted(start.adopted, key=_position))) for start in self.starts.values()]
+        return [ShardPlan(it.receipt, it.latest, tuple(sorted(it.adopted, key=_position))) for it in self.starts.values()]
 
-    def synced(self, part: ShardPlan, planned_at: int, following: Receipt, proven: list[Receipt]) -> None:
-        """Records that a sync succeeded and returned `following`, and that the `proven` receipts are durable."""
+    def synced(self, part: ShardPlan, planned_at: int, following: Receipt) -> None:
+        """Records that a sync succeeded and returned `following`, and that its unproven receipts are durable."""
         origin = part.origin
-        start = self.starts.get(origin.shard)
-        for adopted in part.adopted:
-            if _is_beyond(adopted, following) and adopted not in proven:
-                return self.poison(Rejected(f"the shard's history never issued the receipt {adopted}"))
-        self._judge(lambda moment, receipt: True if receipt.shard == origin.shard and moment <= planned_at else None)
+        start = self.starts.get(_line(origin))
+        if unreached := part.unreached(following):
+            doubt = "or the shard has been split and its nodes must be upgraded"
+            return self.poison(Rejected(f"the shard's history never issued the receipt {unreached}, {doubt}"))
+        self._judge(lambda moment, receipt: True if _line(receipt) == _line(origin) and moment <= planned_at else None)
         if start is None:
             return
         start.adopted.difference_update(part.adopted)
         if start.touched_at <= planned_at and not start.marked:
-            del self.starts[origin.shard]
+            del self.starts[_line(origin)]
         elif start.receipt.history == following.history and origin.epoch <= start.receipt.epoch < following.epoch:
             # The sync showed that these epochs ended whole, so their writes are safe, even those made after the sync
             # began.
@@ -167,8 +180,7 @@ class ScopeState:
         """Records that a sync from `origin` reported the cut `loss`."""
 
         def verdict(_: int, receipt: Receipt) -> bool | None:
-            same_log = (receipt.history, receipt.shard) == (origin.history, origin.shard)
-            if same_log and origin.epoch <= receipt.epoch <= loss.epoch:
+            if _line(receipt) == _line(origin) and origin.epoch <= receipt.epoch <= loss.epoch:
                 return receipt.epoch < loss.epoch or receipt.index <= loss.last_index
             return None
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use edkv_wire::{ErrorReply, Receipt};
 
-use crate::call::Decoded;
+use crate::call::{Decoded, Shape};
 
 #[derive(Clone, Default)]
 pub(crate) struct Cluster {
@@ -16,7 +16,7 @@ pub(crate) struct Cluster {
     id: Option<u64>,
     /// The cluster's first id, which is also each shard's first history.
     first: Option<u64>,
-    /// The later histories that have answered. Each is from one recovery.
+    /// The other histories that have answered. Each is from one recovery, or from one cut in a family of shards.
     histories: BTreeSet<u64>,
     /// The shards that have answered from such a history. Their first one is over.
     recovered: BTreeSet<u32>,
@@ -45,15 +45,17 @@ impl Cluster {
         }
     }
 
-    /// Whether the receipt is the first sign of some recovery. Its node then has an id that the client may lack.
+    /// Whether the receipt may be the first sign of a recovery. Its node then has an id that the client may lack.
     pub(super) fn is_news(&mut self, receipt: Receipt) -> bool {
         self.first.is_some_and(|first| first != receipt.history) && self.histories.insert(receipt.history)
     }
 
     /// Passes on an answer, unless it is from a history that is over. This covers the time until the client has the
-    /// recovery's id, and recoveries from before there were lists of ids.
-    pub(super) fn screen(&mut self, answer: Decoded) -> Result<Decoded, ErrorReply> {
+    /// recovery's id, and recoveries from before there were lists of ids. A mark's or a sync's history may only stand
+    /// for a family of shards, and so proves no recovery.
+    pub(super) fn screen(&mut self, answer: Decoded, shape: Shape) -> Result<Decoded, ErrorReply> {
         match answer.receipt.zip(self.first) {
+            Some((receipt, first)) if receipt.history != first && shape == Shape::Receipt => {}
             Some((receipt, first)) if receipt.history != first => _ = self.recovered.insert(receipt.shard),
             Some((receipt, _)) if self.recovered.contains(&receipt.shard) => {
                 return Err(ErrorReply::Unknown("the answer is from a history that a recovery has replaced".into()));
@@ -84,7 +86,7 @@ mod tests {
         cluster.accept(&[5]).unwrap();
         let accepts = |history| {
             let receipt = Some(Receipt { history, shard: 0, epoch: 1, index: 1 });
-            cluster.screen(Decoded { reply: Reply::Nil, receipt }).is_ok()
+            cluster.screen(Decoded { reply: Reply::Nil, receipt }, Shape::Marked).is_ok()
         };
         assert_eq!([5, 2, 5].map(accepts), [true, true, false]);
     }

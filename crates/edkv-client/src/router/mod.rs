@@ -341,7 +341,7 @@ impl Router {
                 // No node redirects to itself, so the link leads to another node: the name was stale when dialled.
                 let own = &self.map.info(id.node).address;
                 let is_misrouted = matches!(&reply, Err(ErrorReply::Moved { address, .. }) if address == own);
-                let reply = reply.and_then(|answer| self.map.cluster.screen(answer));
+                let reply = reply.and_then(|answer| self.map.cluster.screen(answer, call.request.shape));
                 if reply.as_ref().ok().and_then(|it| it.receipt).is_some_and(|it| self.map.cluster.is_news(it)) {
                     link.ask_ids();
                 }

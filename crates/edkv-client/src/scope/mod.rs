@@ -32,7 +32,7 @@ pub(crate) struct Ticket {
 }
 
 impl Ticket {
-    pub(crate) fn record_outcome(self, request: &Request, shard: u32, outcome: &Outcome) {
+    pub(crate) fn record_outcome(self, request: &Request, outcome: &Outcome) {
         self.state.send_modify(|state| {
             let failure = state.end(self.number);
             match outcome.as_ref().map(|response| response.value.receipt) {
@@ -46,7 +46,7 @@ impl Ticket {
                 Some(Error::Lost(lost)) => state.note_loss(lost.losses[0]),
                 Some(error) if needs_success(request) => {
                     failure.get_or_init(|| error);
-                    state.note_failure(shard);
+                    state.note_failure();
                 }
                 _ => {}
             }
@@ -92,7 +92,8 @@ impl Scope {
         self.start(commands::any(name, key.as_ref(), rest, Shape::Marked, Access::Write), |it| it.with_receipt(Some))
     }
 
-    /// Marks `key`'s shard. Once the mark is answered, every sync of this scope covers all clients' work on that shard.
+    /// Marks `key`'s shard. Once the mark is answered, every sync of this scope covers all clients' work on that shard,
+    /// and on every shard that splits have parted from it.
     /// Use a mark before work that is done with another Redis client.
     pub fn mark(&self, key: impl AsRef<[u8]>) -> Pending<Answer<()>> {
         self.start(commands::mark(key.as_ref()), Response::receipt_only)
@@ -166,17 +167,18 @@ impl Scope {
         next: Receipt,
         began: Instant,
     ) -> impl Future<Output = Result<(), Error>> {
-        let mut fates: Vec<_> = part.unproven(next).map(|receipt| self.client.fate_since(receipt, began)).collect();
+        let unreached = part.unreached(next);
+        let unproven = part.unproven(next).filter(|_| unreached.is_none());
+        let fates = Vec::from_iter(unproven.map(|receipt| self.client.fate_since(receipt, began)));
         async move {
-            // After a split, `next` stays in the split's epoch, and so says nothing of later ones.
-            let later = Vec::from_iter(part.adopted.iter().copied().filter(|it| it.epoch > next.epoch));
-            let is_split = !later.is_empty() && self.client.has_been_split(part.from.shard).await?;
-            if let Some(receipt) = part.adopted.iter().find(|&it| *it > next && !(is_split && later.contains(it))) {
-                let error = Error::rejected(format!("the shard's history never issued the receipt {receipt}"));
+            if let Some(receipt) = unreached {
+                let error = Error::rejected(format!(
+                    "the shard's history never issued the receipt {receipt}, or the shard has been split and its nodes \
+                     must be upgraded"
+                ));
                 self.state.send_modify(|state| state.poison(error));
                 return Ok(());
             }
-            fates.extend(later.into_iter().map(|receipt| self.client.fate_since(receipt, began)));
             for fate in fates {
                 if let Fate::Lost(loss) = fate.await?.value {
                     self.state.send_modify(|state| state.note_loss(loss));
@@ -204,14 +206,16 @@ impl Scope {
         let (state, mut number) = (self.state.clone(), 0);
         state.send_modify(|state| number = state.begin());
         let must_be_seen = needs_success(&request);
-        let pending = self.client.start(request, Some(Ticket { state: state.clone(), number }), convert);
-        if !must_be_seen {
-            return pending;
-        }
-        let shard = pending.shard;
+        let pending = self.client.start(request, Some(Ticket { state, number }), convert);
+        if must_be_seen { self.forgiven_once_seen(pending) } else { pending }
+    }
+
+    /// Lets syncs succeed again once the caller has seen the failure of a write or mark.
+    fn forgiven_once_seen<T>(&self, pending: Pending<T>) -> Pending<T> {
+        let state = self.state.clone();
         pending.observed_by(move |outcome| {
             if error_of(outcome).is_some_and(|error| !matches!(error, Error::Unknown { .. } | Error::Lost(_))) {
-                state.send_modify(|state| state.failure_seen(shard));
+                state.send_modify(ScopeState::failure_seen);
             }
             Ok(())
         })
@@ -220,7 +224,14 @@ impl Scope {
 
 impl ReadCommands for Scope {
     fn run<T>(&self, command: Command<T>) -> Pending<T> {
-        command.request.map_or_else(Pending::failed, |request| self.start(request, command.convert))
+        match command.request {
+            Ok(request) => self.start(request, command.convert),
+            // The command that could not be made may have been meant to write.
+            Err(error) => {
+                self.state.send_modify(ScopeState::note_failure);
+                self.forgiven_once_seen(Pending::failed(error))
+            }
+        }
     }
 }
 

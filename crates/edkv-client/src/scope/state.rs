@@ -2,6 +2,9 @@
 //!
 //! Several syncs may run at once, and any sync may be cancelled. So starting a sync removes nothing from this state.
 //! The sync copies a [`Plan`], and a shard's start advances only after the shard has confirmed the sync.
+//!
+//! A receipt of a lower epoch covers more only within one [`Line`]. After a split, a shard's receipts that cover its
+//! relatives too have other histories, and each of those is synced by itself.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -16,6 +19,17 @@ const MAX_OPERATIONS: usize = 1024;
 /// A logical time, which orders the scope's events.
 pub(super) type Moment = u64;
 
+/// The shard and the history of some receipts.
+type Line = (u32, u64);
+
+fn line_of(receipt: Receipt) -> Line {
+    (receipt.shard, receipt.history)
+}
+
+fn is_beyond(receipt: Receipt, other: Receipt) -> bool {
+    (receipt.epoch, receipt.index) > (other.epoch, other.index)
+}
+
 /// Set if a write or mark fails. Every sync that waits for the operation holds a clone.
 pub(super) type Failure = Arc<OnceLock<Error>>;
 
@@ -24,23 +38,25 @@ pub(super) struct ScopeState {
     now: Moment,
     /// The operations with no outcome yet, by start time.
     in_flight: BTreeMap<Moment, Failure>,
-    starts: BTreeMap<u32, Start>,
+    starts: BTreeMap<Line, Start>,
     /// The latest operations since the last successful sync, each with the time at which its receipt arrived.
     operations: VecDeque<(Moment, Operation)>,
     /// The time of the newest operation evicted from `operations`. Cleared once a sync covers that operation.
     truncated_at: Option<Moment>,
-    /// For each shard, how many writes and marks have failed and have not been awaited by their callers.
-    unseen_failures: BTreeMap<u32, u64>,
+    /// How many writes and marks have failed and have not been awaited by their callers.
+    unseen_failures: u64,
     /// The first cut found on each shard. Never cleared.
     losses: BTreeMap<u32, Loss>,
     /// Any other permanent failure of the scope. Never cleared.
     poisoned: Option<Error>,
 }
 
-/// Where a shard's next sync starts.
+/// Where a line's next sync starts.
 struct Start {
     /// A receipt of the lowest epoch that no sync has covered yet.
     receipt: Receipt,
+    /// The receipt of the highest epoch.
+    latest: Receipt,
     /// When the scope last received a receipt from the shard.
     touched_at: Moment,
     /// The scope cannot see the work done on a marked shard, so every later sync includes that shard.
@@ -49,14 +65,21 @@ struct Start {
     adopted: BTreeSet<Receipt>,
 }
 
-/// One shard's part of a [`Plan`].
+/// One line's part of a [`Plan`].
 pub(super) struct ShardPlan {
     /// The receipt that the sync starts from.
     pub(super) from: Receipt,
-    pub(super) adopted: Vec<Receipt>,
+    latest: Receipt,
+    adopted: Vec<Receipt>,
 }
 
 impl ShardPlan {
+    /// A receipt that the sync has not reached, although it has returned `next`.
+    pub(super) fn unreached(&self, next: Receipt) -> Option<Receipt> {
+        let latest = Some(self.latest).filter(|it| it.epoch > next.epoch);
+        latest.or_else(|| self.adopted.iter().copied().find(|&it| is_beyond(it, next)))
+    }
+
     /// The adopted receipts that may be made up, although the sync has returned `next`. It does not say where the
     /// epochs began, nor where the earlier ones ended.
     pub(super) fn unproven(&self, next: Receipt) -> impl Iterator<Item = Receipt> {
@@ -67,7 +90,7 @@ impl ShardPlan {
         };
         let has_lower = move |it| others(it).any(|other| other <= it);
         let has_higher = move |it: Receipt| it.epoch == next.epoch || others(it).any(|other| other >= it);
-        self.adopted.iter().copied().filter(move |&it| it <= next && !(has_lower(it) && has_higher(it)))
+        self.adopted.iter().copied().filter(move |&it| !(has_lower(it) && has_higher(it)))
     }
 }
 
@@ -103,7 +126,7 @@ impl ScopeState {
 
     pub(super) fn note(&mut self, key: Option<Vec<u8>>, receipt: Receipt) {
         self.lower_start(receipt, false);
-        if let Some(start) = self.starts.get_mut(&receipt.shard).filter(|_| key.is_none()) {
+        if let Some(start) = self.starts.get_mut(&line_of(receipt)).filter(|_| key.is_none()) {
             start.adopted.insert(receipt);
             let of_epoch = Receipt { index: 0, ..receipt }..=Receipt { index: u64::MAX, ..receipt };
             if let [_, middle, _] = start.adopted.range(of_epoch).copied().collect::<Vec<_>>()[..] {
@@ -122,13 +145,10 @@ impl ScopeState {
 
     fn lower_start(&mut self, receipt: Receipt, marked: bool) {
         self.now += 1;
-        let first = Start { receipt, touched_at: 0, marked, adopted: BTreeSet::new() };
-        let start = self.starts.entry(receipt.shard).or_insert(first);
-        (start.touched_at, start.marked) = (self.now, start.marked || marked);
-        if receipt.history != start.receipt.history {
-            let words = format!("receipts {} and {receipt} cannot both be of this cluster", start.receipt);
-            self.poison(Error::rejected(words));
-        } else if receipt.epoch < start.receipt.epoch {
+        let first = Start { receipt, latest: receipt, touched_at: 0, marked, adopted: BTreeSet::new() };
+        let start = self.starts.entry(line_of(receipt)).or_insert(first);
+        (start.touched_at, start.marked, start.latest) = (self.now, start.marked || marked, start.latest.max(receipt));
+        if receipt.epoch < start.receipt.epoch {
             start.receipt = receipt;
         }
     }
@@ -138,12 +158,12 @@ impl ScopeState {
         self.cut(Receipt { epoch: loss.epoch, ..loss.resume }, loss);
     }
 
-    pub(super) fn note_failure(&mut self, shard: u32) {
-        *self.unseen_failures.entry(shard).or_default() += 1;
+    pub(super) fn note_failure(&mut self) {
+        self.unseen_failures += 1;
     }
 
-    pub(super) fn failure_seen(&mut self, shard: u32) {
-        self.unseen_failures.entry(shard).and_modify(|count| *count -= 1);
+    pub(super) fn failure_seen(&mut self) {
+        self.unseen_failures = self.unseen_failures.saturating_sub(1);
     }
 
     pub(super) fn poison(&mut self, error: Error) {
@@ -169,20 +189,24 @@ impl ScopeState {
         if let Some(error) = earlier.iter().find_map(|failure| failure.get()) {
             return Err(Error::rejected(format!("a write or mark that this sync waited for failed: {error}")));
         }
-        if let Some((shard, _)) = self.unseen_failures.iter().find(|(_, count)| **count > 0) {
-            return Err(Error::rejected(format!("a write or mark of shard {shard} failed, and nobody has awaited it")));
+        if self.unseen_failures > 0 {
+            return Err(Error::rejected("a write or mark of this scope failed, and nobody has awaited it".to_owned()));
         }
-        let part = |start: &Start| ShardPlan { from: start.receipt, adopted: start.adopted.iter().copied().collect() };
+        let part = |start: &Start| ShardPlan {
+            from: start.receipt,
+            latest: start.latest,
+            adopted: start.adopted.iter().copied().collect(),
+        };
         Ok(Plan { shards: self.starts.values().map(part).collect(), made_at: self.now })
     }
 
     /// Records that a sync, planned at `made_at`, succeeded and returned `next`, and that its unproven receipts are durable.
-    pub(super) fn synced(&mut self, &ShardPlan { from, ref adopted }: &ShardPlan, made_at: Moment, next: Receipt) {
-        self.judge(|moment, receipt| (receipt.shard == from.shard && moment <= made_at).then_some(true));
-        let Some(start) = self.starts.get_mut(&from.shard) else { return };
+    pub(super) fn synced(&mut self, &ShardPlan { from, ref adopted, .. }: &ShardPlan, made_at: Moment, next: Receipt) {
+        self.judge(|moment, receipt| (line_of(receipt) == line_of(from) && moment <= made_at).then_some(true));
+        let Some(start) = self.starts.get_mut(&line_of(from)) else { return };
         start.adopted.retain(|receipt| !adopted.contains(receipt));
         if start.touched_at <= made_at && !start.marked {
-            self.starts.remove(&from.shard);
+            self.starts.remove(&line_of(from));
         } else if start.receipt.history == next.history && (from.epoch..next.epoch).contains(&start.receipt.epoch) {
             // The sync showed that these epochs ended whole, so their writes are safe, even those made after the plan.
             start.receipt = next;
@@ -193,8 +217,7 @@ impl ScopeState {
     pub(super) fn cut(&mut self, from: Receipt, loss: Loss) {
         self.losses.entry(from.shard).or_insert(loss);
         self.judge(|_, receipt| {
-            let in_range = (receipt.history, receipt.shard) == (from.history, from.shard)
-                && (from.epoch..=loss.epoch).contains(&receipt.epoch);
+            let in_range = line_of(receipt) == line_of(from) && (from.epoch..=loss.epoch).contains(&receipt.epoch);
             in_range.then_some(receipt.epoch < loss.epoch || receipt.index <= loss.last_index)
         });
     }

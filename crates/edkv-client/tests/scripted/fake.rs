@@ -285,7 +285,9 @@ impl World {
             "AUTH" | "ED.HOLD" => out.ok(),
             "ED.SLOTS" if self.always.contains_key("ED.SLOTS") => out.raw(self.always["ED.SLOTS"].as_bytes()),
             // Answer as a node too old to know the command would.
-            "ED.ID" | "ED.IDS" | "ED.TICKET" | "ED.DEADLINE" | "ED.SLOTS" => out.error("ERR unknown command"),
+            "ED.ID" | "ED.IDS" | "ED.TICKET" | "ED.DEADLINE" | "ED.FAMILIES" | "ED.SLOTS" => {
+                out.error("ERR unknown command")
+            }
             "ED.RESUME" => {
                 self.resumptions += 1;
                 out.error("ERR unknown command");

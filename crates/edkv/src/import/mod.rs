@@ -22,7 +22,7 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use edkv_client::Client;
+use edkv_client::{Client, ReadCommands};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::time::timeout;
@@ -133,7 +133,7 @@ async fn prepare(args: &Args, client: &Client) -> Result<Source> {
     let source = Source::discover(&args.source, RateLimit::new(args.rate)).await?;
     ensure!(source.key_count() > 0 || !args.policy.delete, "the source is empty, so --delete would delete every key");
     // Every key would verify, and the operator might then delete the only copy.
-    let history = client.mark("").await.context("cannot reach edkv")?.receipt.history;
+    let history = client.query("EXISTS", "", &[]).await.context("cannot reach edkv")?.receipt.history;
     ensure!(
         !source.has_history(history),
         "--from and --addr name the same cluster; --addr must name the one to copy to"
