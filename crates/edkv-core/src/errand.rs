@@ -11,7 +11,7 @@ use edkv_wire::Receipt;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::lineage::Tally;
+use crate::family::Tally;
 use crate::replica::{DurabilityQuery, DurabilityResult, Now, Shard, Wait};
 
 /// How long a node waits for an answer.

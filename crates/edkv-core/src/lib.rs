@@ -15,6 +15,7 @@
 //! | [`recovery`] | How a shard with no quorum starts again. |
 //! | [`covered`] | Which shards a library may take a node for the master of. |
 //! | [`errand`] | What `SCAN` asks of a shard that another node leads now. |
+//! | [`family`] | Which shards a receipt covers, and how a sync asks them all. |
 //! | [`stopping`] | When a node that was told to stop may exit. |
 //! | [`witnesses`] | Whether other nodes have seen more of this node's log than its disk has. |
 
@@ -22,6 +23,7 @@ pub mod backup;
 pub mod bootstrap;
 pub mod covered;
 pub mod errand;
+pub mod family;
 pub mod flow;
 pub mod frame;
 pub mod framing;

@@ -136,9 +136,11 @@ impl<N: Node> Call<'_, N> {
         self.routing.dialect = self.routing.dialect.informed();
     }
 
-    /// Call at `ED.ID`. Of our own clients, only those that know nothing of splits greet a node with that.
-    pub fn note_old_greeting(&mut self) {
-        self.routing.ignores_splits |= self.routing.dialect == crate::dispatch::Dialect::Edkv;
+    /// Call at a command with which one of our own clients greets a node.
+    pub fn note_generation(&mut self, generation: crate::Generation) {
+        if self.routing.dialect == crate::dispatch::Dialect::Edkv {
+            self.routing.generation = self.routing.generation.max(generation);
+        }
     }
 
     /// Whether the client has connected to the node's `replica` address, and so may be shown only durable state.

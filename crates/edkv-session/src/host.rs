@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ed_raft::{NodeId, Refusal, Time};
 use edkv_core::errand::{Answer, Errand};
+use edkv_core::family::{Census, Counts, Family};
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
@@ -59,6 +60,12 @@ pub trait Node: Sized + 'static {
     }
     /// Whether `shard` is `ancestor`, or has come from that by splits. Takes no shard's lock.
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool;
+    /// See [`Family::kin_of`]. Takes no shard's lock.
+    fn kin_of(&self, shard: u32) -> Option<Family>;
+    /// See [`Censuses::join`](edkv_core::family::Censuses::join).
+    fn join_census(&self, family: Family, deadline: Time, waker: Waker) -> Arc<OnceLock<Census>>;
+    /// See [`Censuses::recent`](edkv_core::family::Censuses::recent). Takes no shard's lock.
+    fn recent_counts(&self, family: Family, now: Now) -> Option<Counts>;
 
     /// Waits for the lock of this node's replica of `shard`, if the node has one.
     fn lock(&self, shard: u32) -> Option<Self::Locked<'_>>;
@@ -139,6 +146,10 @@ pub trait Caller {
     }
     /// Whether the client is known to answer `CLUSTERDOWN` by reading the list of masters, and asking each of them again.
     fn reads_masters_when_refused(&self) -> bool {
+        false
+    }
+    /// Whether the client's library can put a prefix before its keys, but leaves that out of `ED.` commands.
+    fn may_omit_key_prefix(&self) -> bool {
         false
     }
 

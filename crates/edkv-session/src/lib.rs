@@ -37,6 +37,7 @@ pub use self::call::{
     Args, Call, Result, Stop, bad_input, number, quoted, unknown_subcommand, wrong_arity_of_subcommand,
 };
 pub use self::commands::slots::{count_keys_by_slot, count_keys_in_slot, keys_in_slot};
+pub use self::commands::splits::Generation;
 pub use self::commands::withheld::conclude_on_shards;
 pub use self::dispatch::{
     BRIEF_HOLD, Command, Flags, Function, Greeting, Lookahead, Lull, Part, Requests, Table, as_admin,

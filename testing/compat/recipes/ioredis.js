@@ -217,7 +217,7 @@ export async function call(redis, command, key, ...rest) {
 export async function durably(redis, key, read) {
   for (let deadline = Date.now() + 30_000, failedReads = 0; ; await sleep(50)) {
     try {
-      const mark = await call(redis, "ED.MARK", key);
+      const mark = await call(redis, "ED.MARK", key, "SHARD");
       failedReads++;
       const value = await read();
       failedReads = 0;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ed_raft::{NodeId, Refusal, Time};
 use edkv_core::covered::Covered;
 use edkv_core::errand::{Answer, Errand};
+use edkv_core::family::{Census, Counts, Family};
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
@@ -85,6 +86,26 @@ impl Node for Context {
 
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
         shard == ancestor || self.host.cluster.placement().lineage(shard).any(|it| it == ancestor)
+    }
+
+    fn kin_of(&self, shard: u32) -> Option<Family> {
+        Family::kin_of(&self.host.cluster.placement(), shard)
+    }
+
+    fn join_census(&self, family: Family, deadline: Time, waker: Waker) -> Arc<OnceLock<Census>> {
+        let errands = &self.host.cluster.errands;
+        let census = errands.censuses.join(family, deadline, waker);
+        errands.changed.notify_one();
+        census
+    }
+
+    fn recent_counts(&self, family: Family, now: Now) -> Option<Counts> {
+        let errands = &self.host.cluster.errands;
+        let counts = errands.censuses.recent(&self.host, family, now.time);
+        if counts.is_none() {
+            errands.changed.notify_one();
+        }
+        counts
     }
 
     #[inline(always)]

@@ -47,7 +47,7 @@ fn init(call: &mut Call, args: Args) -> Result {
 
 /// `ED.ID`: the cluster's first id, which no recovery changes. It is also the id of each shard's first history.
 fn cluster_id(call: &mut Call, _: Args) -> Result {
-    call.note_old_greeting();
+    call.note_generation(edkv_session::Generation::Id);
     let id = call.node.host.cluster.placement().first_id().to_string();
     call.out().bulk(id);
     Ok(())
@@ -55,6 +55,7 @@ fn cluster_id(call: &mut Call, _: Args) -> Result {
 
 /// `ED.IDS`: every id by which a client may name the cluster, oldest first.
 fn cluster_ids(call: &mut Call, _: Args) -> Result {
+    call.note_generation(edkv_session::Generation::Ids);
     let ids = call.node.host.cluster.desk.ids();
     call.out().array(ids.len());
     ids.iter().for_each(|id| call.out().bulk(id.to_string()));

@@ -1,4 +1,5 @@
-//! Carries [errands](edkv_core::errand) and their answers, and runs those that other nodes send.
+//! Carries [errands](edkv_core::errand) and their answers, and runs those that other nodes send. Also polls the
+//! node's [`CensusTaker`].
 //!
 //! A node may have to ask any other, so a connection is made when it is needed, and closed when it is idle.
 
@@ -6,11 +7,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Time};
 use edkv_core::Frame;
 use edkv_core::errand::{Answer, Errand, Letter, Page, TIMEOUT};
-use edkv_core::lineage::Tally;
-use edkv_wire::Receipt;
+use edkv_core::family::CensusTaker;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -25,12 +25,25 @@ const POLL_EVERY: Duration = Duration::from_millis(2);
 pub(crate) async fn run_errands(host: LocalHost) {
     // A queue is bounded by what its peer may ask, or be asked, before a write to that peer times out.
     let (errands, mut queues) = (&host.cluster.errands, BTreeMap::new());
+    let mut send = |to, letter| {
+        let queue = queues.entry(to).or_insert_with(|| {
+            let (queue, letters) = mpsc::unbounded_channel();
+            tokio::spawn(carry(host.cluster, to, letters));
+            queue
+        });
+        _ = queue.send(letter);
+    };
+    let mut taker = CensusTaker::default();
     loop {
         for post in errands.take_letters() {
             let (to, letter) = match post {
                 Post::To(to, letter) => (to, letter),
-                Post::From(asker, Letter::Errand(number, shard, Errand::Tally(since))) => {
-                    tokio::spawn(answer_with_tally(host, (asker, number), shard, since));
+                Post::From(asker, Letter::Errand(number, _, Errand::Tally(since))) => {
+                    taker.hear_errand(&host, (asker, number), since);
+                    continue;
+                }
+                Post::From(_, Letter::Answer(number, Answer::Tally(tally))) => {
+                    taker.hear_tally(number, tally);
                     continue;
                 }
                 Post::From(asker, Letter::Errand(number, shard, Errand::Scan(step))) => {
@@ -48,18 +61,17 @@ pub(crate) async fn run_errands(host: LocalHost) {
                     continue;
                 }
             };
-            let queue = queues.entry(to).or_insert_with(|| {
-                let (queue, letters) = mpsc::unbounded_channel();
-                tokio::spawn(carry(host.cluster, to, letters));
-                queue
-            });
-            _ = queue.send(letter);
+            send(to, letter);
             tokio::task::yield_now().await;
         }
+        let (letters, poll_at) = taker.poll(&host, &errands.censuses);
+        letters.into_iter().for_each(|(to, letter)| send(to, letter));
+        // A stream of syncs keeps this task ready, and the letters must go out meanwhile.
+        tokio::task::yield_now().await;
         let now = clock::now().time;
-        match errands.expire(now) {
-            Some(next) => _ = timeout(next - now, errands.changed.notified()).await,
-            None => errands.changed.notified().await,
+        match errands.expire(now).unwrap_or(Time::NEVER).min(poll_at) {
+            Time::NEVER => errands.changed.notified().await,
+            next => _ = timeout(next - now, errands.changed.notified()).await,
         }
     }
 }
@@ -72,22 +84,6 @@ async fn answer_once_settled(host: LocalHost, (asker, number): (NodeId, u64), sh
         }
     };
     if timeout(TIMEOUT, settling).await.is_ok() {
-        host.cluster.errands.post(Post::To(asker, Letter::Answer(number, answer)));
-    }
-}
-
-async fn answer_with_tally(host: LocalHost, (asker, number): (NodeId, u64), shard: u32, since: Receipt) {
-    let mut wait = Tally::wait();
-    let counting = async {
-        loop {
-            match host.replicas.with_shard(shard, |shard| Tally::take(shard, clock::now(), since, &mut wait)) {
-                Some(Ok(None)) => tokio::time::sleep(POLL_EVERY).await,
-                Some(Ok(Some(tally))) => return Answer::Tally(tally),
-                Some(Err(_)) | None => return Answer::Failed,
-            }
-        }
-    };
-    if let Ok(answer) = timeout(TIMEOUT, counting).await {
         host.cluster.errands.post(Post::To(asker, Letter::Answer(number, answer)));
     }
 }

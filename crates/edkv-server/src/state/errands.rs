@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ed_raft::{NodeId, Time};
 use edkv_core::errand::{Answer, Errand, Letter, TIMEOUT};
+use edkv_core::family::Censuses;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -22,7 +23,8 @@ pub(crate) struct Errands {
     letters: Mutex<Vec<Post>>,
     /// By number. Bounded by the connections, since a session sends at most one errand for each shard.
     awaited: Mutex<BTreeMap<u64, Awaited>>,
-    /// Notified of each new letter, and when a deadline has come nearer.
+    pub(crate) censuses: Censuses,
+    /// Notified of each new letter, when a census is wanted, and when a deadline has come nearer.
     pub(crate) changed: Notify,
 }
 

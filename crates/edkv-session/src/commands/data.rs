@@ -5,16 +5,15 @@ use edkv_store::Spec;
 use edkv_wire::{ErrorReply, RECEIPT_IN_ERROR, Receipt, slot};
 
 use super::withheld::{Answer, conclude};
-use crate::dispatch::{FirstKey, Handler, Keys, route};
+use crate::dispatch::{FirstKey, route};
 use crate::session::waits::{self, Kind};
-use crate::{Args, Call, Caller, Command, Flags, Node, Result, Stop, bad_input};
+use crate::{Args, Call, Caller, Command, Node, Result, Stop, bad_input};
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![
         Command::with_receipt("ed.set", -3, "set"),
         Command::with_receipt("ed.get", -2, "get"),
         Command::with_receipt("ed.del", -2, "del"),
-        Command::handled_by("ed.mark", 2, Flags::DATA, Handler::Mark).keys(Keys::First),
     ]
 }
 
@@ -105,16 +104,6 @@ pub(crate) fn run_with_receipt<N: Node>(
     }
     call.streak.end();
     waits::await_durable(call, slot, kind, receipt, start);
-    Ok(())
-}
-
-/// `ED.MARK key`
-pub(crate) fn mark<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    let slot = slot(args[1]);
-    let shard = route::enter(call, slot, false)?;
-    super::splits::check_client(call, &shard)?;
-    let mark = route::read_on(call, shard, slot, |shard, now| shard.mark(now))?;
-    call.out().receipt(mark);
     Ok(())
 }
 

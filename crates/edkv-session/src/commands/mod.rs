@@ -10,6 +10,7 @@ pub(crate) mod describe;
 mod durability;
 pub(crate) mod feed;
 mod keyspace;
+pub(crate) mod marks;
 pub(crate) mod replica;
 pub(crate) mod scripts;
 pub(crate) mod slots;
@@ -31,6 +32,7 @@ use crate::{Command, Node};
 pub(crate) fn rows<N: Node>() -> impl Iterator<Item = Command<N>> {
     [
         data::rows(),
+        marks::rows(),
         durability::rows(),
         feed::rows(),
         transaction::rows(),

@@ -39,7 +39,8 @@ fn set_after<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 }
 
 /// The receipt that a read of `shard` must show. A child is born with all that its parent's receipts stand for. But a
-/// parent that has yet to apply a split lacks what its child's receipts stand for.
+/// parent that has yet to apply a split lacks what its child's receipts stand for. And a receipt of another history may
+/// [cover this shard too](edkv_core::family), without naming a place in its log.
 fn after<N: Node>(call: &Call<N>, shard: &Shard) -> Result<Option<Receipt>, Unserved> {
     let Some(receipt) = call.routing.reader.as_ref().and_then(|reader| reader.after) else { return Ok(None) };
     if receipt.shard == shard.number() {
@@ -48,7 +49,8 @@ fn after<N: Node>(call: &Call<N>, shard: &Shard) -> Result<Option<Receipt>, Unse
     let map = call.node.slots();
     let may_be_child = !map.shards().contains(&receipt.shard)
         || (call.node.descends_from(receipt.shard, shard.number()) && shard.owns(*map.slots_of(receipt.shard).start()));
-    if may_be_child { Err(Unserved::ForLeader) } else { Ok(None) }
+    let may_cover = shard.replica().committed_meta().history().is_none_or(|it| it.0 != receipt.history);
+    if may_be_child || may_cover { Err(Unserved::ForLeader) } else { Ok(None) }
 }
 
 /// Takes the place of [`route::run_on`].

@@ -13,6 +13,33 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![Command::new("ed.slots", 2, Flags::DATA | Flags::NO_MULTI, tell_slots).keys(Keys::First)]
 }
 
+/// What one of our own clients knows of splits. It shows that by the command that it sends after `ED.HOLD 0`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Generation {
+    /// The client is not one of ours.
+    #[default]
+    None,
+    /// `ED.IDS`: it follows splits, but takes any new history for a recovery.
+    Ids,
+    /// `ED.ID`: it computes each shard's slots from the number of shards.
+    Id,
+    /// `ED.FAMILIES`: it knows that a receipt may cover a family.
+    Families,
+}
+
+impl Generation {
+    /// Whether the client may be given a receipt whose history [names a family](edkv_core::family::Coverage).
+    pub(crate) fn takes_receipts_of_families(self) -> bool {
+        matches!(self, Self::None | Self::Families)
+    }
+
+    /// Whether `key` only stands for the shard of the receipt that it comes with. Our clients make up a number for that,
+    /// by a map that may be older than a split.
+    pub(crate) fn is_made_up(self, key: &[u8]) -> bool {
+        self != Self::None && key.iter().all(u8::is_ascii_digit)
+    }
+}
+
 /// `ED.SLOTS key`: the key's shard, its first and last slot, and the names that its feed had before each split. Any node's
 /// map may be old, but a leader knows its own slots.
 fn tell_slots<N: Node>(call: &mut Call<N>, args: Args) -> Result {
@@ -67,7 +94,9 @@ pub(super) fn enter_listed<'a, N: Node>(call: &mut Call<'a, N>, slot: u16, write
 /// Refuses a command on the whole of `shard`, if the client would take the shard for larger than it is.
 pub(crate) fn check_client<N: Node>(call: &Call<N>, shard: &Shard) -> Result<(), ErrorReply> {
     let is_child = |shard| (0..shard).any(|other| call.node.descends_from(shard, other));
-    if call.routing.ignores_splits && (!shard.splits().is_empty() || is_child(call.node.slots().shard_count() - 1)) {
+    if call.routing.generation == Generation::Id
+        && (!shard.splits().is_empty() || is_child(call.node.slots().shard_count() - 1))
+    {
         return Err(ErrorReply::Err("a shard has been split, and this client would miss a part; upgrade it".into()));
     }
     Ok(())

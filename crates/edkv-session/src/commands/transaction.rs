@@ -10,7 +10,7 @@ use edkv_core::replica::{
     Steps, Wait,
 };
 use edkv_store::{Watch, Work};
-use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, slot};
+use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES};
 
 use super::data::{common_slot, cross_slot, slot_of, with_receipt, without_durable};
 use super::scripts::{self, Queued};
@@ -284,7 +284,7 @@ fn check_for_queue<N: Node>(
         Handler::Data(data) if data.has_receipt && without_durable(data.spec, args)?.1 => return Err(cannot_wait()),
         Handler::Data(data) => (Action::Run(data), Some(slot_of(data, args, key)?)),
         Handler::Script(_) => (Action::Script, scripts::declared_slot(args)?),
-        Handler::Mark => (Action::Mark, Some(slot(args[1]))),
+        Handler::Mark => (Action::Mark, Some(super::marks::parse(args)?.0)),
         Handler::Function(_) if is_publish(command.name) => {
             call.transaction.messages += 1;
             if call.transaction.messages > MAX_MESSAGES {

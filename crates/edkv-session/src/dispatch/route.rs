@@ -45,8 +45,7 @@ pub(crate) struct Routing {
     pub(crate) unsettled: Vec<Receipt>,
     /// The map by which the running command has listed the node's shards.
     pub(crate) listed_by: Option<SlotMap>,
-    /// The client is one of ours that computes each shard's slots from the number of shards.
-    pub(crate) ignores_splits: bool,
+    pub(crate) generation: crate::Generation,
 }
 
 /// Runs `program` on the shard of `slot`, within the running command's work limit.

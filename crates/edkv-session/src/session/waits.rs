@@ -5,12 +5,12 @@
 use std::time::Duration;
 
 use ed_raft::{Refusal, Time};
-use edkv_core::lineage;
+use edkv_core::family::{Query, Step};
 use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Shard, Wait};
 use edkv_wire::{ErrorReply, Receipt};
 
-use super::family::Family;
-use crate::commands::splits;
+use super::family::FamilyWait;
+use crate::commands::{marks, splits};
 use crate::dispatch::{Dialect, route};
 use crate::{Call, Caller, Node};
 
@@ -21,7 +21,10 @@ pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Waiter {
     command: &'static str,
     pub(super) slot: u16,
+    /// The shard to ask, if the client has only [made up](crate::Generation::is_made_up) a key for it.
+    meant: Option<u32>,
     kind: Kind,
+    query: DurabilityQuery,
     wait: Wait,
     /// The shard that was last asked.
     asked: Option<u32>,
@@ -29,8 +32,8 @@ pub(crate) struct Waiter {
     deadline: Time,
     /// When the shard first refused the query. The query is held like a command, but suspends no later command.
     held_since: Option<Time>,
-    /// `Some` once the receipt has turned out to be older than a split.
-    family: Option<Box<Family>>,
+    /// `Some` once the receipt has turned out to cover other shards.
+    family: Option<Box<FamilyWait>>,
 }
 
 /// What a wait is for.
@@ -60,8 +63,12 @@ pub(crate) fn await_durable<N: Node>(call: &mut Call<N>, slot: u16, kind: Kind, 
 }
 
 /// Begins a sync or a fate.
-pub(crate) fn ask<N: Node>(call: &mut Call<N>, slot: u16, kind: Kind, query: DurabilityQuery, timeout: Duration) {
-    let (waiter, reply_start) = (Waiter::new(call, slot, kind, query, timeout), call.out().len());
+pub(crate) fn ask<N: Node>(call: &mut Call<N>, key: &[u8], kind: Kind, query: DurabilityQuery, timeout: Duration) {
+    let slot = edkv_wire::slot(key);
+    let (mut waiter, reply_start) = (Waiter::new(call, slot, kind, query, timeout), call.out().len());
+    if let DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt) = query {
+        waiter.meant = call.routing.generation.is_made_up(key).then_some(receipt.shard);
+    }
     let number = call.replies.leave_gap(waiter, reply_start);
     if let Err(refusal) = route::check_order(call, slot, false)
         && let Some(waiter) = call.replies.take_waiter(number)
@@ -91,7 +98,7 @@ fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
             Kind::DurableRead | Kind::DurableWrite => return,
             Kind::DurableError(error) => *error,
         },
-        (End::Resolved(DurabilityResult::Lost(loss)), _) if waiter.wait.query() == DurabilityQuery::Sync(None) => {
+        (End::Resolved(DurabilityResult::Lost(loss)), _) if waiter.query == DurabilityQuery::Sync(None) => {
             let advice = "An ED.SYNC without a receipt covers the shard's whole history, so it will always fail from now \
                           on. Send ED.MARK before your commands and give its receipt to ED.SYNC, or set durable_keys";
             ErrorReply::Other(format!("{}. {advice}", ErrorReply::Lost(loss)).into())
@@ -117,7 +124,7 @@ fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
 }
 
 /// The error for a receipt that came with a key of another `shard`.
-pub(crate) fn other_shard(receipt: Receipt, shard: u32) -> ErrorReply {
+fn other_shard(receipt: Receipt, shard: u32) -> ErrorReply {
     ErrorReply::Err(format!("the receipt is of shard {}, but the key is in shard {shard}", receipt.shard).into())
 }
 
@@ -142,7 +149,9 @@ impl Waiter {
         Self {
             command,
             slot,
+            meant: None,
             kind,
+            query,
             wait: Wait::new(query),
             asked: None,
             began,
@@ -154,24 +163,33 @@ impl Waiter {
 
     /// Whether this is a write that can succeed only if `receipt` is durable.
     pub(crate) fn awaits_write_after(&self, receipt: Receipt) -> bool {
-        matches!((&self.kind, self.wait.query()), (Kind::DurableWrite, DurabilityQuery::Durable(own)) if own.covers(receipt))
+        matches!((&self.kind, self.query), (Kind::DurableWrite, DurabilityQuery::Durable(own)) if own.covers(receipt))
+    }
+
+    /// The shard of the key. A made-up key that a split has taken from its shard is replaced first.
+    fn locate(&mut self, node: &impl Node) -> u32 {
+        let of_key = node.shard_of(self.slot);
+        let meant = self.meant.filter(|&meant| meant != of_key && node.descends_from(of_key, meant));
+        meant.inspect(|&meant| self.slot = node.first_slot(meant)).unwrap_or(of_key)
     }
 
     /// Returns how the wait ends, or else leaves the shard a waker for gap `number`.
     fn ask<N: Node>(&mut self, call: &Call<N>, number: u64) -> Option<End> {
         let (is_late, waker) = (call.now.time >= self.deadline, || call.wakeups.for_wait(number));
         if let Some(family) = &mut self.family {
-            let result = family.poll(call, self.began..self.deadline, waker);
+            let result = family.poll(call, self.deadline, waker);
             return result.map(End::Resolved).or(is_late.then_some(End::TimedOut));
         }
-        let query = self.wait.query();
+        let (query, of_key) = (self.query, self.locate(call.node));
         let issuer = if let DurabilityQuery::Durable(own) = query { Some(own.shard) } else { None };
-        let Some(mut shard) = call.node.lock(issuer.unwrap_or_else(|| call.node.shard_of(self.slot))) else {
+        let Some(mut shard) = call.node.lock(issuer.unwrap_or(of_key)) else {
             return Some(End::Refused(route::reply(call, self.slot, Refusal::NotLeader(None))));
         };
+        let read =
+            Query::new(query, &shard, || call.node.kin_of(shard.number()), || marks::family_of_key(call, &shard));
         // A barrier is of one shard only.
-        if self.asked.replace(shard.number()) != Some(shard.number()) {
-            self.wait = Wait::new(query);
+        if self.asked.replace(shard.number()) != Some(shard.number()) || self.wait.query() != read.for_shard {
+            self.wait = Wait::new(read.for_shard);
         }
         if issuer.is_none() && !shard.owns(self.slot) {
             let until = route::next_look(self.began, call.now.time).min(self.deadline);
@@ -180,9 +198,9 @@ impl Waiter {
         }
         let refusal = match shard.ask(call.now, &mut self.wait) {
             Ok(Some(result)) => {
-                match lineage::revise(&shard, query, result) {
-                    Ok(result) => return Some(conclude(call, &shard, query, result)),
-                    Err(census) => self.family = Some(Box::new(Family::new(census, shard.number()))),
+                match read.judge(&shard, result) {
+                    Step::Done(result) => return Some(conclude(call, &shard, query, result)),
+                    Step::Count(judging) => self.family = Some(Box::new(FamilyWait::new(judging))),
                 }
                 drop(shard);
                 return self.ask(call, number);

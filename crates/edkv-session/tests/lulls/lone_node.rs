@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ed_raft::{Boot, Config, HistoryId, NodeId, Refusal, Time};
 use edkv_core::errand::{Answer, Errand};
+use edkv_core::family::{Census, Counts, Family};
 use edkv_core::node::{Conditions, Resources, Round};
 use edkv_core::replica::{FirstReplica, Now, Shard, Start, create_replicas};
 use edkv_log::{FreshnessMarker, MemDisk, Options, Owner};
@@ -185,6 +186,18 @@ impl Node for LoneNode {
 
     fn led_elsewhere_since(&self, _: u32, _: Now) -> Option<Time> {
         None
+    }
+
+    fn kin_of(&self, _: u32) -> Option<Family> {
+        None
+    }
+
+    fn join_census(&self, _: Family, _: Time, _: Waker) -> Arc<OnceLock<Census>> {
+        unreachable!("no shard is split")
+    }
+
+    fn recent_counts(&self, _: Family, _: Now) -> Option<Counts> {
+        unreachable!("no shard is split")
     }
 
     fn send_errand(&self, _: NodeId, _: u32, _: Errand, _: Waker) -> Arc<OnceLock<Answer>> {

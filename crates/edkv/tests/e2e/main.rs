@@ -73,6 +73,7 @@ mod secret_files;
 mod settings;
 mod sick_leaders;
 mod sleep;
+mod split_syncs;
 mod splits;
 mod stalls;
 mod statistics;

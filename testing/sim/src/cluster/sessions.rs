@@ -6,6 +6,7 @@ use std::task::Waker;
 
 use ed_raft::{NodeId, Refusal, Time};
 use edkv_core::errand::{Answer, Errand};
+use edkv_core::family::{Census, Counts, Family};
 use edkv_core::rebalance::Host;
 use edkv_core::replica::{Now, Shard};
 use edkv_script::Scripts;
@@ -131,6 +132,18 @@ impl edkv_session::Node for Node {
 
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
         self.placement().lineage(shard).any(|it| it == ancestor)
+    }
+
+    fn kin_of(&self, _: u32) -> Option<Family> {
+        None
+    }
+
+    fn join_census(&self, _: Family, _: Time, _: Waker) -> Arc<OnceLock<Census>> {
+        unreachable!("no simulated client syncs across a split")
+    }
+
+    fn recent_counts(&self, _: Family, _: Now) -> Option<Counts> {
+        unreachable!("no simulated client syncs across a split")
     }
 
     /// A session that takes a second lock panics here, where a real one might deadlock.

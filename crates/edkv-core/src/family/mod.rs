@@ -1,0 +1,64 @@
+//! Which slots a receipt covers, and how a sync learns that none of them has lost a write.
+//!
+//! A receipt is always a place in the log of the shard that gave it, and covers the slots that the shard had then. Once
+//! those are spread over several shards, a sync must cover a [`Family`]. So must a sync from a mark whose key may stand
+//! for more than its present shard.
+//!
+//! Each member of a family has its own epochs, and a receipt has no room for them all. It holds the family's *number of
+//! cuts* instead ([`Coverage`]). No member's number ever falls. So a sync that finds the same sum has found no new cut
+//! in any member. The sum comes from a *census*, in which each member passes a barrier and gives its [`Tally`]. All the
+//! syncs of one node share their censuses ([`Censuses`]), which one [`CensusTaker`] takes.
+
+mod censuses;
+mod coverage;
+mod query;
+mod taker;
+mod tally;
+
+use edkv_cluster::Placement;
+use edkv_wire::Receipt;
+
+pub use self::censuses::{Census, Censuses, Counts};
+pub use self::coverage::Coverage;
+pub use self::query::{Judging, Query, Step};
+pub use self::taker::CensusTaker;
+pub use self::tally::Tally;
+
+/// Some shards, and all that are split from them later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Family {
+    /// The shard of a receipt, from that place in its log.
+    Issuer(Receipt),
+    /// The halves of one split: its place in the parent's log, and the child.
+    Halves(Receipt, u32),
+    /// Every shard that has come from this one of the cluster's first shards.
+    Kin(u32),
+    /// Every shard.
+    Cluster,
+}
+
+impl Family {
+    /// The kin of `shard`, if the placement knows that `shard` has any relative.
+    pub fn kin_of(placement: &Placement, shard: u32) -> Option<Self> {
+        let founder = placement.lineage(shard).last()?;
+        (founder != shard || placement.children_of(shard).next().is_some()).then_some(Self::Kin(founder))
+    }
+
+    /// Whether the family counts from places in a log, which a recovery disowns.
+    fn is_of_one_history(self) -> bool {
+        matches!(self, Self::Issuer(_) | Self::Halves(..))
+    }
+
+    /// The members that a census asks first, each with the place from which it counts. Their tallies name any others.
+    fn first_members(self, placement: &Placement) -> Vec<Receipt> {
+        let shards = placement.slots.shards();
+        match self {
+            Self::Issuer(place) => vec![place],
+            Self::Halves(split, child) => vec![split, Receipt { shard: child, ..split }],
+            Self::Kin(founder) => {
+                shards.filter(|&it| placement.lineage(it).last() == Some(founder)).map(Tally::from_birth).collect()
+            }
+            Self::Cluster => shards.map(Tally::from_birth).collect(),
+        }
+    }
+}
