@@ -13,7 +13,7 @@ from redis.crc import key_slot
 
 from ._changes import Cursor, FeedId
 from ._errors import Rejected
-from ._owners import Owner, on_every_shard, owners_in
+from ._owners import Owner, owners_in
 
 if TYPE_CHECKING:
     from ._client import AsyncClient
@@ -86,21 +86,6 @@ async def slots_of(client: "AsyncClient", shard: int, stream: str, prefixes: Seq
         return range(parent.slots.start, child.slots.stop)
     # The stream goes on, so its shard has not been split since the leader named its slots.
     return owner.slots
-
-
-async def last_shard(client: "AsyncClient") -> int:
-    """The highest number of any shard, as the leaders say."""
-
-    async def nothing(keys: list[bytes]) -> list[bytes]:
-        return keys
-
-    return max(owner.shard for owner, _ in await on_every_shard(client, nothing))
-
-
-async def exists(client: "AsyncClient", shard: int) -> bool:
-    """Whether the cluster has `shard`. A restore may have fewer shards than its backup."""
-    owners = await owners_in(client, client._map.slots().ranges[shard : shard + 1])
-    return any(owner.shard >= shard for owner in owners) or shard <= await last_shard(client)
 
 
 def halves_in(error: Rejected) -> list[Half]:

@@ -17,10 +17,10 @@ from functools import partial
 from typing import TYPE_CHECKING, Self
 
 from ._changes import Batch, Changes, Cursor, FeedPosition, ShardCopy, Snapshot, Split
-from ._claims import NO_SLOTS, Claim, Claims, Half, exists, halves_in, last_shard, slots_of
+from ._claims import NO_SLOTS, Claim, Claims, Half, halves_in, slots_of
 from ._errors import Rejected
 from ._line import Line
-from ._owners import Owner, look_for, owners_in
+from ._owners import Owner, exists, last_shard, look_for, owners_in
 from ._runtime import Semaphore, Work
 from ._snapshot import take_snapshot
 from ._types import Data, encode

@@ -67,20 +67,31 @@ async def on_every_shard(
     return done
 
 
-async def look_for(client: "AsyncClient", shard: int) -> bool:
-    """Waits for a shard that the map lacks. Returns False if there is no such shard, which only the leaders can show,
-    since any node's list may be old.
-    """
+async def last_shard(client: "AsyncClient") -> int:
+    """The highest number of any shard, as the leaders say."""
 
     async def nothing(keys: list[bytes]) -> list[bytes]:
         return keys
 
+    return max(owner.shard for owner, _ in await on_every_shard(client, nothing))
+
+
+async def exists(client: "AsyncClient", shard: int) -> bool:
+    """Whether the cluster has `shard`. A restore may have fewer shards than its backup."""
+    owners = await owners_in(client, client._map.slots().ranges[shard : shard + 1])
+    return any(owner.shard >= shard for owner in owners) or shard <= await last_shard(client)
+
+
+async def look_for(client: "AsyncClient", shard: int) -> bool:
+    """Waits for a shard that the map lacks. Returns False if there is no such shard, which only the leaders can show,
+    since any node's list may be old.
+    """
     if not 0 <= shard < REDIS_CLUSTER_HASH_SLOTS:
         return False
     soon, until = time.monotonic() + NEW_SHARD_WAIT, time.monotonic() + client._timeout
     if soon < until and not await client._map.find(shard, soon):
         with suppress(Rejected, Unavailable):
-            if all(owner.shard < shard for owner, _ in await on_every_shard(client, nothing)):
+            if await last_shard(client) < shard:
                 return False
     if not await client._map.find(shard, until):
         raise Unavailable(f"no node has listed shard {shard}")

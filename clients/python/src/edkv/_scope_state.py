@@ -156,7 +156,9 @@ class ScopeState:
             raise type(self._poisoned)(*self._poisoned.args)
 
     def plan(self) -> list[ShardPlan]:
-        return [ShardPlan(it.receipt, it.latest, tuple(sorted(it.adopted, key=_position))) for it in self.starts.values()]
+        return [
+            ShardPlan(it.receipt, it.latest, tuple(sorted(it.adopted, key=_position))) for it in self.starts.values()
+        ]
 
     def synced(self, part: ShardPlan, planned_at: int, following: Receipt) -> None:
         """Records that a sync succeeded and returned `following`, and that its unproven receipts are durable."""
