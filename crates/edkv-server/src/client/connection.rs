@@ -4,6 +4,7 @@
 //! together. Their cache misses then overlap, and no system call evicts the commands' code between two of them.
 
 use std::io;
+use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
@@ -214,7 +215,7 @@ impl Connection {
 
     /// The last stage: writes the replies. Goes on with any more input, up to about [`READ_BYTES`].
     pub(super) fn end_turn(&mut self, cx: &mut Context) -> (Next, Turn) {
-        let next = match self.poll_within_budget(cx) {
+        let mut next = match self.poll_within_budget(cx) {
             Poll::Pending => Next::Wait,
             Poll::Ready(Ok(next)) => next,
             Poll::Ready(Err(error)) => {
@@ -222,6 +223,11 @@ impl Connection {
                 Next::Close
             }
         };
+        if next == Next::Close && self.runner.outlives_client() {
+            _ = SockRef::from(self.stream.socket()).shutdown(Shutdown::Both);
+            // Each later turn then comes straight here.
+            (self.failure, next) = (Some(io::ErrorKind::NotConnected.into()), Next::Wait);
+        }
         let turn = std::mem::take(&mut self.turn);
         self.has_read_enough = false;
         let class = match self.runner.session.take_has_written() {

@@ -115,6 +115,12 @@ impl Runner {
         Ok(Ran { consumed, took, ended })
     }
 
+    /// See [`Session::outlives_client`].
+    pub(super) fn outlives_client(&mut self) -> bool {
+        self.queued = None;
+        self.session.outlives_client(self.context)
+    }
+
     fn poll_permit(&mut self, cx: &mut Context) -> Option<Permit<'static>> {
         let Some(shard) = self.session.needs_permit() else {
             self.queued = None;

@@ -24,6 +24,8 @@ pub(super) type Slots = RangeInclusive<u16>;
 pub(crate) struct Batch {
     /// The time from which the batch's commands count as held.
     began: Option<Time>,
+    /// A time after the latest input arrived.
+    arrived_by: Option<Time>,
     /// The shards that have refused a request of this batch.
     refused: Vec<(Slots, Refusal)>,
     /// When the first of those did.
@@ -74,6 +76,16 @@ impl Batch {
     #[inline]
     pub(crate) fn note_run(&mut self, now: Time) {
         self.began.get_or_insert(now);
+        self.arrived_by.get_or_insert(now);
+    }
+
+    /// Call whenever input arrives, even if no batch begins.
+    pub(crate) fn note_input(&mut self) {
+        self.arrived_by = None;
+    }
+
+    pub(crate) fn arrived_by(&self) -> Option<Time> {
+        self.arrived_by
     }
 
     /// Lets the remaining commands be held for the whole limit, counted from `now`.

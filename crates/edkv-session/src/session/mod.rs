@@ -117,6 +117,7 @@ impl<N: Node> Session<N> {
 
     /// Call when input arrives. `continues` means that it was sent together with the previous input.
     pub fn begin_batch(&mut self, continues: bool) {
+        self.routing.batch.note_input();
         // What waits behind a held command shares its time limit.
         if self.held_since().is_none() {
             self.routing.batch.begin(continues || self.input.is_skipping(), self.routing.dialect, self.now.time);
@@ -243,6 +244,22 @@ impl<N: Node> Session<N> {
             },
             input,
         )
+    }
+
+    /// Call when the connection has ended. Returns true while messages wait for their commands to be durable. The host must
+    /// then call this again whenever the session is woken, and [`Self::close`] only afterwards.
+    pub fn outlives_client(&mut self, node: &N) -> bool {
+        if self.pushes.outbox.is_empty() {
+            return false;
+        }
+        self.drop_requests();
+        self.transaction.orphan(node);
+        if self.suspended.is_some() {
+            self.cancel_waits(node);
+            self.suspended = None;
+        }
+        self.handle_wakeups(node);
+        !self.pushes.outbox.is_empty() && self.replies.has_waits()
     }
 
     /// Removes what the session has left in the shards. Afterwards, that memory would be charged to nobody.
