@@ -92,6 +92,10 @@ pub trait Node: Sized + 'static {
 
     /// Where to send a Redis library for `shard`, when the replica here names no leader. This may be a guess.
     fn redirection(&self, shard: u32, now: Now) -> Refusal;
+    /// The last node that was heard to lead `shard`, unless that is this node, or has died.
+    fn last_leader(&self, _shard: u32) -> Option<NodeId> {
+        None
+    }
     /// The client address of another node to ask about `shard`: that of `leader`, or else of one that may know more.
     fn address_to_ask(&self, shard: u32, leader: Option<NodeId>) -> Option<String>;
     /// This node's client address. A host need know it only while it has a replica of `shard`.

@@ -147,6 +147,11 @@ impl Node for Context {
         self.host.redirection(shard, now)
     }
 
+    fn last_leader(&self, shard: u32) -> Option<NodeId> {
+        let leader = self.host.cluster.leaders.of(shard)?.leader;
+        (leader != self.host.cluster.id() && !self.has_died(leader)).then_some(leader)
+    }
+
     fn address_to_ask(&self, shard: u32, leader: Option<NodeId>) -> Option<String> {
         let (placement, me) = (self.host.cluster.placement(), self.host.cluster.me.number);
         let leader = leader.or_else(|| self.host.leader_info(shard).1).and_then(|leader| placement.node(leader.0));

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use ed_raft::{Refusal, Time};
-use edkv_core::replica::{DataCommand, Outcome, Program, Ran};
+use edkv_core::replica::{Awaited, DataCommand, Outcome, Program, Ran};
 use edkv_core::waiters::KeyWait;
 use edkv_store::Blocked;
 use smallvec::SmallVec;
@@ -20,6 +20,8 @@ use crate::{Args, Call, Caller, Node, Result, Stop, Suspended, bad_input};
 const LONGEST: Duration = Duration::from_secs(1 << 30);
 /// About what the shard's queues take for each key of a wait, besides three copies of the key.
 const BYTES_PER_KEY: usize = 1024;
+/// How often a read on a `replica` address looks again. No write wakes it there.
+const REPLICA_POLL: Duration = Duration::from_millis(20);
 
 /// A command that has found nothing yet.
 pub(crate) struct BlockedCommand {
@@ -113,6 +115,10 @@ fn try_once<N: Node>(
         let ran = call.ran;
         let state = earlier.get_or_insert_with(|| Box::new(BlockedCommand::new(call.now.time, &mut blocked, ran)));
         (state.found_nothing, state.ran) = (true, ran);
+        if call.is_on_replica() {
+            let until = state.deadline.min(call.now.time + REPLICA_POLL);
+            return Err(route::suspend(call, &mut shard, Awaited::Deadline, until));
+        }
         let wait =
             KeyWait { client: call.caller.id(), since: state.since, until: state.deadline, wants: blocked.wants };
         shard.begin_key_wait(wait, call.wakeups.for_suspended());

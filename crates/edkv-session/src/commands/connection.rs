@@ -15,8 +15,6 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
         Command::new("echo", 2, Flags::NONE, ping),
         Command::new("ping", -1, Flags::NONE, ping),
         Command::new("quit", -1, Flags::IMMEDIATE, quit),
-        Command::new("readonly", 1, Flags::NONE, ignore),
-        Command::new("readwrite", 1, Flags::NONE, ignore),
         Command::new("select", 2, Flags::NONE, select),
     ];
     rows.map(|row| row.family("connection")).into()
@@ -51,11 +49,6 @@ fn resume<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 /// `ASKING`: the client has read an `ASK`, and so every earlier reply.
 fn asking<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     call.routing.batch.unseen.note_asking();
-    call.ok()
-}
-
-/// A command that needs no action, such as `READONLY`.
-fn ignore<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     call.ok()
 }
 

@@ -1,6 +1,9 @@
 //! Commands on a node's `replica` address, which shows only durable state, of any shard that the node holds.
 //!
 //! Whatever cannot be answered so, such as a write, is redirected to the leader's client address.
+//!
+//! Only a client that has asked for old state gets it. A library that has lost a master asks any listed node, and counts
+//! on a replica to show it nothing stale before `READONLY`.
 
 use edkv_core::replica::{Outcome, Program, Request, Shard, Unserved};
 use edkv_store::Scan;
@@ -9,13 +12,24 @@ use edkv_wire::{ErrorReply, Receipt};
 use super::keyspace::Found;
 use super::splits;
 use super::withheld::{Answer, conclude};
-use crate::dispatch::{Handler, route};
+use crate::dispatch::{Dialect, Handler, route};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, bad_input};
 
 const ASK_THE_MASTERS: &str = "this is a node's replica address; send this command to the masters, or use ED.SCAN";
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
-    vec![Command::new("ed.after", -1, Flags::NO_MULTI, set_after).family("connection")]
+    let rows = [
+        Command::new("ed.after", -1, Flags::NO_MULTI, set_after),
+        Command::new("readonly", 1, Flags::NONE, set_mode),
+        Command::new("readwrite", 1, Flags::NONE, set_mode),
+    ];
+    rows.map(|row| row.family("connection")).into()
+}
+
+/// `READONLY` or `READWRITE`
+fn set_mode<N: Node>(call: &mut Call<N>, args: Args) -> Result {
+    call.routing.is_readonly = args[0].eq_ignore_ascii_case(b"readonly");
+    call.ok()
 }
 
 /// What a session on the `replica` address keeps.
@@ -68,8 +82,8 @@ pub(crate) fn run_on<N: Node>(
     let (after, work) = (after(call, shard)?, call.work());
     let request = Request { program, work, writer: None, user: call.user.grant.actor(), ran: &mut call.ran };
     match shard.serve_durable(call.now, request, after, call.replies.tail())? {
-        // Only a leader wakes the clients that wait for a key.
-        Outcome::Blocked(_) => Err(Unserved::ForLeader),
+        // Only a leader wakes the clients that wait for a key. But a library that reads replicas would come back to one.
+        Outcome::Blocked(_) if !call.routing.is_readonly => Err(Unserved::ForLeader),
         outcome => Ok(outcome),
     }
 }
@@ -100,7 +114,13 @@ pub(super) fn scan_shard<N: Node>(
 ) -> Result {
     let (mut found, mut work, start) = (Found::for_reply_to(call, args), call.work(), call.out().len());
     let mut shard = splits::enter_listed(call, slot, false)?;
-    let opened = after(call, &shard).and_then(|after| shard.open_durable(call.now, after));
+    let mut opened = after(call, &shard).and_then(|after| shard.open_durable(call.now, after));
+    if opened.is_ok() && !shard.may_scan_from(cursor) {
+        if call.command_name() == "scan" {
+            return Err(bad_input("this cursor is another replica's; start the scan again, on one node"));
+        }
+        opened = Err(Unserved::ForLeader);
+    }
     if opened.is_ok() {
         splits::check_scan(call, &shard, cursor)?;
     }

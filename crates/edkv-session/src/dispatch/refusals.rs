@@ -97,8 +97,11 @@ pub(crate) fn reply<N: Node>(call: &Call<N>, slot: u16, refusal: Refusal) -> Err
     {
         return ask(slot, &call.routing.dialect.spell(address));
     }
-    if let Refusal::NotLeader(Some(leader)) = refusal
+    // A replica that is cut off knows no leader, and its readers would never try another node by themselves.
+    if let Refusal::NotLeader(leader) = refusal
         && call.is_on_replica()
+        && let Some(leader) =
+            leader.or_else(|| call.node.last_leader(shard).filter(|_| !call.routing.dialect.trusts_moved()))
         && let Some(address) = call.node.client_address(leader)
     {
         return ErrorReply::Moved { slot, address: call.routing.dialect.spell(address) };

@@ -39,6 +39,8 @@ pub(crate) struct Routing {
     pub(crate) warned_at: Option<Time>,
     /// `Some` if the client has connected to the node's `replica` address.
     pub(crate) reader: Option<Box<Reader>>,
+    /// The client has sent `READONLY`. It wants only durable state, on either address, and that may be old.
+    pub(crate) is_readonly: bool,
     /// The streams of `ED.FOLLOW`.
     pub(crate) following: Option<Box<Following>>,
     /// What a durable user's running command has seen of whole shards, and must [wait for](crate::commands::withheld).
@@ -120,7 +122,10 @@ fn run_as_leader<N: Node>(
     program: Program,
 ) -> Result<Outcome, Unserved> {
     let (work, writer) = (call.work(), writes.then_some(&mut call.routing.write_rate));
-    let request = Request { program, work, writer, user: call.user.grant.actor(), ran: &mut call.ran };
+    let mut user = call.user.grant.actor();
+    // A replica may have redirected this read, and the library does not tell its caller.
+    user.is_durable |= call.routing.is_readonly && (!writes || program.only_reads());
+    let request = Request { program, work, writer, user, ran: &mut call.ran };
     shard.serve(call.now, request, call.replies.tail())
 }
 
@@ -335,7 +340,7 @@ pub(crate) fn hold<N: Node>(
     let is_hopeless = now >= limit || (refusal == Refusal::NotLeader(None) && call.node.cannot_elect(number));
     let is_library = call.routing.dialect == Dialect::Redis;
     // Gossip may name a leader that the replica has not heard from. At first that is more likely the one that has gone.
-    if is_hopeless || is_elsewhere || (is_library && now - since >= BRIEF_HOLD) {
+    if is_hopeless || is_elsewhere || (is_library && (now - since >= BRIEF_HOLD || call.is_on_replica())) {
         let reply = reply(call, slot, refusal);
         if is_hopeless || !is_library || leads_on(call, number, since, &reply) {
             return Err(reply);

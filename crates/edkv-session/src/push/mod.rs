@@ -166,6 +166,7 @@ impl<N: Node> Call<'_, N> {
     pub fn reset(&mut self) {
         self.transaction.end(self.node);
         crate::commands::feed::stop_following(self);
+        self.routing.is_readonly = false;
         self.pushes.silence = Silence::None;
         self.pushes.reset(self.node.hub());
         self.report_pushes();
