@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use crate::effect::{Change, decode};
 
-/// One connection's watch on one key. End it with [`Store::unwatch`](crate::Store::unwatch).
-#[derive(Debug)]
+/// One connection's watch on one key. End it, and each clone, with [`Store::unwatch`](crate::Store::unwatch).
+#[derive(Clone, Debug)]
 pub struct Watch {
     token: Arc<[u8]>,
     pub(crate) existed: bool,

@@ -42,6 +42,11 @@ impl SlotSet {
         place.is_some_and(|place| bits.get(place / 8).is_some_and(|byte| byte >> (place % 8) & 1 == 1))
     }
 
+    /// Whether the set has no slot.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The slots, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = u16> + Clone {
         let (first, bits) = parts(&self.0);

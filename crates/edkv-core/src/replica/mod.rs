@@ -36,6 +36,7 @@ mod feed;
 mod first_keys;
 mod freshness;
 mod gate;
+mod heir;
 mod homecoming;
 mod leader_transfer;
 mod leading;
@@ -82,6 +83,7 @@ pub(crate) use self::first_keys::FirstKeys;
 use self::freshness::Freshness;
 pub use self::freshness::{MarkAnswer, MarkQuery};
 pub use self::gate::{Budget, DISK_FULL, DiskLimits, DiskRoom, Throttled, Usage};
+pub use self::heir::Heir;
 use self::leader_transfer::LeaderTransfer;
 pub use self::leader_transfer::StopStatus;
 use self::leading::Leading;
@@ -90,7 +92,7 @@ pub use self::life::{Life, Mandate};
 use self::moving::{Deletion, Moving};
 pub use self::moving::{GcAck, MoveReport, Target, Zones};
 use self::orphans::Orphans;
-pub use self::orphans::{ORPHANS_RETURN_WITHIN, SlotWatch};
+pub use self::orphans::{Inheritance, ORPHANS_RETURN_WITHIN, SlotWatch};
 use self::output::LogEntry;
 pub use self::output::Output;
 use self::records::Record;
@@ -532,8 +534,7 @@ impl Shard {
         self.review_room(now);
         self.transfer_leadership(now);
         self.update_store(self.slice(false));
-        // A new leader's marks must date from the start of its term, and not from its first transaction.
-        _ = self.orphans(now);
+        let review_at = self.review_watches(now);
         let is_term_ending = self.splitting.is_busy() && self.decide_split(now);
         self.log_durable_rule(now);
         self.limit_feed(now);
@@ -550,7 +551,7 @@ impl Shard {
         peer_messages.rotate_left(earlier);
         (self.output.messages, self.output.peer_messages) = (messages, peer_messages);
         let update_at = if self.is_store_current() && !is_term_ending { Time::NEVER } else { now.time };
-        self.next_timer(now).min(update_at).min(expire_at).min(next_chunk_at)
+        self.next_timer(now).min(update_at).min(review_at).min(expire_at).min(next_chunk_at)
     }
 
     /// Takes the place of [`Self::work`] on a halted replica.

@@ -4,38 +4,75 @@
 //! *marks* each slot in which a watch has been orphaned, and sessions abort a transaction there once.
 //!
 //! A watch begins only once its slot is durably among the store's [watched slots](edkv_store::WatchedSlots), and a new
-//! leader marks all of those. Before a handover, the leader logs only the slots that still need it.
+//! leader marks all of those. So a leader takes a slot out of that set again soon after its last watch has ended.
 //!
-//! A mark never ends, but concerns only the connections that were opened before it was a minute old. So older marks are
-//! passed on with their age. The successor counts that age from later on, which errs on the safe side.
+//! A mark never ends, but concerns only the connections that were opened before it was a minute old, and one more. So older
+//! marks are passed on with their age. The successor counts that age from later on, which errs on the safe side.
+//!
+//! A connection can also break at its client's end alone. So a watch that seems open may belong to any later connection.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ed_raft::{Term, Time};
-use edkv_store::Watched;
+use edkv_store::{Watch, Watched, Work};
+use edkv_wire::SLOTS;
 
-/// For this long after a watch was orphaned, its transaction may still come on a new connection.
+use super::Heir;
+
+/// For this long after a watch was orphaned, its transaction may still come on any new connection.
 pub const ORPHANS_RETURN_WITHIN: Duration = Duration::from_secs(60);
+/// A slot stays in the logged set for this long after its last watch, and at most twice that.
+const LINGER: Duration = Duration::from_millis(750);
 
-/// Shows the leader that a connection has a watch in a slot, for as long as this is kept.
-#[derive(Debug)]
+/// Stands for a connection's watches in a slot. End it with [`Shard::close_watch`](super::Shard::close_watch).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SlotWatch {
-    _token: Arc<()>,
+    /// The slot.
+    pub slot: u16,
+    /// The connection's id.
+    pub client: u64,
 }
 
-/// What a leader knows of watches, in one term. Both maps are bounded by the shard's slots.
+/// Whether a transaction may have a watch that was begun on another connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Inheritance {
+    /// It has none.
+    None,
+    /// It may, but no such watch would abort it. Once it has run, [settle](Heir::settle) its slot.
+    Unbroken,
+    /// It may have a broken watch whose connection seems open. If that connection ends the watch, the doubt is over.
+    InDoubt,
+    /// It must be aborted. Its slot has been settled.
+    Broken,
+}
+
+struct OpenWatch {
+    since: Time,
+    keys: Vec<Watch>,
+    /// When the watch first aborted a transaction of another connection.
+    suspected_at: Option<Time>,
+}
+
+/// What a leader knows of watches, in one term. `open` is bounded by the connections, and the rest by the shard's slots.
 #[derive(Default)]
 pub(super) struct Orphans {
     term: Option<Term>,
-    /// Each [`SlotWatch`] shares its slot's token.
-    tokens: BTreeMap<u16, Arc<()>>,
+    open: BTreeMap<SlotWatch, OpenWatch>,
+    /// When a watch last began or ended in each slot, if that was lately.
+    lingering: BTreeMap<u16, Time>,
+    /// When to look for slots that can leave the logged set.
+    pub(super) review_at: Time,
     /// What earlier leaders logged. It counts as logged at `began`.
     inherited: Watched,
+    /// Whether that is every slot, as after a restore.
+    has_inherited_all: bool,
     began: Time,
     /// When a connection last broke with a watch in each slot.
     marks: BTreeMap<u16, Time>,
+    /// The slots whose mark has aborted a connection that was opened after its minute.
+    spent: BTreeSet<u16>,
 }
 
 impl Orphans {
@@ -43,22 +80,85 @@ impl Orphans {
     pub(super) fn in_term(&mut self, term: Term, now: Time, logged: &Watched) -> &mut Self {
         if self.term.replace(term) != Some(term) {
             *self = Self { term: self.term, inherited: logged.clone(), began: now, ..Self::default() };
+            self.has_inherited_all = logged.slots.iter().count() == usize::from(SLOTS);
+            self.review_at = now + ORPHANS_RETURN_WITHIN;
         }
         self
     }
 
-    pub(super) fn watch(&mut self, slot: u16) -> SlotWatch {
-        SlotWatch { _token: self.tokens.entry(slot).or_default().clone() }
+    /// Keeps `slot` in the logged set for a while.
+    pub(super) fn linger(&mut self, slot: u16, now: Time) {
+        self.lingering.insert(slot, now);
+        self.review_at = self.review_at.min(now + LINGER);
+    }
+
+    pub(super) fn open(&mut self, watch: SlotWatch, keys: &[Watch], now: Time) {
+        let open = self.open.entry(watch).or_insert(OpenWatch { since: now, keys: Vec::new(), suspected_at: None });
+        open.keys.extend_from_slice(keys);
+    }
+
+    /// Returns the copies that [`Self::open`] has made.
+    pub(super) fn close(&mut self, watch: SlotWatch, now: Time) -> Vec<Watch> {
+        self.linger(watch.slot, now);
+        self.open.remove(&watch).map_or(Vec::new(), |open| open.keys)
     }
 
     pub(super) fn mark(&mut self, slot: u16, now: Time) {
         self.marks.entry(slot).and_modify(|latest| *latest = now.max(*latest)).or_insert(now);
+        self.spent.remove(&slot);
     }
 
-    pub(super) fn marked_at(&self, slot: u16) -> Option<Time> {
-        let recent = self.inherited.slots.contains(slot).then_some(self.began);
+    /// Whether a mark aborts the transaction of `heir` in `slot`.
+    pub(super) fn aborts(&mut self, heir: &mut Heir, shard: u32, slot: u16, now: Time) -> bool {
+        let [known, possible] = self.marked_at(slot);
+        let is_in_time = |at: Time| heir.connected_at < at + ORPHANS_RETURN_WITHIN;
+        let known = known
+            .filter(|&at| !heir.has_settled(shard, slot..=slot, at) && (is_in_time(at) || self.spent.insert(slot)));
+        // Such a mark may be on thousands of slots, in which a long-lived connection would go on failing. A client has only
+        // one watch on a shard's leader, so after the minute one abort settles the whole shard.
+        let scope = |at| if now < at + ORPHANS_RETURN_WITHIN { slot..=slot } else { 0..=SLOTS };
+        let possible = possible.filter(|&at| is_in_time(at) && !heir.has_settled(shard, scope(at), at));
+        known.max(possible).inspect(|&at| heir.settle(shard, slot, now.max(at))).is_some()
+    }
+
+    /// What the watches that seem open mean for the transaction of `heir`, which has its `own` watches in `slot`.
+    pub(super) fn judge_open(
+        &self,
+        heir: &Heir,
+        shard: u32,
+        slot: u16,
+        own: &[Watch],
+        is_unchanged: impl Fn(&Watch) -> bool,
+    ) -> Inheritance {
+        let may_own = |open: &&OpenWatch| {
+            open.since < heir.connected_at
+                && open.suspected_at.is_none_or(|at| heir.connected_at < at + ORPHANS_RETURN_WITHIN)
+        };
+        let mut watches = self.open.range(in_slot(slot)).map(|(_, open)| open).filter(may_own).peekable();
+        if heir.has_settled(shard, slot..=slot, heir.connected_at) || watches.peek().is_none() {
+            return Inheritance::None;
+        }
+        // A client that watches the key again has begun again.
+        let (own, mut work) = (BTreeSet::from_iter(own.iter().map(Watch::key)), Work::LIMIT);
+        let is_harmless =
+            |it: &Watch| work.pay_for_watch(it.key()).is_ok() && (own.contains(it.key()) || is_unchanged(it));
+        if watches.flat_map(|open| &open.keys).all(is_harmless) { Inheritance::Unbroken } else { Inheritance::InDoubt }
+    }
+
+    /// Aborts a transaction that is [in doubt](Inheritance::InDoubt). That begins the minute of the watches in question.
+    pub(super) fn suspect(&mut self, heir: &mut Heir, shard: u32, slot: u16, now: Time) {
+        for (_, open) in self.open.range_mut(in_slot(slot)).filter(|(_, open)| open.since < heir.connected_at) {
+            open.suspected_at.get_or_insert(now);
+        }
+        heir.settle(shard, slot, now);
+    }
+
+    /// When a watch in `slot` is last known to have been lost, and when one may have been, for all that a new history or an
+    /// old set can say.
+    fn marked_at(&self, slot: u16) -> [Option<Time>; 2] {
+        let (own, recent) = (self.marks.get(&slot).copied(), self.inherited.slots.contains(slot).then_some(self.began));
         let earlier = self.earlier_mark().filter(|_| self.inherited.earlier.contains(slot));
-        self.marks.get(&slot).copied().max(recent).max(earlier)
+        if self.has_inherited_all { [own, recent] } else { [own.max(recent), earlier] }
     }
 
     /// The time of the earlier losses, unless their minute was over before this node's clock began.
@@ -75,9 +175,16 @@ impl Orphans {
         own.chain(slots.iter().map(move |slot| (slot, led_for))).chain(earlier)
     }
 
+    /// Forgets the watches that have ended: all of them, or those that have lingered for long enough.
+    pub(super) fn review(&mut self, now: Time, forgets_all: bool) {
+        self.lingering.retain(|_, &mut at| !forgets_all && now < at + LINGER);
+        let is_quiet = self.lingering.is_empty() && self.open.is_empty();
+        self.review_at = now + if is_quiet { ORPHANS_RETURN_WITHIN } else { LINGER };
+    }
+
     /// The slots that a successor must mark.
     pub(super) fn to_pass_on(&self, now: Time) -> Watched {
-        let watched = self.tokens.iter().filter(|(_, token)| Arc::strong_count(token) > 1).map(|(&slot, _)| slot);
+        let watched = self.open.keys().map(|watch| watch.slot).chain(self.lingering.keys().copied());
         let (recent, earlier): (Vec<_>, Vec<_>) = self.ages(now).partition(|&(_, age)| age < ORPHANS_RETURN_WITHIN);
         let slots = watched.chain(recent.iter().map(|&(slot, _)| slot));
         Watched {
@@ -86,6 +193,10 @@ impl Orphans {
             earlier_by: earlier.iter().map(|&(_, age)| age).min().unwrap_or_default(),
         }
     }
+}
+
+fn in_slot(slot: u16) -> RangeInclusive<SlotWatch> {
+    SlotWatch { slot, client: 0 }..=SlotWatch { slot, client: u64::MAX }
 }
 
 /// Whether `next` is worth an entry. Too low an age is safe, so one that has only grown a little is not.
@@ -99,15 +210,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_mark_on_every_slot_is_settled_slot_by_slot_for_a_minute_and_then_shard_by_shard() {
+        let (mut leader, mut heir) = (Orphans::default(), Heir::new(Time::ZERO));
+        leader.in_term(Term(1), Time::ZERO, &Watched { slots: (0..SLOTS).collect(), ..Watched::default() });
+        let aborts =
+            |(shard, slot, seconds)| leader.aborts(&mut heir, shard, slot, Time::ZERO + Duration::from_secs(seconds));
+        let transactions = [(0, 7, 1), (0, 8, 2), (0, 8, 3), (0, 9, 61), (1, 9000, 62), (1, 9001, 63)];
+        assert_eq!(transactions.map(aborts), [true, true, false, false, true, false]);
+    }
+
+    #[test]
     fn an_old_mark_keeps_its_age_on_any_clock() {
         let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
         let mut leader = Orphans::default();
         leader.in_term(Term(1), at(0), &Watched::default()).mark(7, at(100));
         let logged = leader.to_pass_on(at(1000));
         // This node has no connection that is old enough, but its successor may.
-        assert_eq!(leader.in_term(Term(2), at(5), &logged).marked_at(7), None);
+        assert_eq!(leader.in_term(Term(2), at(5), &logged).marked_at(7), [None; 2]);
         let logged = leader.to_pass_on(at(105));
         leader.in_term(Term(3), at(5000), &logged);
-        assert_eq!([7, 8].map(|slot| leader.marked_at(slot)), [Some(at(4000)), None]);
+        assert_eq!([7, 8].map(|slot| leader.marked_at(slot)), [[None, Some(at(4000))], [None; 2]]);
     }
 }

@@ -14,7 +14,7 @@ use super::freshness::has_applied;
 use super::gate::Allowance;
 use super::leading::Leading;
 use super::orphans::{Orphans, is_news};
-use super::{MarkAnswer, MarkQuery, PeerMessage, Throttled, Urgency, Withhold};
+use super::{Heir, Inheritance, MarkAnswer, MarkQuery, PeerMessage, Throttled, Urgency, Withhold};
 use super::{Now, Outcome, Program, Ran, Request, Shard, SlotWatch, Unserved, WallTime};
 use crate::flow::tuning::FULL_BATCH_BYTES;
 use crate::flow::{KEYS_IN_A_BATCH, Limits, WriteRate};
@@ -353,19 +353,29 @@ impl Shard {
         self.store.unwatch(watch);
     }
 
-    /// Registers a connection's watches in `slot`, so that they can be [orphaned](Self::orphan_watch). If a next leader
-    /// might not know of the slot yet, returns a receipt instead: call again once that is durable.
-    pub fn watch_slot(&mut self, now: Now, slot: u16) -> Result<Result<SlotWatch, Receipt>, Refusal> {
-        let watch = self.orphans(now)?.watch(slot);
+    /// Prepares a watch in `slot`. If a next leader might not know of the slot yet, returns a receipt: call again once that
+    /// is durable.
+    pub fn watch_slot(&mut self, now: Now, slot: u16) -> Result<Option<Receipt>, Refusal> {
+        self.orphans(now)?.linger(slot, now.time);
         let logged = self.store.watched_slots();
         if logged.surely_has(slot) {
-            return Ok(Ok(watch));
+            return Ok(None);
         }
         if !logged.latest().slots.contains(slot) {
             let slots = logged.latest().slots.iter().chain([slot]).collect();
             self.log_watched_slots(now, &Watched { slots, ..logged.latest().clone() })?;
         }
-        if mutant::on("watch-before-its-slot-is-durable") { Ok(Ok(watch)) } else { self.mark(now).map(Err) }
+        if mutant::on("watch-before-its-slot-is-durable") { Ok(None) } else { self.mark(now).map(Some) }
+    }
+
+    /// Adds `keys` to a connection's watches, once [their slot is ready](Self::watch_slot).
+    pub fn open_watch(&mut self, now: Now, watch: SlotWatch, keys: &[Watch]) {
+        self.orphans.open(watch, keys, now.time);
+    }
+
+    /// Ends what [`Self::open_watch`] has begun.
+    pub fn close_watch(&mut self, now: Now, watch: SlotWatch) {
+        self.orphans.close(watch, now.time).into_iter().for_each(|key| self.store.unwatch(key));
     }
 
     /// Notes that a connection with a watch in `slot` has broken.
@@ -374,9 +384,27 @@ impl Shard {
         self.orphans.mark(slot, now.time);
     }
 
-    /// When a watch in `slot` last lost its connection or its leader.
-    pub fn orphaned_at(&mut self, now: Now, slot: u16) -> Result<Option<Time>, Refusal> {
-        Ok(self.orphans(now)?.marked_at(slot))
+    /// Whether a transaction of `heir` in `slot` may have other watches than its `own`. Unless it `may_wait`, a doubt aborts it.
+    pub fn judge_transaction(
+        &mut self,
+        now: Now,
+        heir: &mut Heir,
+        slot: u16,
+        own: &[Watch],
+        may_wait: bool,
+    ) -> Result<Inheritance, Refusal> {
+        let shard = self.number;
+        if self.orphans(now)?.aborts(heir, shard, slot, now.time) {
+            return Ok(Inheritance::Broken);
+        }
+        let is_unchanged = |watch: &Watch| self.store.is_unchanged(watch, self.wall_time(now).earliest_ms);
+        Ok(match self.orphans.judge_open(heir, shard, slot, own, is_unchanged) {
+            Inheritance::InDoubt if !may_wait => {
+                self.orphans.suspect(heir, shard, slot, now.time);
+                Inheritance::Broken
+            }
+            inheritance => inheritance,
+        })
     }
 
     pub(super) fn orphans(&mut self, now: Now) -> Result<&mut Orphans, Refusal> {
@@ -386,8 +414,26 @@ impl Shard {
 
     /// Spares a successor the marks of watches that have ended. If this fails, the successor only marks too much.
     pub(super) fn pass_on_watches(&mut self, now: Now) {
-        let slots = self.orphans(now).map(|orphans| orphans.to_pass_on(now.time));
-        if let Some(slots) = slots.ok().filter(|slots| is_news(slots, self.store.watched_slots().latest())) {
+        self.trim_watched_slots(now, true);
+    }
+
+    /// Does the same from time to time, for the successor after a crash. Returns when to call again.
+    pub(super) fn review_watches(&mut self, now: Now) -> Time {
+        // This also dates a new leader's marks from the start of its term, and not from its first transaction.
+        if self.orphans(now).is_err() || self.store.watched_slots().latest().slots.is_empty() {
+            return Time::NEVER;
+        }
+        if now.time >= self.orphans.review_at {
+            self.trim_watched_slots(now, false);
+        }
+        self.orphans.review_at
+    }
+
+    fn trim_watched_slots(&mut self, now: Now, forgets_all: bool) {
+        let Ok(orphans) = self.orphans(now) else { return };
+        orphans.review(now.time, forgets_all);
+        let slots = orphans.to_pass_on(now.time);
+        if is_news(&slots, self.store.watched_slots().latest()) {
             _ = self.log_watched_slots(now, &slots);
         }
     }

@@ -4,9 +4,11 @@
 //! A library may have sent a transaction's `WATCH` on a connection that has broken, or to an earlier leader. So after a
 //! watch has been orphaned in a slot, each connection that could be its heir has one transaction there aborted.
 
+use std::time::Duration;
+
 use ed_raft::{Refusal, Time};
 use edkv_core::replica::{
-    Action, Awaited, Blank, DurabilityQuery, Interpreter, ORPHANS_RETURN_WITHIN, Outcome, Program, SlotWatch, Step,
+    Action, Awaited, Blank, DurabilityQuery, Heir, Inheritance, Interpreter, Outcome, Program, Shard, SlotWatch, Step,
     Steps, Wait,
 };
 use edkv_store::{Watch, Work};
@@ -31,6 +33,8 @@ const MAX_MESSAGES: usize = 16_384;
 const BYTES_PER_ARG: usize = 48;
 /// The queue keeps this much memory for the next transaction.
 const KEPT_BYTES: usize = 2 << 10;
+/// How long an `EXEC` waits for another connection to show that it still has its watch.
+const LONGEST_DOUBT: Duration = Duration::from_millis(500);
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let rows = [
@@ -60,6 +64,8 @@ pub(crate) struct Transaction {
     watches: Vec<Watch>,
     /// The shard that has the watches. A split may give their slot to another.
     watched_on: Option<u32>,
+    /// Broken watches have made way for those of another slot, so `EXEC` must abort.
+    has_dropped_watches: bool,
     /// The work budget left for watches. `EXEC` checks every watch under the shard lock.
     watch_work: Work,
     /// The slot of every key that is queued or watched.
@@ -70,30 +76,18 @@ pub(crate) struct Transaction {
     messages: usize,
     /// `Some` if the watches must be remembered when they are orphaned.
     slot_watch: Option<SlotWatch>,
-    /// Unlike the other fields, this outlasts each transaction.
+    /// When `EXEC` first came to a shard that served.
+    judged_at: Option<Time>,
+    /// This field and the next outlast each transaction.
     heir: Heir,
-}
-
-/// Which orphaned watches may be this connection's client's.
-#[derive(Clone, Copy, Default)]
-struct Heir {
-    connected_at: Time,
-    /// The client has ended every watch that it had before this time, or has been told that it was broken.
-    settled_at: Option<Time>,
     /// Whether the last transaction was aborted for an orphan. phpredis then sends `DISCARD`. It would read only one byte
     /// of an error, and take the rest for its next reply.
     may_discard: bool,
 }
 
-impl Heir {
-    fn may_own(self, orphaned_at: Time) -> bool {
-        Some(orphaned_at) > self.settled_at && self.connected_at < orphaned_at + ORPHANS_RETURN_WITHIN
-    }
-}
-
 impl Transaction {
     pub(crate) fn new(connected_at: Time) -> Self {
-        Self { heir: Heir { connected_at, ..Heir::default() }, ..Self::default() }
+        Self { heir: Heir::new(connected_at), ..Self::default() }
     }
 
     #[inline]
@@ -107,7 +101,7 @@ impl Transaction {
 
     #[inline]
     pub(crate) fn memory(&self) -> usize {
-        self.queued.memory().max(self.held_bytes())
+        self.queued.memory().max(self.held_bytes()) + self.heir.memory()
     }
 
     /// About the memory of the queued commands and the watches.
@@ -140,13 +134,14 @@ impl Transaction {
 
     /// Drops the queued commands, and ends the watches.
     pub(crate) fn end(&mut self, node: &impl Node) {
-        let Self { watches, watched_on, mut queued, .. } =
-            std::mem::replace(self, Self { heir: self.heir, ..Self::default() });
+        let Self { watches, watched_on, slot_watch, mut queued, heir, may_discard, .. } = std::mem::take(self);
+        (self.heir, self.may_discard) = (heir, may_discard);
         if queued.memory() <= KEPT_BYTES {
             queued.clear();
             self.queued = queued;
         }
-        if let Some(mut shard) = watched_on.and_then(|number| node.lock(number)) {
+        if let Some((now, Some(mut shard))) = watched_on.map(|number| (node.now(), node.lock(number))) {
+            slot_watch.into_iter().for_each(|watch| shard.close_watch(now, watch));
             watches.into_iter().for_each(|watch| shard.unwatch_key(watch));
         }
     }
@@ -183,12 +178,12 @@ fn multi<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     if call.transaction.is_open() {
         return Err(call.transaction.refuse("multi"));
     }
-    (call.transaction.is_open, call.transaction.heir.may_discard) = (true, false);
+    (call.transaction.is_open, call.transaction.may_discard) = (true, false);
     call.ok()
 }
 
 fn discard<N: Node>(call: &mut Call<N>, _: Args) -> Result {
-    if !std::mem::take(&mut call.transaction.heir.may_discard) && !call.transaction.is_open() {
+    if !std::mem::take(&mut call.transaction.may_discard) && !call.transaction.is_open() {
         return Err(bad_input("DISCARD without MULTI"));
     }
     call.transaction.end(call.node);
@@ -198,7 +193,7 @@ fn discard<N: Node>(call: &mut Call<N>, _: Args) -> Result {
 fn unwatch<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     // A queued `UNWATCH` has nothing to do: its `EXEC` ends the watches, and needs them until then.
     if !call.is_in_exec() {
-        call.transaction.heir.settled_at = Some(call.now.time);
+        call.transaction.heir.note_unwatch(call.now.time);
         call.transaction.end(call.node);
     }
     call.ok()
@@ -209,8 +204,11 @@ fn watch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         return Err(call.transaction.refuse("watch"));
     }
     let (slot, keys) = (common_slot(args[1..].iter().copied())?, &args[1..]);
+    if call.transaction.slot != Some(slot) {
+        drop_broken_watches(call);
+    }
     // Ask the shard first, so that a redirected `WATCH` does not tie this session to the slot.
-    let (mut shard, slot_watch) = enter_to_watch(call, slot)?;
+    let mut shard = enter_to_watch(call, slot)?;
     let mut work = call.transaction.watch_work;
     keys.iter().try_for_each(|key| work.pay_for_watch(key))?;
     call.transaction.admit(Some(slot), keys)?;
@@ -220,28 +218,47 @@ fn watch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     }
     let number = shard.number();
     let watches: Result<Vec<Watch>, _> = keys.iter().map(|key| shard.watch_key(call.now, key)).collect();
+    if let (Ok(watches), true) = (&watches, call.routing.dialect.may_orphan_watches()) {
+        shard.open_watch(
+            call.now,
+            *call.transaction.slot_watch.insert(SlotWatch { slot, client: call.caller.id() }),
+            watches,
+        );
+    }
     let watches = route::leave(call, shard, slot, watches)?;
     call.transaction.watches.extend(watches);
     call.transaction.watched_on = Some(number);
-    call.transaction.slot_watch = slot_watch.or(call.transaction.slot_watch.take());
     call.transaction.watch_work = work;
     call.ok()
 }
 
+/// Frees the connection from the slot of its watches, if those are broken. After a change of leader their transaction goes to
+/// another node, and nothing else would end them.
+fn drop_broken_watches<N: Node>(call: &mut Call<N>) {
+    let Some((number, watch)) = call.transaction.watched_on.zip(call.transaction.watches.first()) else { return };
+    let holds = |shard: N::Locked<'_>| {
+        shard.is_serving(call.now) && shard.store().is_unchanged(watch, shard.wall_time(call.now).earliest_ms)
+    };
+    if !call.node.lock(number).is_some_and(holds) || call.node.shard_of(edkv_wire::slot(watch.key())) != number {
+        call.transaction.end(call.node);
+        call.transaction.has_dropped_watches = true;
+    }
+}
+
 /// Locks the shard of `slot`, once it serves, and any next leader would know that the slot may be watched.
-fn enter_to_watch<'a, N: Node>(call: &mut Call<'a, N>, slot: u16) -> Result<(N::Locked<'a>, Option<SlotWatch>)> {
+fn enter_to_watch<'a, N: Node>(call: &mut Call<'a, N>, slot: u16) -> Result<N::Locked<'a>> {
     let (mut shard, until) = (route::enter(call, slot, false)?, route::held_until(call));
     let registered = match call.routing.dialect.may_orphan_watches() {
-        true => shard.watch_slot(call.now, slot).map(|watch| watch.map(Some)),
-        false => shard.serving(call.now).map(|_| Ok(None)),
+        true => shard.watch_slot(call.now, slot),
+        false => shard.serving(call.now).map(|_| None),
     };
     let refusal = match registered {
-        Ok(Ok(slot_watch)) => return Ok((shard, slot_watch)),
-        Ok(Err(receipt)) if call.now.time < until => {
+        Ok(None) => return Ok(shard),
+        Ok(Some(receipt)) if call.now.time < until => {
             let durable = Awaited::Durability(Wait::new(DurabilityQuery::Durable(receipt)));
             return Err(route::suspend(call, &mut shard, durable, until.min(call.now.time + BRIEF_HOLD)));
         }
-        Ok(Err(_)) => Refusal::WindowFull,
+        Ok(Some(_)) => Refusal::WindowFull,
         Err(refusal) => refusal,
     };
     route::leave(call, shard, slot, Err(refusal))
@@ -409,21 +426,14 @@ fn serve<N: Node>(
     blanks: &mut Vec<Blank>,
 ) -> Result<Outcome> {
     let mut shard = route::enter(call, slot, true)?;
-    if call.transaction.watched_on.is_some_and(|number| number != shard.number()) {
-        return Err(bad_input("a split has broken the watches"));
-    }
-    if call.routing.dialect.may_orphan_watches()
-        && let Ok(Some(orphaned_at)) = shard.orphaned_at(call.now, slot)
-        && call.transaction.heir.may_own(orphaned_at)
-        && !call.is_on_replica()
+    if call.transaction.has_dropped_watches
+        || call.transaction.watched_on.is_some_and(|number| number != shard.number())
     {
-        call.transaction.heir.settled_at = Some(call.now.time.max(orphaned_at));
-        call.transaction.heir.may_discard = true;
-        // Without a watch here, the program may expect no nil, and would take it for success.
-        let words = "EXECABORT Transaction discarded because a WATCH on its slot was lost, with a connection or in a \
-                     change of leader. Run it again, from its WATCH if it has one.";
-        return Err(ErrorReply::Other(words.into()).into());
+        return Err(
+            ErrorReply::Other("EXECABORT Transaction discarded because an earlier WATCH is broken.".into()).into()
+        );
     }
+    let inheritance = check_other_watches(call, &mut shard, slot)?;
     let watches = std::mem::take(&mut call.transaction.watches);
     let interpreter: &mut Interpreter = &mut |args, transaction, out| {
         scripts.run_next(args, Some(edkv_script::Keys { slot, transaction }), out).map_err(|it| it.to_string())
@@ -431,7 +441,34 @@ fn serve<N: Node>(
     let served =
         route::run_on(call, &mut shard, true, Program::Multi { steps, watches: &watches, blanks, interpreter });
     call.transaction.watches = watches;
+    if inheritance == Inheritance::Unbroken && served == Ok(Outcome::Done) {
+        call.transaction.heir.settle(shard.number(), slot, call.now.time);
+    }
     route::leave(call, shard, slot, served)
+}
+
+/// Aborts or holds a transaction whose client may have begun a watch on another connection.
+fn check_other_watches<N: Node>(call: &mut Call<N>, shard: &mut Shard, slot: u16) -> Result<Inheritance> {
+    let (now, held_until) = (call.now, route::held_until(call));
+    if !call.routing.dialect.may_orphan_watches() || call.is_on_replica() || !shard.is_serving(now) {
+        return Ok(Inheritance::None);
+    }
+    let Transaction { heir, watches, judged_at, may_discard, .. } = &mut *call.transaction;
+    let since = *judged_at.get_or_insert(now.time);
+    let until = held_until.min(since + LONGEST_DOUBT);
+    match shard.judge_transaction(now, heir, slot, watches, now.time < until).expect("the shard serves") {
+        Inheritance::InDoubt => {
+            Err(route::suspend(call, shard, Awaited::Deadline, route::next_look(since, now.time).min(until)))
+        }
+        Inheritance::Broken => {
+            *may_discard = true;
+            // Without a watch here, the program may expect no nil, and would take it for success.
+            let words = "EXECABORT Transaction discarded because a WATCH on its slot was lost, with a connection or in a \
+                         change of leader. Run it again, from its WATCH if it has one.";
+            Err(ErrorReply::Other(words.into()).into())
+        }
+        inheritance => Ok(inheritance),
+    }
 }
 
 /// Completes the reply that begins at `start`, now that the shard's lock is free and the receipt is known.

@@ -70,10 +70,15 @@ impl LoneNode {
         node
     }
 
+    /// Moves the clocks, and polls no shard.
+    pub(crate) fn advance(&self, millis: u64) -> Now {
+        self.now.update(|now| Now { time: now.time + Duration::from_millis(millis), unix_ms: now.unix_ms + millis });
+        self.now()
+    }
+
     /// Polls and flushes both shards, after `millis`.
     pub(crate) fn run_round(&self, millis: u64) {
-        let now = Now { time: self.now().time + Duration::from_millis(millis), unix_ms: self.now().unix_ms + millis };
-        self.now.set(now);
+        let now = self.advance(millis);
         for shard in self.shards.borrow_mut().iter_mut() {
             let conditions = Conditions {
                 now,

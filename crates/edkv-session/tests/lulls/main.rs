@@ -1,6 +1,7 @@
 //! Which of a pipeline's commands share one reading of the clock, and of the node's limits.
 
 mod lone_node;
+mod timed;
 
 use edkv_session::{Permissions, Session};
 use edkv_wire::resp::{Writer, encode_request};

@@ -136,7 +136,7 @@ fn a_watch_whose_connection_breaks_aborts_one_transaction_of_its_slot_on_each_co
 }
 
 #[test]
-fn a_handover_passes_on_the_open_watches_and_a_crash_all_of_them() -> Result<()> {
+fn a_handover_or_a_crash_passes_on_only_the_open_watches() -> Result<()> {
     let cluster = start(Options { shards: 1, ..losing() })?;
     let watch_at = |id| -> Result<Connection> {
         let mut watcher = cluster.node(id).connect()?;
@@ -152,8 +152,14 @@ fn a_handover_passes_on_the_open_watches_and_a_crash_all_of_them() -> Result<()>
     assert_eq!(aborted_on(cluster.node("b0")), [false, false, true]);
 
     let _open = watch_at("b0")?;
+    let mut observer = cluster.node("b0").connect()?;
+    // A watch that is younger than the ended one shows when the leader has logged the end of both.
+    observer.send_raw(b"WATCH last\r\nED.MARK last\r\nUNWATCH\r\n")?;
+    let [_, mark, _] = [observer.receive()?, observer.receive()?, observer.receive()?];
+    wait_until("the next entry", || Ok(observer.call(&["ED.MARK", "last"])? != mark))?;
+    Router::new(&cluster).call(&["ED.SET", "last", "1", "DURABLE"])?;
     cluster.node("b0").kill();
-    assert_eq!(aborted_on(cluster.wait_for_leader(0)?), [false, true, true]);
+    assert_eq!(aborted_on(cluster.wait_for_leader(0)?), [false, false, true]);
     Ok(())
 }
 
@@ -173,21 +179,17 @@ fn handovers_over_a_minute_later_still_abort_on_the_connections_that_were_open_a
     Ok(())
 }
 
-/// The same bytes come from a program that has watched nothing, after another has left a watch open.
+/// A library sends the transaction to the next leader, and so never ends the watch.
 #[test]
-#[should_panic(expected = "known issue: the transaction commits without its watch")]
-#[ignore = "cargo xtask slow"]
-fn a_transaction_is_aborted_on_a_new_connection_over_a_minute_after_its_watch_was_lost() {
-    let come_late = || {
-        let cluster = start(single())?;
-        let mut rival = cluster.node("a0").connect()?;
-        assert_eq!(cluster.node("a0").connect()?.call(&["WATCH", "seat"])?, ok());
-        wait_until("the watcher to go", || Ok(crate::info::figures(&mut rival)?["connected_clients"] == 1.0))?;
-        assert_eq!(rival.call(&["SET", "seat", "taken"])?, ok());
-        std::thread::sleep(edkv_core::replica::ORPHANS_RETURN_WITHIN.mul_f64(1.05));
-        is_aborted(&mut cluster.node("a0").connect()?, "seat")
-    };
-    assert!(come_late().unwrap(), "known issue: the transaction commits without its watch");
+fn a_watch_that_a_handover_has_broken_ties_its_connection_to_no_slot() -> Result<()> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    let mut client = cluster.node("a0").connect()?;
+    assert_eq!(client.call(&["WATCH", "b"])?, ok());
+    crate::libraries::move_lead(&cluster, "b")?;
+    for reply in [Reply::Nil, Reply::Array(vec![ok()])] {
+        assert_eq!([client.call(&["WATCH", "a"])?, exec(&mut client, &["SET a 1"])?], [ok(), reply]);
+    }
+    Ok(())
 }
 
 /// The leader that is cut off could not tell its successor of the watch.
@@ -195,7 +197,8 @@ fn a_transaction_is_aborted_on_a_new_connection_over_a_minute_after_its_watch_wa
 fn a_first_watch_in_a_slot_waits_for_a_majority() -> Result<()> {
     let cluster = start(Options { shards: 1, ..losing() })?;
     let mut watcher = cluster.node("a0").connect()?;
-    assert_eq!([watcher.call(&["WATCH", "known"])?, watcher.call(&["UNWATCH"])?], [ok(), ok()]);
+    let mut other = cluster.node("a0").connect()?;
+    assert_eq!(other.call(&["WATCH", "known"])?, ok());
     cluster.change_network(|network| network.isolate(&["a0"]));
     assert_eq!(watcher.call(&["ED.HOLD", "200"])?, ok());
     assert_eq!([watcher.call(&["WATCH", "known"])?, watcher.call(&["UNWATCH"])?], [ok(), ok()]);

@@ -1,0 +1,49 @@
+//! A connection, as the possible *heir* of watches that its client began on other connections.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use ed_raft::Time;
+
+/// About what one slot takes in the map.
+const BYTES_PER_SLOT: usize = 24;
+
+/// Which [orphaned watches](super::Shard::judge_transaction) may still be those of a connection's client.
+#[derive(Default)]
+pub struct Heir {
+    pub(super) connected_at: Time,
+    /// The client has ended every watch that it had before this time.
+    unwatched_at: Option<Time>,
+    /// The same for single slots, where a transaction has ended the watch. A cluster client has a watch for each node, so
+    /// one transaction does not end them all. Each slot comes with its shard.
+    settled: BTreeMap<(u32, u16), Time>,
+}
+
+impl Heir {
+    /// A new connection.
+    pub fn new(connected_at: Time) -> Self {
+        Self { connected_at, ..Self::default() }
+    }
+
+    /// The client has sent `UNWATCH`.
+    pub fn note_unwatch(&mut self, now: Time) {
+        self.unwatched_at = Some(now);
+    }
+
+    /// A transaction has ended any watch that the client had in `slot` by this time.
+    pub fn settle(&mut self, shard: u32, slot: u16, at: Time) {
+        self.settled.insert((shard, slot), at);
+    }
+
+    /// The heap memory.
+    #[inline]
+    pub fn memory(&self) -> usize {
+        self.settled.len() * BYTES_PER_SLOT
+    }
+
+    /// Whether the client has ended its watch in any of `slots` `since` then.
+    pub(super) fn has_settled(&self, shard: u32, slots: RangeInclusive<u16>, since: Time) -> bool {
+        let mut settled = self.settled.range((shard, *slots.start())..=(shard, *slots.end()));
+        self.unwatched_at >= Some(since) || settled.any(|(_, &at)| at >= since)
+    }
+}

@@ -1,0 +1,149 @@
+//! What depends on the order and the times of several connections' commands: lost watches, and expiries under `NOLOOP`.
+
+use edkv_session::{Permissions, Session};
+use edkv_wire::resp::Writer;
+
+use crate::lone_node::{Anybody, LoneNode};
+
+const OVER_A_MINUTE: u64 = 61_000;
+
+struct Client<'a> {
+    node: &'a LoneNode,
+    session: Session<LoneNode>,
+    input: Vec<u8>,
+}
+
+impl<'a> Client<'a> {
+    fn new(node: &'a LoneNode) -> Self {
+        node.run_round(1);
+        let id = edkv_session::Node::now(node).unix_ms;
+        Self {
+            node,
+            session: Session::new(node, Anybody(id, Permissions::new(true)), Writer::default()),
+            input: Vec::new(),
+        }
+    }
+
+    /// Sends commands that have semicolons between them.
+    fn send(&mut self, commands: &str) {
+        self.input.extend(format!("{}\r\n", commands.replace("; ", "\r\n")).bytes());
+        self.session.begin_batch(false);
+        self.run();
+    }
+
+    fn run(&mut self) {
+        let consumed = self.session.run(self.node, &self.input, true);
+        self.input.drain(..consumed);
+    }
+
+    /// Lets time pass until every command has its reply.
+    fn replies(&mut self) -> String {
+        while !self.input.is_empty() {
+            self.node.run_round(1);
+            self.run();
+        }
+        let replies = String::from_utf8_lossy(self.session.unsent()).into_owned();
+        self.session.sent(self.session.unsent().len());
+        replies
+    }
+
+    fn say(&mut self, commands: &str) -> String {
+        self.send(commands);
+        self.replies()
+    }
+
+    fn watching(node: &'a LoneNode, key: &str) -> Self {
+        let mut client = Self::new(node);
+        assert_eq!(client.say(&format!("WATCH {key}")), "+OK\r\n");
+        client
+    }
+
+    fn is_aborted(&mut self, key: &str) -> bool {
+        let replies = self.say(&format!("MULTI; SET {key} mine; EXEC"));
+        let is_aborted = replies.contains("a WATCH on its slot was lost");
+        assert!(is_aborted || replies.ends_with("*1\r\n+OK\r\n"), "{replies}");
+        is_aborted
+    }
+}
+
+fn lose_watch(node: &LoneNode, key: &str) {
+    Client::watching(node, key).session.close(node);
+}
+
+fn pass(node: &LoneNode, millis: u64) {
+    (0..millis / 50).for_each(|_| node.run_round(50));
+}
+
+/// `b` and `c` are in one shard, and `a` is in the other.
+#[test]
+fn each_lost_watch_aborts_a_transaction_of_its_own_slot() {
+    for delay in [0, OVER_A_MINUTE] {
+        let node = LoneNode::start();
+        ["a", "b", "c"].into_iter().for_each(|key| lose_watch(&node, key));
+        let mut heir = Client::new(&node);
+        pass(&node, delay);
+        let aborted = ["a", "b", "c", "d", "a", "b", "c"].map(|key| heir.is_aborted(key));
+        assert_eq!(aborted, [true, true, true, false, false, false, false]);
+    }
+}
+
+#[test]
+fn a_watch_whose_connection_broke_only_at_the_client_aborts_a_later_connections_transaction() {
+    let node = LoneNode::start();
+    let (mut rival, _forsaken) = (Client::new(&node), Client::watching(&node, "seat"));
+    assert!(!Client::new(&node).is_aborted("{seat}other"), "the watch would have let that commit");
+    assert!(!rival.is_aborted("seat") && !rival.is_aborted("seat"));
+    let mut heir = Client::new(&node);
+    assert!(heir.is_aborted("seat") && !heir.is_aborted("seat"));
+    assert!(!Client::watching(&node, "seat").is_aborted("seat"));
+    pass(&node, OVER_A_MINUTE);
+    assert!(!Client::new(&node).is_aborted("seat"), "a program that connects for each try fails for ever");
+}
+
+#[test]
+fn a_watcher_that_is_still_there_fails_nobody() {
+    let node = LoneNode::start();
+    let (mut watcher, mut rival, mut other) = (Client::watching(&node, "seat"), Client::new(&node), Client::new(&node));
+    assert!(!rival.is_aborted("seat") && !rival.is_aborted("seat"));
+    other.send("MULTI; SET seat other; EXEC");
+    pass(&node, 100);
+    assert!(watcher.say("MULTI; SET seat mine; EXEC").ends_with("*-1\r\n"));
+    assert!(other.replies().ends_with("*1\r\n+OK\r\n"));
+}
+
+#[test]
+fn a_transaction_is_aborted_on_a_new_connection_over_a_minute_after_its_watch_was_lost() {
+    let node = LoneNode::start();
+    lose_watch(&node, "seat");
+    pass(&node, OVER_A_MINUTE);
+    assert!(Client::new(&node).is_aborted("seat"));
+}
+
+/// The same bytes come from one program that has watched nothing, and connects for each try.
+#[test]
+#[should_panic(expected = "known issue: the transaction commits without its watch")]
+fn a_late_transaction_is_aborted_although_another_late_connection_came_first() {
+    let node = LoneNode::start();
+    lose_watch(&node, "seat");
+    Client::new(&node).say("SET seat taken");
+    pass(&node, OVER_A_MINUTE);
+    assert!(Client::new(&node).is_aborted("seat"));
+    assert!(Client::new(&node).is_aborted("seat"), "known issue: the transaction commits without its watch");
+}
+
+#[test]
+fn noloop_hides_no_expiry_that_a_clients_own_write_finds() {
+    let cases = [
+        ("SET k v PX 5; GET k", "COPY k {k}2"),
+        ("SET k v PX 5; GET k", "SET k w XX"),
+        ("HSET k a 1 b 2; HPEXPIRE k 5 FIELDS 1 a; HGET k a", "HDEL k a"),
+    ];
+    for (read, write) in cases {
+        let node = LoneNode::start();
+        let mut client = Client::new(&node);
+        assert!(!client.say(&format!("CLIENT TRACKING ON NOLOOP; {read}")).contains("invalidate"));
+        client.session.out().set_protocol(edkv_wire::resp::Protocol::Resp3);
+        node.advance(20);
+        assert!(client.say(write).contains("invalidate"), "{write}");
+    }
+}
