@@ -81,7 +81,7 @@ pub use self::feed::FeedError;
 use self::feed::FeedState;
 pub(crate) use self::first_keys::FirstKeys;
 use self::freshness::Freshness;
-pub use self::freshness::{MarkAnswer, MarkQuery};
+pub use self::freshness::{MarkAnswer, MarkQuery, Recency};
 pub use self::gate::{Budget, DISK_FULL, DiskLimits, DiskRoom, Throttled, Usage};
 pub use self::heir::Heir;
 use self::leader_transfer::LeaderTransfer;

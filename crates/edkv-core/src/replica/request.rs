@@ -99,6 +99,8 @@ pub enum Unserved {
     ForLeader,
     /// A follower has only just asked its leader how old its keys are.
     Unproven {
+        /// See [`Recency::since`](super::Recency::since).
+        since: Option<Time>,
         /// When to stop waiting for the answer.
         until: Time,
     },

@@ -10,7 +10,7 @@ use edkv_wire::{ErrorReply, Receipt};
 
 use super::clock::Clock;
 use super::committed_copy::CommittedCopy;
-use super::freshness::has_applied;
+use super::freshness::{Recency, has_applied};
 use super::gate::Allowance;
 use super::leading::Leading;
 use super::orphans::{Orphans, is_news};
@@ -612,16 +612,16 @@ impl Shard {
 /// Reads from replicas.
 impl Shard {
     /// Like [`Self::serve`], for a request that [only reads](Program::only_reads), on a leader or a follower. Shows only
-    /// durable state of a bounded age, which has the write of the receipt `after` unless that was lost.
+    /// durable state of a bounded age, which has the `recency` too.
     pub fn serve_durable(
         &mut self,
         now: Now,
         request: Request,
-        after: Option<Receipt>,
+        recency: Recency,
         out: &mut Writer,
     ) -> Result<Outcome, Unserved> {
         if self.leading.is_none() {
-            let ((receipt, time), start) = (self.begin_follower_read(now, after)?, out.len());
+            let ((receipt, time), start) = (self.begin_follower_read(now, recency)?, out.len());
             let outcome = request.read_only(&mut self.store, receipt, time, out)?;
             if self.store.foreign_cursor().is_some_and(|cursor| !self.may_scan_from(cursor)) {
                 out.truncate(start);
@@ -631,7 +631,8 @@ impl Shard {
         }
         let committed = self.serving(now)?;
         self.name_order(committed);
-        if after.is_none_or(|after| has_applied(&self.replica, for_protocol(after)))
+        if recency.since.is_none()
+            && recency.after.is_none_or(|after| has_applied(&self.replica, for_protocol(after)))
             && let Some((copy, time)) = self.copy_committed(now, &request.program)
         {
             return request.read_only(copy, committed, time, out);
@@ -657,10 +658,10 @@ impl Shard {
     }
 
     /// Like [`Self::serve_durable`], for a command that then reads any of [the store](Self::store)'s keys by itself.
-    pub fn open_durable(&mut self, now: Now, after: Option<Receipt>) -> Result<Ran, Unserved> {
+    pub fn open_durable(&mut self, now: Now, recency: Recency) -> Result<Ran, Unserved> {
         let receipt = match self.leading {
             Some(_) => self.mark(now).inspect(|&mark| self.name_order(mark))?,
-            None => self.begin_follower_read(now, after)?.0,
+            None => self.begin_follower_read(now, recency)?.0,
         };
         let mut ran = Ran { receipt, ..Ran::NOTHING };
         self.withhold_speculation(&mut ran);
@@ -675,19 +676,20 @@ impl Shard {
     }
 
     /// Returns a receipt that covers a follower's keys, and the time by which they expire.
-    fn begin_follower_read(&mut self, now: Now, after: Option<Receipt>) -> Result<(Receipt, WallTime), Unserved> {
+    fn begin_follower_read(&mut self, now: Now, recency: Recency) -> Result<(Receipt, WallTime), Unserved> {
+        let Recency { after, since } = recency;
         let committed = self.replica.committed_meta().receipt().filter(|_| !self.is_halted() && !self.has_moved_away());
         let receipt = self.for_client(committed.ok_or(Unserved::ForLeader)?);
-        if self.freshness.note_read(now.time) {
+        if self.freshness.note_read(now.time, since) {
             self.schedule(Urgency::Immediate);
         }
         let is_behind = after.is_some_and(|after| !has_applied(&self.replica, for_protocol(after)));
         if self.is_undoing || (is_behind && !mutant::on("read-a-replica-before-the-receipt")) {
             return Err(Unserved::ForLeader);
         }
-        let until = self.freshness.first_wait_ends_at();
-        let stale = if now.time < until { Unserved::Unproven { until } } else { Unserved::ForLeader };
-        let time = self.freshness.time_for_read(now.time, &self.replica).ok_or(stale)?;
+        let until = self.freshness.wait_ends_at(since);
+        let stale = if now.time < until { Unserved::Unproven { since, until } } else { Unserved::ForLeader };
+        let time = self.freshness.time_for_read(now.time, since, &self.replica).ok_or(stale)?;
         // A scan may go from replica to replica, as long as they have one order.
         self.name_order(if self.hash_seed.is_some() { receipt } else { Receipt { history: self.instance, ..receipt } });
         Ok((receipt, time))
@@ -696,7 +698,7 @@ impl Shard {
     /// Returns when the next query is due.
     #[cold]
     pub(super) fn send_mark_query(&mut self, now: Now) -> Time {
-        let (query, next_at) = self.freshness.poll(now.time, self.instance);
+        let (query, next_at) = self.freshness.poll(now.time, self.instance, &self.replica);
         let leader = self.replica.leader().filter(|&leader| leader != self.replica.id() && !self.is_halted());
         self.output.peer_messages.extend(leader.zip(query.map(PeerMessage::MarkQuery)));
         next_at

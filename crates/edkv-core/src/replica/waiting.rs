@@ -61,8 +61,8 @@ pub enum Awaited {
     Admission,
     /// The feed has a change after this id, or can no longer be read. Without an id: the feed is no longer starting.
     Feed(Option<FeedId>),
-    /// A follower knows that its keys are recent enough to be read.
-    Freshness,
+    /// A follower knows that its keys are recent enough to be read, and have every write from before this time, if any.
+    Freshness(Option<Time>),
     /// Nothing but the end of the wait.
     Deadline,
 }
@@ -218,7 +218,7 @@ impl Shard {
                 let bottleneck = self.leading.as_ref().and_then(|it| it.throttle.bottleneck(now.time, &self.replica));
                 bottleneck.is_none() || self.writable(now).is_err()
             }
-            Awaited::Freshness => self.freshness.time_for_read(now.time, &self.replica).is_some(),
+            Awaited::Freshness(since) => self.freshness.time_for_read(now.time, since, &self.replica).is_some(),
             Awaited::EndOfService => !self.is_serving(now),
             Awaited::Deadline => false,
             Awaited::Feed(seen) => self.has_feed_moved(now, seen),

@@ -24,7 +24,7 @@ impl Group {
             ran: &mut ran,
         };
         self.shards[node as usize].catch_up();
-        self.shards[node as usize].serve_durable(now, request, None, &mut out)?;
+        self.shards[node as usize].serve_durable(now, request, Default::default(), &mut out)?;
         assert_eq!(ran.withhold, None);
         Ok(String::from_utf8_lossy(&out.as_bytes()[1..]).trim_end().to_owned())
     }

@@ -5,7 +5,7 @@
 //! Only a client that has asked for old state gets it. A library that has lost a master asks any listed node, and counts
 //! on a replica to show it nothing stale before `READONLY`.
 
-use edkv_core::replica::{Outcome, Program, Request, Shard, Unserved};
+use edkv_core::replica::{Outcome, Program, Recency, Request, Shard, Unserved};
 use edkv_store::Scan;
 use edkv_wire::{ErrorReply, Receipt};
 
@@ -67,6 +67,12 @@ fn after<N: Node>(call: &Call<N>, shard: &Shard) -> Result<Option<Receipt>, Unse
     if may_be_child || may_cover { Err(Unserved::ForLeader) } else { Ok(None) }
 }
 
+fn recency<N: Node>(call: &Call<N>, shard: &Shard) -> Result<Recency, Unserved> {
+    let may_be_old = call.routing.is_readonly || call.routing.dialect == Dialect::Edkv;
+    let since = (!may_be_old).then(|| call.routing.batch.arrived_by().unwrap_or(call.now.time));
+    Ok(Recency { after: after(call, shard)?, since })
+}
+
 /// Takes the place of [`route::run_on`].
 #[cold]
 pub(crate) fn run_on<N: Node>(
@@ -79,9 +85,9 @@ pub(crate) fn run_on<N: Node>(
     if (may_write && !program.only_reads()) || call.is_tracking() {
         return Err(Unserved::ForLeader);
     }
-    let (after, work) = (after(call, shard)?, call.work());
+    let (recency, work) = (recency(call, shard)?, call.work());
     let request = Request { program, work, writer: None, user: call.user.grant.actor(), ran: &mut call.ran };
-    match shard.serve_durable(call.now, request, after, call.replies.tail())? {
+    match shard.serve_durable(call.now, request, recency, call.replies.tail())? {
         // Only a leader wakes the clients that wait for a key. But a library that reads replicas would come back to one.
         Outcome::Blocked(_) if !call.routing.is_readonly => Err(Unserved::ForLeader),
         outcome => Ok(outcome),
@@ -114,7 +120,7 @@ pub(super) fn scan_shard<N: Node>(
 ) -> Result {
     let (mut found, mut work, start) = (Found::for_reply_to(call, args), call.work(), call.out().len());
     let mut shard = splits::enter_listed(call, slot, false)?;
-    let mut opened = after(call, &shard).and_then(|after| shard.open_durable(call.now, after));
+    let mut opened = recency(call, &shard).and_then(|recency| shard.open_durable(call.now, recency));
     if opened.is_ok() && !shard.may_scan_from(cursor) {
         if call.command_name() == "scan" {
             return Err(bad_input("this cursor is another replica's; start the scan again, on one node"));

@@ -294,8 +294,8 @@ pub(crate) fn leave<N: Node, T>(
 fn hold_or_refuse<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u16, why: Unserved) -> Stop {
     let refusal = match why {
         Unserved::Refused(refusal) => refusal,
-        Unserved::Unproven { until } if call.now.time < held_until(call) => {
-            return suspend(call, &mut shard, Awaited::Freshness, until.min(held_until(call)));
+        Unserved::Unproven { since, until } if call.now.time < held_until(call) => {
+            return suspend(call, &mut shard, Awaited::Freshness(since), until.min(held_until(call)));
         }
         Unserved::Unproven { .. } | Unserved::ForLeader => match shard.serving(call.now) {
             Ok(_) => Refusal::NotLeader(Some(shard.replica().id())),

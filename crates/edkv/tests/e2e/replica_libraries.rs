@@ -6,8 +6,9 @@ use anyhow::{Context, Result, bail};
 use edkv_lab::{Cluster, Connection, Options};
 use edkv_wire::resp::Reply;
 
+use crate::backups::edkv;
 use crate::replica_reads::{await_reply, call, is_moved_to, open_replica, start_with_addresses};
-use crate::support::{Router, bulk, losing, ok, wait_until};
+use crate::support::{Router, bulk, is_refusal, losing, ok, wait_until};
 
 /// One shard, which `a0` leads, and in which `k` is durably "old".
 fn start_with_old_key() -> Result<Cluster> {
@@ -20,6 +21,41 @@ fn start_with_old_key() -> Result<Cluster> {
 fn reader(cluster: &Cluster, node: &str) -> Result<Connection> {
     let mut reader = open_replica(cluster, cluster.node(node))?;
     await_reply(&mut reader, "READONLY; GET k", &bulk("old")).map(|()| reader)
+}
+
+#[test]
+fn without_readonly_a_replica_address_shows_every_acknowledged_write() -> Result<()> {
+    let cluster = start_with_old_key()?;
+    let mut writer = Router::new(&cluster);
+    for node in cluster.nodes() {
+        let (mut stray, mut value, mut served) = (open_replica(&cluster, node)?, 0, 0);
+        wait_until("twenty answers", || {
+            value += 1;
+            assert_eq!(writer.call(&["SET", "k", &value.to_string()])?, ok());
+            let reply = call(&mut stray, "GET k")?;
+            assert!(is_refusal(&reply) || reply == bulk(&value.to_string()), "{reply:?} after {value}");
+            served += u32::from(!is_refusal(&reply));
+            Ok(served == 20)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replica_that_is_cut_off_shows_an_old_value_only_while_readonly_holds() -> Result<()> {
+    let cluster = start_with_old_key()?;
+    edkv(&cluster, &["config", "set", "replica_max_age", "60s"], "", 0)?;
+    let mut reader = reader(&cluster, "b0")?;
+    cluster.change_network(|network| network.isolate(&["b0"]));
+    Router::new(&cluster).call(&["ED.SET", "k", "new", "DURABLE"])?;
+    for end in ["READWRITE", "RESET"] {
+        assert_eq!(call(&mut reader, "READONLY; GET k")?, bulk("old"));
+        for read in ["GET k", "EVAL_RO return(redis.call('get','k')) 1 k", "ED.SCAN k 0"] {
+            let reply = call(&mut reader, &format!("{end}; {read}"))?;
+            assert!(is_refusal(&reply), "{read} got {reply:?} after {end}");
+        }
+    }
+    Ok(())
 }
 
 #[test]
