@@ -73,7 +73,7 @@ enum Uses {
     Keys(KeyAccess, KeyAccess),
     /// As `SET`, which reads only with its option `GET`.
     Set,
-    /// As `BITFIELD`, which writes only with `SET` or `INCRBY`.
+    /// As `BITFIELD`, which may only read.
     BitFields,
     /// As `SORT`, whose options can read any key.
     Sort,
@@ -159,6 +159,17 @@ fn uses<N: Node>(command: &Command<N>, name: &str) -> Uses {
     }
 }
 
+/// Whether the `operations` of a `BITFIELD` are all `GET` or `OVERFLOW`.
+fn only_gets_fields(mut operations: Args) -> bool {
+    loop {
+        operations = match operations {
+            [name, _, _, rest @ ..] if name.eq_ignore_ascii_case(b"get") => rest,
+            [name, _, rest @ ..] if name.eq_ignore_ascii_case(b"overflow") => rest,
+            rest => return rest.is_empty(),
+        }
+    }
+}
+
 impl<N: Node> Command<N> {
     /// Goes through what a request needs, until something is not met.
     #[inline]
@@ -177,8 +188,8 @@ impl<N: Node> Command<N> {
                 return args[1..].iter().find_map(|it| unmet(Need::Channel(it, are_patterns)));
             }
             Uses::Set => return unmet(Need::Key(args[1], if has_option(3, b"get") { ReadWrite } else { Write })),
-            Uses::BitFields if has_option(2, b"set") || has_option(2, b"incrby") => (ReadWrite, ReadWrite),
-            Uses::BitFields => (Read, Read),
+            Uses::BitFields if only_gets_fields(&args[2..]) => (Read, Read),
+            Uses::BitFields => (ReadWrite, ReadWrite),
             Uses::Feeds => return unmet(Need::Command(b"ed.feed")),
             Uses::Streams => {
                 let need = |key| if is_feed_name(key) { Need::Command(b"ed.feed") } else { Need::Key(key, Read) };
