@@ -873,7 +873,7 @@ fn the_phpredis_recipe_queues_nothing_after_the_node_has_refused_a_queued_comman
 #[test]
 #[ignore = "cargo xtask compat"]
 fn phpredis_keeps_its_replies_in_step_after_an_abort_for_a_lost_watch() -> Result<()> {
-    assert_eq!(phpredis_after_an_abort("RedisCluster", "get a")?, "'free'");
+    assert_eq!(phpredis_after_an_abort("get a")?, "'free'");
     Ok(())
 }
 
@@ -881,29 +881,31 @@ fn phpredis_keeps_its_replies_in_step_after_an_abort_for_a_lost_watch() -> Resul
 #[ignore = "cargo xtask compat"]
 #[should_panic(expected = "known issue: the second try is aborted too")]
 fn a_phpredis_transaction_fails_only_once_for_a_lost_watch() {
-    assert!(
-        phpredis_after_an_abort("RedisCluster", "swap a mine").unwrap() == "won",
-        "known issue: the second try is aborted too"
-    );
+    assert!(phpredis_after_an_abort("swap a mine").unwrap() == "won", "known issue: the second try is aborted too");
 }
 
 #[test]
 #[ignore = "cargo xtask compat"]
-fn a_transaction_of_the_phpredis_recipe_fails_only_once_for_a_lost_watch() -> Result<()> {
-    assert_eq!(phpredis_after_an_abort("CheckedCluster", "swap a mine")?, "won");
-    Ok(())
+fn no_transaction_of_the_phpredis_recipe_fails_for_anothers_lost_watch() -> Result<()> {
+    let (_cluster, mut puppet) = phpredis_after_a_lost_watch("CheckedCluster")?;
+    puppet.expect("swap a mine", "won")
 }
 
-/// What a PHP class says to `order`, after its transaction was aborted because another client left with a watch.
-fn phpredis_after_an_abort(class: &str, order: &str) -> Result<String> {
+/// What stock phpredis says to `order`, after its transaction was aborted because another client left with a watch.
+fn phpredis_after_an_abort(order: &str) -> Result<String> {
+    let (_cluster, mut puppet) = phpredis_after_a_lost_watch("RedisCluster")?;
+    ensure!(puppet.ask("swap a mine")?.starts_with("error"), "the transaction was not aborted");
+    puppet.ask(order)
+}
+
+fn phpredis_after_a_lost_watch(class: &str) -> Result<(Cluster, Puppet)> {
     let cluster = start(Options { shards: 1, replicas: 1, ..losing() })?;
     let mut other = cluster.node("a0").connect()?;
     other.call(&["SET", "a", "free"])?;
     cluster.node("a0").connect()?.call(&["WATCH", "a"])?;
     wait_until("the watcher to go", || Ok(crate::info::figures(&mut other)?["connected_clients"] == 1.0))?;
-    let mut puppet = Puppet::seeded(&cluster, "a0", "php", &["puppet.php", class])?;
-    ensure!(puppet.ask("swap a mine")?.starts_with("error"), "the transaction was not aborted");
-    puppet.ask(order)
+    let puppet = Puppet::seeded(&cluster, "a0", "php", &["puppet.php", class])?;
+    Ok((cluster, puppet))
 }
 
 /// phpredis sends nothing for such a transaction.
@@ -956,27 +958,34 @@ fn phpredis_after_a_timeout(first: &str, order: &str) -> Result<(Cluster, Puppet
 
 #[test]
 #[ignore = "cargo xtask compat"]
+fn the_phpredis_recipe_keeps_a_command_in_its_transaction_although_its_connection_breaks() -> Result<()> {
+    assert_eq!(seat_after_a_broken_transaction("CheckedCluster", "set a mine")?, Reply::Nil);
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
 #[should_panic(expected = "known issue: the command runs outside its transaction")]
 fn phpredis_keeps_a_command_in_its_transaction_although_its_connection_breaks() {
     // On a busy machine the other master can refuse the command.
-    let is_kept = (0..10).all(|_| seat_after_a_broken_transaction("set a mine").unwrap() == Reply::Nil);
+    let is_kept = (0..10).all(|_| seat_after_a_broken_transaction("RedisCluster", "set a mine").unwrap() == Reply::Nil);
     assert!(is_kept, "known issue: the command runs outside its transaction");
 }
 
 #[test]
 #[ignore = "cargo xtask compat"]
 fn phpredis_keeps_a_raw_command_in_its_transaction_although_its_connection_breaks() -> Result<()> {
-    assert_eq!(seat_after_a_broken_transaction("rawCommand a SET a mine")?, Reply::Nil);
+    assert_eq!(seat_after_a_broken_transaction("CheckedCluster", "rawCommand a SET a mine")?, Reply::Nil);
     Ok(())
 }
 
 /// The key `a` after phpredis has queued `order`, and no `EXEC`. The lead has gone to the only other master.
-fn seat_after_a_broken_transaction(order: &str) -> Result<Reply> {
+fn seat_after_a_broken_transaction(class: &str, order: &str) -> Result<Reply> {
     let cluster = start(Options { shards: 2, leader_zones: vec!["b".to_owned(), "a".to_owned()], ..losing() })?;
     let (old, next) = (cluster.home_node(1), cluster.home_node(0));
     let mut puppet = wait_for("an open transaction on the leader", || {
         cluster.wait_ready()?;
-        let mut puppet = Puppet::script(&cluster, "php", &["puppet.php", "CheckedCluster"])?;
+        let mut puppet = Puppet::script(&cluster, "php", &["puppet.php", class])?;
         ["multi", "get a"].into_iter().try_for_each(|order| puppet.expect(order, "queued")).map(|()| puppet)
     })?;
     cluster.admin(&AdminOp::Home { shards: vec![1], zone: next.zone().to_owned() })?;
