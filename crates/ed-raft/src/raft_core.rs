@@ -40,6 +40,9 @@ pub(crate) struct RaftCore {
     pub(crate) election: ElectionState,
     /// Whether the host is about to stop this replica.
     pub(crate) retiring: bool,
+    /// Set once a retiring replica has seen its term end with no successor. It then takes no part in any later term,
+    /// whose leader would otherwise begin to serve on a quorum that is about to go.
+    pub(crate) is_let_go: bool,
     /// Whether the host left committed entries unapplied at its last turn. As a leader it could serve no client yet.
     pub(crate) has_backlog: bool,
     /// What the host has added to [`Config::buffer_bytes`].
@@ -123,6 +126,7 @@ impl RaftCore {
             campaign_at: Time::NEVER,
             election: ElectionState::default(),
             retiring: false,
+            is_let_go: false,
             has_backlog: false,
             extra_buffer_bytes: 0,
             probation: None,

@@ -84,7 +84,9 @@ impl Role {
         }
         if self.shares_term(core, now, header) {
             self.step_in_term(core, now, message, is_own_history);
-        } else if matches!(message.body, Body::AppendEntries(_) | Body::RequestVote(_) | Body::Stalled(_)) {
+        } else if header.term < core.term()
+            && matches!(message.body, Body::AppendEntries(_) | Body::RequestVote(_) | Body::Stalled(_))
+        {
             core.send(header.from, Body::StaleTerm);
         }
     }
@@ -254,6 +256,8 @@ impl Role {
     pub(crate) fn step_down(&mut self, core: &mut RaftCore, now: Time) {
         if let Self::Leader(leader) = self {
             leader.step_down(core, None);
+            // With a tail, it must stay to learn the fate of its writes.
+            core.is_let_go = core.retiring && core.log.is_all_committed() && !leader.is_handing_over();
             self.become_follower(core, now);
             core.campaign_after(now);
         }
@@ -288,7 +292,7 @@ impl Role {
 
     /// Adopts the message's term if that is later. Returns whether the message is of the current term.
     fn shares_term(&mut self, core: &mut RaftCore, now: Time, header: Header) -> bool {
-        if header.term > core.term() {
+        if header.term > core.term() && !core.is_let_go {
             if let Self::Leader(leader) = self
                 && !leader.is_handing_over()
             {
@@ -368,6 +372,8 @@ impl Role {
             None if release == Release::for_death_notice(core.term()) && core.election.has_yielded => {}
             None if release == Release::for_death_notice(core.term()) => core.campaign_at = now,
             None => {
+                // Until this term has settled, an earlier leader does not know the fate of its writes.
+                core.is_let_go |= core.retiring && core.log.committed_meta().epoch() == core.term();
                 core.stepped_down = Some(core.term());
                 core.campaign_after(now);
             }

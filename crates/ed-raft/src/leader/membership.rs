@@ -142,6 +142,7 @@ impl Leader {
         let is_verified = progress.disk_state.is_some_and(|disk_state| member.is_verified_by(disk_state));
         is_verified
             && progress.is_close(core)
+            && core.log.position(progress.flushed).is_some_and(|entry| entry.term == core.term())
             && !progress.storing.has_stopped(&core.config)
             && self.is_responsive(core, now, progress)
             && matches!(progress.phase, Phase::Running | Phase::Probation)

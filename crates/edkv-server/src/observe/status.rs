@@ -52,7 +52,7 @@ impl StatusReporter {
     /// Reports a stalled disk. A replica's own status would not: a follower is caught up once it has the entries in
     /// memory.
     fn disk_problem(&self) -> Option<&'static str> {
-        (self.log.backlog() > Some(self.host.cluster.settings().timing.lease * LEASES_FOR_A_FLUSH))
+        (self.disk.wait(self.log.backlog()) > self.host.cluster.settings().timing.lease * LEASES_FOR_A_FLUSH)
             .then_some("this node's disk has all but stopped; stop no other node until it is mended")
     }
 
