@@ -2,6 +2,8 @@
 
 2027-01-08
 
+Partly superseded by [Whose watch is it?](1171-whose-watch-is-it.md)
+
 ## The problem
 
 A `WATCH` lives in one connection to one leader. After a change of leader, ioredis, valkey-glide and fred send `MULTI` and `EXEC` to the next leader, which sees an ordinary transaction and commits it.

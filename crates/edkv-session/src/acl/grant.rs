@@ -115,9 +115,16 @@ impl Grant {
         self.sees_data && self.user.selectors().iter().any(|selector| allows(selector, &mut work))
     }
 
-    /// The places of the selectors that allow a request's command.
-    pub(super) fn selectors_allowing<N: Node>(&self, command: &Command<N>, args: Args) -> Vec<usize> {
-        (0..self.user.selectors().len()).filter(|&place| self.allows_command(place, command, args)).collect()
+    /// The places of the selectors that allow a request's command, and do not forbid the `running` command.
+    pub(super) fn selectors_allowing<N: Node>(
+        &self,
+        command: &Command<N>,
+        args: Args,
+        running: &Command<N>,
+    ) -> Vec<usize> {
+        let allows =
+            |&place: &usize| self.allows_command(place, command, args) && self.verdict(place, running) != Some(false);
+        (0..self.user.selectors().len()).filter(allows).collect()
     }
 
     pub(super) fn may_read_by(&self, selector: usize, key: &[u8]) -> bool {
@@ -164,10 +171,15 @@ impl Grant {
 
     #[inline]
     fn allows_command<N: Node>(&self, selector: usize, command: &Command<N>, args: Args) -> bool {
+        let by_rules = || self.user.selectors()[selector].allows_command(&command.facts(args));
+        self.verdict(selector, command).unwrap_or_else(by_rules)
+    }
+
+    #[inline]
+    fn verdict<N: Node>(&self, selector: usize, command: &Command<N>) -> Option<bool> {
         let verdicts =
             self.verdicts.get_or_init(|| self.user.selectors().iter().map(|it| self.judge_all::<N>(it)).collect());
-        let by_rules = || self.user.selectors()[selector].allows_command(&command.facts(args));
-        verdicts[selector][command.demands.row].unwrap_or_else(by_rules)
+        verdicts[selector][command.demands.row]
     }
 
     #[cold]

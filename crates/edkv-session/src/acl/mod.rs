@@ -83,10 +83,14 @@ pub(crate) fn check_queued<N: Node>(call: &mut Call<N>) {
 pub(crate) struct KeyFilter(Option<(Arc<Grant>, Vec<usize>)>);
 
 impl KeyFilter {
-    /// The keys that the user may read by a selector that allows the request `args`.
+    /// The keys that the user may read by a selector that allows both the request `args` and the running command.
     pub(crate) fn new<N: Node>(call: &Call<N>, args: Args) -> Self {
         let ActingUser { grant, is_restricted } = &*call.user;
-        let selectors = || N::table().named(args[0]).map(|command| grant.selectors_allowing(command, args));
+        let selectors = || {
+            N::table()
+                .named(args[0])
+                .map(|command| grant.selectors_allowing(command, args, call.command.unwrap_or(command)))
+        };
         Self(is_restricted.then(|| (grant.clone(), selectors().unwrap_or_default())))
     }
 

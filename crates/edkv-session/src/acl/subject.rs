@@ -26,8 +26,8 @@ impl Subject {
         match command.handler {
             _ if matches!(command.family, Some("pubsub" | "scripting")) => Self::Anything,
             _ if !command.has(Flags::DATA) => Self::Keys(Vec::new()),
-            // Where an argument says which others are keys, a malformed request has keys that it does not declare.
-            Handler::Data(_) if command.fits(args) && !command.keys.are_movable() => {
+            // Where a count or a timeout ends the keys, a malformed request has keys that it does not declare.
+            Handler::Data(_) if command.fits(args) && !command.keys.are_movable() && !command.blocks() => {
                 let keys = command.keys.among(args);
                 let fit = (1..=MAX_KEYS).contains(&keys.len()) && keys.iter().all(|key| key.len() <= MAX_KEY_BYTES);
                 if fit { Self::Keys(keys.into_iter().map(Vec::from).collect()) } else { Self::AnyKey }

@@ -130,7 +130,7 @@ fn bad_requests_about_slots_get_valkeys_errors_and_leave_nothing_behind() -> Res
         assert_eq!(text(&mut client, &format!("CLUSTER {request}"))?, format!("ERR {error}"));
     }
     let replies = pipeline(&mut client, &["MULTI", "CLUSTER SLOT-STATS SLOTSRANGE 0 999", "EXEC"])?;
-    assert_eq!(plain(&replies[2]), json!(["ERR this list is too long for a MULTI"]));
+    assert_eq!(plain(&replies[1]), json!("ERR Command 'cluster|slot-stats' not allowed inside a transaction"));
     assert_eq!(ask(&mut client, "CLUSTER SLOT-STATS SLOTSRANGE 7 7")?[0][0], 7);
     Ok(())
 }

@@ -140,7 +140,7 @@ fn block_all(node: &Node, connect: impl Fn() -> Result<Connection>) -> Result<(V
 #[test]
 fn the_walks_have_every_command_on_keys() -> Result<()> {
     const WITHOUT_A_KEYS_DATA: &str = "dbsize ed.fate ed.feed ed.follow ed.mark ed.scan ed.slots ed.sync flushall flushdb \
-                                       function keys randomkey scan";
+                                       ed.imported function keys randomkey scan";
     let (_cluster, mut admin, _) = with_eve("+ping")?;
     let mut listed = &names_in(&mut admin, "read")? | &names_in(&mut admin, "write")?;
     listed.retain(|name| !WITHOUT_A_KEYS_DATA.split(' ').any(|other| other == name));
@@ -191,7 +191,7 @@ fn no_log_shows_a_forbidden_key_or_channel() -> Result<()> {
     }
     // A monitor may miss any one line.
     let mut last_lines = cluster.node("a0").connect()?;
-    std::thread::spawn(move || while say(&mut last_lines, "BLPOP {t}own-end 0.05").is_ok() {});
+    std::thread::spawn(move || while say(&mut last_lines, "GET {t}own-end; BLPOP pause 0.05").is_ok() {});
     while let Some(line) = Some(shown(&monitor.receive()?)).filter(|line| !line.contains("own-end")) {
         assert!(!line.contains("hush"), "{line}");
     }
@@ -229,7 +229,7 @@ fn every_blocked_command_ends_once_its_key_is_forbidden() -> Result<()> {
 fn a_command_is_queued_only_if_it_is_well_formed_and_can_run_in_its_place() -> Result<()> {
     const NEVER_QUEUED: &str = "acl|deluser acl|setuser client|reply cluster|countkeysinslot cluster|getkeysinslot \
         cluster|slot-stats command|getkeysandflags command|help dbsize ed.after ed.backup ed.deadline ed.families ed.fate \
-        ed.feed ed.follow ed.init ed.place ed.recover ed.revoke ed.scan ed.slots ed.sync ed.ticket flushall flushdb keys \
+        ed.feed ed.follow ed.imported ed.init ed.place ed.recover ed.revoke ed.scan ed.slots ed.sync ed.ticket flushall flushdb keys \
         monitor multi randomkey scan watch";
     let (_cluster, mut admin, _) = with_eve("+ping")?;
     let names = say(&mut admin, "ACL CAT fast")? + &say(&mut admin, "ACL CAT slow")?;

@@ -93,7 +93,7 @@ fn key_patterns_bind_every_way_to_a_key() -> Result<()> {
 
 #[test]
 fn the_feed_shows_only_the_keys_that_the_user_may_read() -> Result<()> {
-    let (cluster, mut admin, mut eve) = with_eve("+@read %R~{t}seen* (+exists ~*)")?;
+    let (cluster, mut admin, mut eve) = with_eve("+@read %R~{t}seen* (+exists ~*) (+ed.feed ~*)")?;
     edkv(&cluster, &["config", "set", "feed.keep", "4MiB", "--timeout=60s"], 0)?;
     wait_until("the feed", || Ok(say(&mut eve, "ED.FEED t")?.starts_with("[feed:")))?;
     let read = format!("XREAD STREAMS {}", say(&mut eve, "ED.FEED t")?.trim_matches(['[', ']']));
