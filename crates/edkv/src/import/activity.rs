@@ -13,13 +13,16 @@ use edkv_client::{Connection, Reply};
 use super::from_edkv::Led;
 use super::source::{ask, field};
 
+/// The commands that run a script which may write. They lack the flag `write`.
+const WRITING_SCRIPTS: [&str; 2] = ["eval", "evalsha"];
+
 /// A master's counters at one moment.
 pub(super) struct Activity {
     /// The writes since the last save. Expiries do not count.
     unsaved_writes: Option<u64>,
     /// Changes when a save begins or ends. `None` before Redis 7, which does not count its saves.
     saves: Option<String>,
-    /// How often each command has been called, also by scripts and transactions.
+    /// How often each command has been called, also by transactions. Redis counts a script's own calls, and edkv does not.
     calls: BTreeMap<String, u64>,
     /// `Some` for an edkv.
     led: Option<Led>,
@@ -67,6 +70,9 @@ impl Activity {
         let called = self.calls.iter().filter(|&(command, calls)| start.calls.get(command) != Some(calls));
         let called: Vec<&str> = called.map(|(command, _)| command.as_str()).collect();
         ensure!(!called.is_empty(), "{doubt}, and it gives none");
+        if self.led.is_some() && called.iter().any(|command| WRITING_SCRIPTS.contains(command)) {
+            return Ok(true);
+        }
         let described = ask(connection, &[&["COMMAND", "INFO"], &called[..]].concat()).await.context(doubt)?;
         Ok(described.as_array().is_none_or(|commands| commands.iter().any(may_write)))
     }

@@ -3,10 +3,13 @@
 //! There is one step, the [pass]: mark every shard, compare every key of the source with edkv's, write the keys that
 //! are missing, and sync from the marks. A shard is finished by a pass that wrote nothing to the shard and whose sync
 //! succeeded, because that pass has read a durable copy of every key. So copying, verifying, redoing what a failover
-//! lost and resuming after an interruption are all the same code, and the import keeps no state between runs.
+//! lost and resuming after an interruption are all the same code. The only state between runs is the
+//! record of a [cutover].
 
 mod activity;
+mod cutover;
 mod from_edkv;
+mod hidden;
 mod list;
 mod pass;
 mod pipeline;
@@ -27,6 +30,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::time::timeout;
 
+use self::cutover::Cutover;
 use self::pass::{Findings, Pass};
 use self::pipeline::{RateFlags, RateLimit};
 use self::source::{Source, SourceFlags};
@@ -73,6 +77,11 @@ struct Policy {
     /// Delete the keys that edkv has and the source lacks [default: keep the keys, and count them]
     #[arg(long)]
     delete: bool,
+    // Off by default, so that a last import which is run again undoes no synced write. Turn it on if the cluster has only had a
+    // rehearsal's writes. See journal/1240-the-cutover-is-recorded.md.
+    /// Let --replace and --delete change a cluster that has been used since an import with both had finished
+    #[arg(long)]
+    undo_later_writes: bool,
 }
 
 impl Policy {
@@ -116,6 +125,8 @@ struct Summary {
     skipped: BTreeMap<(u32, Vec<u8>), String>,
     /// The masters that may have taken writes during the import.
     written_masters: Vec<String>,
+    /// See [`Pass::is_in_use`].
+    is_in_use: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
@@ -123,7 +134,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         let prepared = prepare(&args, &client).await;
         let source = prepared.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), "Nothing changed."))?;
         let advice = "The import is incomplete. Remove the cause, and run the same command again.";
-        let summary = import(&source, &Target::new(client), &args.policy).await;
+        let summary = import(&source, &Target::new(client), &args).await;
         let summary = summary.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), advice))?;
         Ok(summary.report(&args.policy))
     })
@@ -132,6 +143,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 async fn prepare(args: &Args, client: &Client) -> Result<Source> {
     let source = Source::discover(&args.source, RateLimit::new(args.rate)).await?;
     ensure!(source.key_count() > 0 || !args.policy.delete, "the source is empty, so --delete would delete every key");
+    source.check_hides_no_key(args.policy.pattern()).await?;
     // Every key would verify, and the operator might then delete the only copy.
     let history = client.query("EXISTS", "", &[]).await.context("cannot reach edkv")?.receipt.history;
     ensure!(
@@ -156,8 +168,24 @@ async fn clock_offset_ms(client: &Client, time_limit: Duration) -> Result<i64> {
     Ok(value::time_ms(&time.await??)? - unix_ms())
 }
 
-async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Summary> {
-    let mut summary = Summary::default();
+async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &Args) -> Result<Summary> {
+    if !policy.replace && !policy.delete {
+        return run_passes(source, target, policy, false).await;
+    }
+    let mut cutover = Cutover::read(&target.client, remote.timeout).await?;
+    if !policy.undo_later_writes && cutover.has_been_used_since().await? {
+        return run_passes(source, target, policy, true).await;
+    }
+    cutover.forget().await?;
+    let summary = run_passes(source, target, policy, false).await?;
+    if summary.is_whole() && policy.replace && policy.delete {
+        cutover.record().await?;
+    }
+    Ok(summary)
+}
+
+async fn run_passes(source: &Source, target: &Target, policy: &Policy, is_in_use: bool) -> Result<Summary> {
+    let mut summary = Summary { is_in_use, ..Summary::default() };
     // How many uninterrupted passes each unfinished shard has had.
     let count = target.client.shard_count();
     let mut unfinished: BTreeMap<u32, u32> = (0..count).map(|shard| (shard, 0)).collect();
@@ -168,7 +196,7 @@ async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Sum
         let start = |(&shard, &passes)| (shard, Findings::new(passes + 1 == MAX_COMPLETE_PASSES));
         let shards = unfinished.iter().map(start).collect::<BTreeMap<_, _>>().into();
         let progress = progress_bar(summary.passes, source.key_count());
-        let findings = Pass { source, target, policy, shards }.run(&progress).await;
+        let findings = Pass { source, target, policy, is_in_use, shards }.run(&progress).await;
         progress.finish_and_clear();
         let findings = findings?;
         eprintln!("Pass {}: {}", summary.passes, describe(&findings));
@@ -190,6 +218,7 @@ async fn import(source: &Source, target: &Target, policy: &Policy) -> Result<Sum
         let why = "edkv has only one database; --db chooses the one to copy";
         summary.skipped.extend(other_databases(source, policy).await?.into_iter().map(|key| (key, why.to_owned())));
     }
+    source.check_hides_no_key(policy.pattern()).await?;
     summary.written_masters = source.find_written_masters().await?;
     Ok(summary)
 }
@@ -242,15 +271,26 @@ fn describe(findings: &BTreeMap<u32, Findings>) -> String {
 }
 
 impl Summary {
+    fn is_whole(&self) -> bool {
+        self.skipped.is_empty() && self.written_masters.is_empty()
+    }
+
     fn report(self, policy: &Policy) -> Report {
-        let Self { passes, written, verified, extra, skipped, written_masters } = self;
+        let exit = if self.is_whole() { Exit::Done } else { Exit::Failed };
+        let Self { passes, written, verified, extra, skipped, written_masters, is_in_use } = self;
         let mut advice = format!("{verified} keys are verified and durable.");
         if policy.delete {
             advice += &format!(" Deleted {extra} keys that the source lacks.");
         } else if extra > 0 {
             advice += &format!(" edkv also has {extra} keys that the source lacks; --delete would delete them.");
         }
-        if !skipped.is_empty() {
+        if is_in_use && !skipped.is_empty() {
+            advice += &format!(
+                "\nerror: edkv has been used since its last import finished, so nothing was changed. Standard output names \
+                 the {} keys that would change. To give up edkv's own writes to them, add --undo-later-writes.",
+                skipped.len()
+            );
+        } else if !skipped.is_empty() {
             advice += &format!("\nerror: {} keys were not taken. Standard output names them.", skipped.len());
         }
         if !written_masters.is_empty() {
@@ -263,8 +303,6 @@ impl Summary {
         let skipped = skipped.iter().map(|((db, key), why)| (db, quote(key), why));
         let text: String = skipped.clone().map(|(db, key, why)| format!("{db}\t{key}\t{why}\n")).collect();
         let skipped: Vec<_> = skipped.map(|(db, key, why)| json!({ "db": db, "key": key, "reason": why })).collect();
-        let is_whole = skipped.is_empty() && written_masters.is_empty();
-        let exit = if is_whole { Exit::Done } else { Exit::Failed };
         let (deleted, extra) = if policy.delete { (extra, 0) } else { (0, extra) };
         let json = json!({
             "passes": passes, "written": written, "verified": verified, "deleted": deleted, "only_in_edkv": extra,

@@ -55,6 +55,8 @@ pub(super) struct Pass<'a> {
     pub(super) source: &'a Source,
     pub(super) target: &'a Target,
     pub(super) policy: &'a Policy,
+    /// Whether edkv is [in use](super::cutover), so that the pass only names the keys that it would have changed.
+    pub(super) is_in_use: bool,
     /// The shards that this pass covers. Never borrowed across an `await`.
     pub(super) shards: RefCell<BTreeMap<u32, Findings>>,
 }
@@ -157,6 +159,8 @@ impl Pass<'_> {
         };
         match is_equal {
             Some(true) => Ok(Outcome::Verified),
+            Some(false) if self.is_in_use => Err(Fault::Skipped("it would be overwritten".to_owned())),
+            None if self.is_in_use => Err(Fault::Skipped("it would be added, and may have been deleted".to_owned())),
             Some(false) if !self.policy.replace => {
                 Err(Fault::Skipped("edkv holds another value or expiry; --replace would overwrite it".to_owned()))
             }
@@ -184,7 +188,7 @@ impl Pass<'_> {
         };
         let check = async |keys: Vec<Vec<u8>>| {
             let absent: Vec<_> = try_join_all(keys.into_iter().map(&if_absent)).await?.into_iter().flatten().collect();
-            if self.policy.delete && !absent.is_empty() {
+            if self.policy.delete && !self.is_in_use && !absent.is_empty() {
                 // After a flush of the source, edkv would hold the only copy of these keys.
                 self.source.check_masters().await?;
                 self.target.delete(&absent).await?;
@@ -193,7 +197,10 @@ impl Pass<'_> {
             Ok(())
         };
         self.for_each_step(shard, self.policy.pattern(), check).await?;
-        self.findings(shard, |findings| findings.extra = extra.len() as u64);
+        self.findings(shard, |findings| match self.policy.delete && self.is_in_use {
+            true => findings.skipped.extend(extra.into_iter().map(|key| (key, "it would be deleted".to_owned()))),
+            false => findings.extra = extra.len() as u64,
+        });
         Ok(())
     }
 

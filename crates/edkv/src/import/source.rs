@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::activity::Activity;
 use super::from_edkv::{Led, WAIT_FOR_ROOM, is_edkv};
+use super::hidden::check_hides_no_key;
 use super::pipeline::{Pipeline, RateLimit, SILENCE_LIMIT};
 use super::value::time_ms;
 use crate::remote::address;
@@ -158,6 +159,14 @@ impl Source {
     /// Connects to every master, in the order of `masters`.
     pub(super) async fn open_all(&self) -> Result<Vec<Pipeline>> {
         try_join_all(self.masters.iter().map(|master| self.open(master, self.db()))).await
+    }
+
+    /// Fails if a scan for `pattern` might leave keys out.
+    pub(super) async fn check_hides_no_key(&self, pattern: &[u8]) -> Result<()> {
+        let check = async |master: &Master| {
+            self.login.visit(&master.address, async |it| check_hides_no_key(it, pattern).await).await
+        };
+        try_join_all(self.masters.iter().filter(|master| master.features.is_edkv).map(check)).await.map(drop)
     }
 
     /// Fails if any master's state has changed.

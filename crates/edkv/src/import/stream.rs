@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use anyhow::Context;
 use edkv_client::Reply;
@@ -14,6 +15,10 @@ use super::{Fault, unix_ms};
 
 /// How many pending entries one command lists, and the most small writes that are in flight.
 const STEP: usize = 256;
+/// How much longer than in the source a copied entry may have been idle, for the clocks' sake. A job that looks idle goes to
+/// a second worker. An entry may have been idle for less (below), since the time that its write took is not counted.
+const MOST_EXTRA_IDLE_MS: i64 = 250;
+const MOST_MISSING_IDLE_MS: i64 = 10_000;
 /// The fields of an entry that stands in for a deleted one, while that is made pending.
 const PLACEHOLDER: [&[u8]; 2] = [b"", b""];
 
@@ -42,8 +47,9 @@ struct Group {
 struct Pending {
     consumer: Vec<u8>,
     deliveries: i64,
-    /// By this machine's clock. Servers give only how long ago that was, so two readings differ, and are not compared.
-    delivered_ms: i64,
+    /// By this machine's clock. Servers give only how long ago that was, so this is as wide as the call was long.
+    /// [`Stream::has_idle_times_of`] compares it.
+    delivered_ms: RangeInclusive<i64>,
 }
 
 impl PartialEq for Pending {
@@ -56,7 +62,7 @@ impl Stream {
     pub(super) async fn read(server: &impl Server, key: &[u8]) -> Result<Self, Fault> {
         let (entries, info) = (read_entries(server, key).await?, server.call("XINFO", b"STREAM", &[key]).await?);
         let mut groups = BTreeMap::new();
-        for info in server.call("XINFO", b"GROUPS", &[key]).await?.as_array().unwrap_or_default() {
+        for info in &items(server.call("XINFO", b"GROUPS", &[key]).await?)? {
             let name = name_in(info)?;
             groups.insert(name.clone(), Group::read(server, key, &name, info).await?);
         }
@@ -68,6 +74,18 @@ impl Stream {
             entries,
             groups,
         })
+    }
+
+    /// Whether each pending entry of this copy has been idle for as long as in `source`, which is otherwise equal.
+    pub(super) fn has_idle_times_of(&self, source: &Self) -> bool {
+        self.delivery_times().zip(source.delivery_times()).all(|(copied, original)| {
+            original.start() - copied.end() <= MOST_EXTRA_IDLE_MS
+                && copied.start() - original.end() <= MOST_MISSING_IDLE_MS
+        })
+    }
+
+    fn delivery_times(&self) -> impl Iterator<Item = &RangeInclusive<i64>> {
+        self.groups.values().flat_map(|group| group.pending.values()).map(|pending| &pending.delivered_ms)
     }
 
     /// Fails if edkv would refuse any part of the stream.
@@ -126,18 +144,19 @@ impl Group {
     /// `info` is the group's part of `XINFO GROUPS`.
     async fn read(server: &impl Server, key: &[u8], name: &[u8], info: &Reply) -> Result<Self, Fault> {
         let consumers = server.call("XINFO", b"CONSUMERS", &[key, name]).await?;
-        let consumers = consumers.as_array().unwrap_or_default().iter().map(name_in).collect::<Result<_, _>>()?;
+        let consumers = items(consumers)?.iter().map(name_in).collect::<Result<_, _>>()?;
         let (mut pending, mut from) = (BTreeMap::<Id, _>::new(), Some(Id::default()));
         while let Some(start) = from {
             let [start, count] = [start.to_string(), STEP.to_string()];
+            let asked_ms = unix_ms();
             let reply = server.call("XPENDING", key, &[name, start.as_bytes(), b"+", count.as_bytes()]).await?;
-            let rows = reply.as_array().unwrap_or_default();
-            for row in rows {
+            let (rows, answered_ms) = (items(reply)?, unix_ms());
+            for row in &rows {
                 let Some([id, Reply::Bulk(consumer), idle, deliveries]) = row.as_array() else {
                     return Err(malformed());
                 };
                 let (consumer, deliveries, delivered_ms) =
-                    (consumer.clone(), integer(deliveries)?, unix_ms() - integer(idle)?);
+                    (consumer.clone(), integer(deliveries)?, asked_ms - integer(idle)?..=answered_ms - integer(idle)?);
                 pending.insert(Id::parse(Some(id))?, Pending { consumer, deliveries, delivered_ms });
             }
             from = pending.keys().next_back().and_then(|last| last.next()).filter(|_| rows.len() == STEP);
@@ -157,7 +176,7 @@ impl Group {
         let claim = async |(id, pending): (&Id, &Pending)| {
             let options = format!(
                 "0 {id} IDLE {} RETRYCOUNT {} FORCE JUSTID",
-                unix_ms() - pending.delivered_ms,
+                unix_ms() - pending.delivered_ms.end(),
                 pending.deliveries
             );
             let args = [name, &pending.consumer].into_iter().chain(options.split(' ').map(str::as_bytes));

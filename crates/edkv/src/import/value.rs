@@ -149,6 +149,7 @@ impl Value {
                 (Contents::Collection(ours, one), Contents::Collection(theirs, two)) if ours == theirs => {
                     self.lasting(one, soon_ms).eq(other.lasting(two, soon_ms))
                 }
+                (Contents::Stream(one), Contents::Stream(two)) => one == two && one.has_idle_times_of(two),
                 (one, two) => one == two,
             }
     }

@@ -11,6 +11,7 @@ use edkv_wire::resp::{Reply, RequestParser};
 use super::queues::{KEYS, add_lists_sets_and_streams, describe, on_edkv};
 use super::{Import, key_count};
 use crate::support::{Records, Router, address, bulk, receipt, single, small, start, wait_until};
+use crate::users::{change, log_in, say};
 
 /// The whole of `INFO` at commit `0699a59`, whichever section is asked for.
 const EARLIEST_INFO: &str = "# Server\r\nredis_version:7.0.15\r\nredis_mode:cluster\r\nedkv_version:0.1.0\r\nedkv_node:a0\r\n\r\n\
@@ -174,5 +175,78 @@ fn a_change_of_leader_in_the_source_stops_the_import_and_a_rerun_finishes_it() -
 fn a_cluster_is_not_imported_into_itself() -> Result<()> {
     let cluster = start(single())?;
     import(&cluster, &address(&cluster, "a0"), &[])?.expect(1)?.says("name the same cluster");
+    Ok(())
+}
+
+#[test]
+fn a_write_of_a_script_or_a_transaction_shows_in_the_exit_code() -> Result<()> {
+    let source = start(single())?;
+    Router::new(&source).save(&Records::small(0..100))?;
+    for write in ["EVAL return(redis.call('SET',KEYS[1],'1')) 1 late", "MULTI; SET late 2; EXEC"] {
+        let cluster = start(single())?;
+        let running = slow_import(&cluster, &address(&source, "a0"), &["--match=record:*"])?;
+        running.while_paused(|| {
+            say(&mut source.node("a0").connect()?, write).map(|it| assert!(it.contains("OK"), "{it}"))
+        })?;
+        running.expect(1)?.says("was written to");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_user_from_whom_scans_hide_keys_may_import_only_the_keys_that_it_names() -> Result<()> {
+    let (source, cluster, records) = (start(small())?, start(single())?, Records::small(0..20));
+    Router::new(&source).save(&records)?;
+    Router::new(&source).call(&["ED.SET", "fare", "7", "DURABLE"])?;
+    let limited = |flags: &[&str]| {
+        let mut command = Import::command(&cluster, &address(&source, "a0"), flags)?;
+        Import::spawn(command.arg("--from-user=import").env("EDKV_FROM_PASSWORD", "pw"))
+    };
+    for keys in ["~record:*", "%W~*"] {
+        change(&mut source.node("a0").connect()?, &format!("SETUSER import on >pw +@all {keys}"))?;
+        source.nodes().iter().try_for_each(|node| log_in(node, "import").map(drop))?;
+        limited(&[])?.expect(1)?.says("may not read every key");
+        limited(&["--match=rec*"])?.expect(1)?.says("may not read every key");
+    }
+    limited(&["--match=record:*"])?.expect(0)?;
+    Router::new(&cluster).check(&records)
+}
+
+#[test]
+fn a_claim_that_was_renewed_or_given_up_between_two_imports_is_copied() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    let (mut old, mut new) = (source.node("a0").connect()?, cluster.node("a0").connect()?);
+    say(&mut old, "XADD jobs 1-1 charge 7; XGROUP CREATE jobs billing 0; XREADGROUP GROUP billing ann STREAMS jobs >")?;
+    for idle in [7_200_000, 0, 7_200_000] {
+        assert_eq!(say(&mut old, &format!("XCLAIM jobs billing ann 0 1-1 IDLE {idle} JUSTID"))?, "[1-1]");
+        say(&mut old, "ED.SYNC jobs")?;
+        import(&cluster, &address(&source, "a0"), &["--replace"])?.expect(0)?;
+        assert_eq!(say(&mut new, "XPENDING jobs billing IDLE 3600000 - + 1")? == "[]", idle == 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_last_import_undoes_no_write_if_it_is_run_again_after_the_cutover() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    let (mut old, mut new, from) = (Router::new(&source), Router::new(&cluster), address(&source, "a0"));
+    let last = ["--replace", "--delete"];
+    // Until the cluster is used, the last import may be repeated.
+    for key in ["fare", "trip"] {
+        old.call(&["ED.SET", key, "open", "DURABLE"])?;
+        import(&cluster, &from, &last)?.expect(0)?;
+    }
+    new.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
+    new.call(&["ED.SET", "tip", "2", "DURABLE"])?;
+    new.call(&["ED.DEL", "trip", "DURABLE"])?;
+    cluster.kill_all();
+    cluster.node("a0").start().and_then(|()| cluster.wait_ready())?;
+
+    let refused = import(&cluster, &from, &last)?.expect(1)?;
+    refused.names(&[("0\t\"fare", "overwritten"), ("0\t\"tip", "be deleted"), ("0\t\"trip", "added")]);
+    let mut values = || ["fare", "tip", "trip"].iter().map(|key| new.call(&["GET", key])).collect::<Result<Vec<_>>>();
+    assert_eq!(values()?, [bulk("paid"), bulk("2"), Reply::Nil]);
+    import(&cluster, &from, &["--replace", "--delete", "--undo-later-writes"])?.expect(0)?;
+    assert_eq!(values()?, [bulk("open"), Reply::Nil, bulk("open")]);
     Ok(())
 }
