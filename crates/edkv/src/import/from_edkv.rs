@@ -34,13 +34,13 @@ impl Led {
             let slot = *ShardInfo::parse(row).context("ED.SHARDS got a malformed reply")?.slots.start();
             if owns(slot) {
                 let key = tag_of(slot).to_string();
-                // The history of a mark that stands alone may tell of other shards too.
-                ask(connection, &["MULTI"]).await?;
-                let queued = ask(connection, &["ED.MARK", &key]).await;
-                let replies = queued.and(ask(connection, &["EXEC"]).await).context("a shard's leader has changed")?;
-                let mark = replies.as_array().and_then(|it| it.first()?.as_bytes());
+                let mark = match ask(connection, &["ED.MARK", &key, "SHARD"]).await {
+                    // Earlier builds lack the word, and their marks are always of one shard.
+                    Err(_) => ask(connection, &["ED.MARK", &key]).await.context("a shard's leader has changed")?,
+                    Ok(mark) => mark,
+                };
                 shard_keys.push(key);
-                marks.push(Receipt::parse(mark.unwrap_or_default())?);
+                marks.push(Receipt::parse(mark.as_bytes().unwrap_or_default())?);
             }
         }
         let keys = ask(connection, &["DBSIZE"]).await?.as_int().context("DBSIZE got a malformed reply")?;
