@@ -8,15 +8,12 @@ sync that has no receipt.
 import collections
 import itertools
 
+from histories import Histories
+
 EXCUSED = "TRYAGAIN a recovery has replaced that history"
 
 
-def history_of(receipt):
-    """A split changes a receipt's shard, but not its history."""
-    return receipt.partition(b"-")[0]
-
-
-def first_replies(batches):
+def first_replies(batches, history_of):
     """By shard and history, when a client first got a receipt."""
     first = collections.defaultdict(dict)
     for _, _, shard, _, commands, replies, times in batches:
@@ -33,10 +30,11 @@ class Recoveries:
     its `since` and the next note's."""
 
     def __init__(self, batches, notes):
+        self.history_of = Histories(batches).of
         self.histories = set()  # The (shard, history) that a recovery explains.
         self.replaced = {}  # By (shard, history): when its successor first answered.
         self.since = {}  # By shard: when the first recovery that took effect began.
-        for shard, first in first_replies(batches).items() if notes else []:
+        for shard, first in first_replies(batches, self.history_of).items() if notes else []:
             histories, used = sorted(first, key=first.get), None
             for old, new in itertools.pairwise(histories):
                 latest = next((note for note in reversed(notes) if note["since"] < first[new]), None)
@@ -49,12 +47,12 @@ class Recoveries:
     def is_disowned(self, shard, words, sent):
         """Whether a sync or a fate query asks about a history whose successor had answered before it was sent."""
         has_receipt = words[0] in (b"ED.SYNC", b"ED.FATE") and len(words) > 2
-        return has_receipt and sent > self.replaced.get((shard, history_of(words[2])), sent)
+        return has_receipt and sent > self.replaced.get((shard, self.history_of(words[2])), sent)
 
     def excuse(self, shard, words, reply, replied):
         """Turns the errors that a recovery is meant to cause into plain refusals."""
         if words[0] in (b"ED.SYNC", b"ED.FATE") and isinstance(reply, str) and replied > self.since.get(shard, replied):
-            is_replaced = len(words) > 2 and (shard, history_of(words[2])) in self.replaced
+            is_replaced = len(words) > 2 and (shard, self.history_of(words[2])) in self.replaced
             if reply.startswith("ERR") and is_replaced or reply.startswith("LOST") and len(words) == 2:
                 return EXCUSED
         return reply

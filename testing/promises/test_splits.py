@@ -63,8 +63,8 @@ class Splits(unittest.TestCase):
     def test_the_receipt_that_lost_names_skips_only_earlier_cuts(self) -> None:
         story = Story()
         story.notes[0] = SETTINGS | {"has_splits": True}
-        story("ED.SET k 1", ["OK", "@2-9"])("ED.GET k", [None, "@3-9"])("ED.SYNC k @1-5", "LOST 0 0 h-0-1-6")
-        story("ED.MARK k", "@3-9")("ED.SYNC k @1-6", "@1-6")
+        story("ED.SET k 1", ["OK", "@2-9"])("ED.GET k", [None, "@3-9"])("ED.SYNC k @1-5", "LOST 0 0 h-0-3-9")
+        story("ED.MARK k", "@3-9")("ED.SYNC k @3-9", "@3-9")
         self.assertFalse(Judge(History(story.batches, story.notes)).verdict.broken)
-        story("ED.SET j 1", ["OK", "@3-10"])("ED.GET j", [None, "@4-10"])("ED.SYNC k @1-6", "@1-6")
+        story("ED.SET j 1", ["OK", "@3-10"])("ED.GET j", [None, "@4-10"])("ED.SYNC k @3-9", "@4-10")
         self.assertEqual(set(Judge(History(story.batches, story.notes)).verdict.broken), {"B5"})
