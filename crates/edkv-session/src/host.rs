@@ -152,10 +152,6 @@ pub trait Caller {
     fn reads_masters_when_refused(&self) -> bool {
         false
     }
-    /// Whether the client's library can put a prefix before its keys, but leaves that out of `ED.` commands.
-    fn may_omit_key_prefix(&self) -> bool {
-        false
-    }
 
     /// The bytes that are still free for all connections together.
     fn free_bytes(&self) -> usize;

@@ -66,8 +66,8 @@ impl fmt::Display for Loss {
             let shard = resume.shard;
             return write!(
                 f,
-                "shard {shard} was restored from a backup, or lost writes in an epoch that it no longer remembers, or was \
-                 split and a part of it may have lost writes since"
+                "shard {shard} was restored from a backup, or lost writes in an epoch that it no longer remembers, or one \
+                 of several shards that the sync covers may have lost writes"
             );
         }
         write!(

@@ -197,11 +197,6 @@ impl edkv_session::Caller for Caller {
         self.client.labels.lock().library.starts_with("redis-py")
     }
 
-    fn may_omit_key_prefix(&self) -> bool {
-        let labels = self.client.labels.lock();
-        ["ioredis", "node-redis"].iter().any(|name| labels.library.starts_with(name))
-    }
-
     fn free_bytes(&self) -> usize {
         self.account.free_bytes()
     }

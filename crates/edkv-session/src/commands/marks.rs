@@ -9,7 +9,7 @@ use edkv_wire::{is_feed_name, slot};
 
 use super::splits;
 use crate::dispatch::{Handler, Keys, route};
-use crate::{Args, Call, Caller, Command, Flags, Node, Result, bad_input};
+use crate::{Args, Call, Command, Flags, Node, Result, bad_input};
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![
@@ -51,10 +51,15 @@ pub(super) fn parse(args: Args) -> Result<(u16, bool)> {
 
 /// The shards that the client may mean by a key of `shard`, if there are more than that one.
 pub(crate) fn family_of_key<N: Node>(call: &Call<N>, shard: &Shard) -> Option<Family> {
-    if call.caller.may_omit_key_prefix() {
+    if call.routing.library.may_omit_key_prefix() {
         return Some(Family::Cluster);
     }
-    call.node.kin_of(shard.number()).filter(|_| call.routing.generation.takes_receipts_of_families())
+    kin_of(call.node, shard).filter(|_| call.routing.generation.takes_receipts_of_families())
+}
+
+/// The kin of `shard`, if it has any. A parent serves again before its node's placement has the child.
+pub(crate) fn kin_of(node: &impl Node, shard: &Shard) -> Option<Family> {
+    node.kin_of(shard.number()).or_else(|| Some(Family::Kin(shard.splits().first()?.parent)))
 }
 
 /// `ED.FAMILIES`

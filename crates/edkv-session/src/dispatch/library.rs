@@ -82,6 +82,11 @@ impl Library {
         matches!(self, Self::Ioredis | Self::RedisPy)
     }
 
+    /// Whether the library can put a prefix before its keys, but leaves that out of `ED.` commands.
+    pub(crate) fn may_omit_key_prefix(self) -> bool {
+        matches!(self, Self::Ioredis | Self::NodeRedis)
+    }
+
     /// Whether the library answers an `ASK` in a pipeline.
     pub(super) fn redirects_pipelines(self) -> bool {
         self.is_known() && self != Self::NodeRedis

@@ -186,7 +186,7 @@ impl Waiter {
             return Some(End::Refused(route::reply(call, self.slot, Refusal::NotLeader(None))));
         };
         let read =
-            Query::new(query, &shard, || call.node.kin_of(shard.number()), || marks::family_of_key(call, &shard));
+            Query::new(query, &shard, || marks::kin_of(call.node, &shard), || marks::family_of_key(call, &shard));
         // A barrier is of one shard only.
         if self.asked.replace(shard.number()) != Some(shard.number()) || self.wait.query() != read.for_shard {
             self.wait = Wait::new(read.for_shard);
