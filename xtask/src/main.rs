@@ -145,6 +145,7 @@ fn simulate(from: u64) -> Result<()> {
         ("relapse", 5_000),
         ("splits", 2_000),
         ("split-trials", 2_000),
+        ("split-syncs", 1_000),
         ("backups", 5_000),
         ("rollback", 5_000),
         ("long-faults", 10_000),

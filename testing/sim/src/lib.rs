@@ -82,6 +82,8 @@ pub enum Target {
     Splits,
     /// Short runs of `cluster`, in each of which one split meets one narrow situation.
     SplitTrials,
+    /// `cluster`, with billing that syncs through real sessions, and has not heard that its shard has been split.
+    SplitSyncs,
     /// Like `cluster`, with real sessions, and clients that behave as stock Redis libraries do.
     Libraries,
     /// Like `libraries`, with clients that share a few counters, which the operator makes durable keys.
@@ -174,6 +176,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::Cluster => cluster::run(seed, trace),
         Target::Rewind => cluster::run_rewinds(seed, trace),
         Target::Splits => cluster::run_splits(seed, trace),
+        Target::SplitSyncs => cluster::run_split_syncs(seed, trace),
         Target::SplitTrials => cluster::run_split_trials(seed, trace),
         Target::Backups => cluster::run_backups(seed, trace),
         Target::ReplicaReads => cluster::run_replica_reads(seed, trace),

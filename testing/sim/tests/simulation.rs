@@ -24,7 +24,7 @@ const TARGETS: [(Target, u64); 13] = [
     (Target::Sleep, 400),
 ];
 /// These have not been swept for long enough to get seeds that are drawn from the commit.
-const NEW_TARGETS: [(Target, u64); 18] = [
+const NEW_TARGETS: [(Target, u64); 19] = [
     (Target::FeedKeys, 500),
     (Target::FieldExpiry, 1_000),
     (Target::Relapse, 100),
@@ -32,6 +32,7 @@ const NEW_TARGETS: [(Target, u64); 18] = [
     (Target::Backups, 100),
     (Target::Splits, 48),
     (Target::SplitTrials, 70),
+    (Target::SplitSyncs, 48),
     (Target::Libraries, 100),
     (Target::DurableKeys, 100),
     (Target::ReplicaReads, 100),
@@ -82,6 +83,7 @@ fn must_reach(target: Target, count: Count) -> bool {
         _ if matches!(count, LossyStops) => target == Target::Trials,
         Target::HeldLocks => matches!(count, KeeperProbes | Elections | Handovers | Changes | Syncs | Gets),
         Target::Splits => matches!(count, Splits | FaultsAmidSplits | Moves | OldDisks | Recoveries | Backups),
+        Target::SplitSyncs => matches!(count, Splits | Syncs | PutsLost | Moves | Crashes | Partitions),
         Target::SplitTrials => matches!(count, Splits | Moves | Recoveries | Refoundings),
         _ if matches!(count, Splits | FaultsAmidSplits) => false,
         Target::Rivals => matches!(count, RecoveredMoves | Recoveries | KilledCommands | Syncs),

@@ -155,7 +155,9 @@ impl Judging {
         let (next, synced) = (found.at(end), DurabilityResult::Durable(found.at(end)));
         match unproven {
             _ if surplus > found.cuts => Step::Done(DurabilityResult::NeverIssued),
-            _ if found != known => Step::Done(DurabilityResult::Lost(Loss { epoch: 0, last_index: 0, resume: next })),
+            _ if found != known && !mutant::on("sync-past-a-relatives-cut") => {
+                Step::Done(DurabilityResult::Lost(Loss { epoch: 0, last_index: 0, resume: next }))
+            }
             Some(place) => {
                 Step::Count(Self { family: Family::Issuer(place), question: Question::Owned(synced), ..*self })
             }

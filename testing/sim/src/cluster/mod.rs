@@ -31,6 +31,7 @@ mod replica_reads;
 mod rewind;
 mod rivals;
 mod sessions;
+mod split_syncs;
 mod split_trials;
 mod splits;
 mod users;
@@ -159,6 +160,10 @@ pub(crate) fn run_splits(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) 
     let mut cluster = Cluster::new(Rng::with_seed(seed), is_traced);
     let play = cluster.add_splits(seed);
     judge(cluster, play)
+}
+
+pub(crate) fn run_split_syncs(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {
+    judge(Cluster::new(Rng::with_seed(seed), is_traced), Cluster::play_split_syncs)
 }
 
 pub(crate) fn run_split_trials(seed: u64, is_traced: bool) -> (Vec<Violation>, Stats) {

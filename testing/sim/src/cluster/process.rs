@@ -9,6 +9,8 @@ use ed_raft::{Boot, NodeId, Time};
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::Frame;
 use edkv_core::bootstrap::save_placement;
+use edkv_core::errand::{Answer, Errand, Letter};
+use edkv_core::family::{CensusTaker, Censuses};
 use edkv_core::flow::Load;
 use edkv_core::leases::{LeaseMessage, NodeState};
 use edkv_core::node::{Conditions, Resources, Round};
@@ -37,6 +39,7 @@ pub(super) struct Process {
     checkpoint: Option<(u32, Checkpoint)>,
     /// The grants that wait for the next round.
     grants: RefCell<Vec<(NodeId, LeaseMessage)>>,
+    taker: RefCell<CensusTaker>,
 }
 
 /// The state that the threads of a real node share.
@@ -66,6 +69,7 @@ pub(super) struct Node {
     pub(super) shards: RefCell<BTreeMap<u32, Shard>>,
     pub(super) scripts: Scripts,
     pub(super) hub: Arc<Hub>,
+    pub(super) censuses: Censuses,
 }
 
 impl Process {
@@ -100,6 +104,7 @@ impl Process {
             shards: RefCell::default(),
             scripts: Scripts::new(Clocks::FROZEN, time.0),
             hub: Hub::new(time.0),
+            censuses: Censuses::default(),
         };
         node.inform_broker();
         node.desk.load_successor(disk).expect("a read succeeds");
@@ -119,6 +124,7 @@ impl Process {
             reconciling: Reconciling::default(),
             checkpoint: None,
             grants: RefCell::default(),
+            taker: RefCell::default(),
         }
     }
 
@@ -140,6 +146,13 @@ impl Process {
             }
             Frame::Sighting(sighting) => node.witnesses.note(from, sighting),
             Frame::Gossip(gossip_update) => gossip_update.apply(node),
+            Frame::Errand(Letter::Errand(number, _, Errand::Tally(since))) => {
+                self.taker.borrow_mut().hear_errand(node, (from, number), since);
+            }
+            Frame::Errand(Letter::Answer(number, Answer::Tally(tally))) => {
+                self.taker.borrow_mut().hear_tally(number, tally)
+            }
+            Frame::Errand(Letter::Answer(_, Answer::Failed)) => {}
             Frame::Served(_)
             | Frame::Paced(_)
             | Frame::Addresses { .. }
@@ -154,7 +167,9 @@ impl Process {
 
     /// One round of a replication worker. Returns the frames to send.
     pub(super) fn round(&mut self) -> Vec<(NodeId, Frame)> {
-        let (mut frames, mut shards) = (Vec::new(), self.node.shards.borrow_mut());
+        let (letters, _) = self.taker.get_mut().poll(&self.node, &self.node.censuses);
+        let mut frames = Vec::from_iter(letters.into_iter().map(|(to, letter)| (to, Frame::Errand(letter))));
+        let mut shards = self.node.shards.borrow_mut();
         let replicas = shards.len() as u64;
         let (control, placement) = (&self.node.control, self.node.placement());
         let state = NodeState {

@@ -139,7 +139,7 @@ impl Cluster {
         }
     }
 
-    fn fate_of(&self, Receipt { history, shard, epoch, index }: Receipt) -> Option<Fate> {
+    pub(super) fn fate_of(&self, Receipt { history, shard, epoch, index }: Receipt) -> Option<Fate> {
         let receipt = ed_raft::Receipt { history: HistoryId(history), epoch: Term(epoch), index: Index(index) };
         self.leader(shard)?.with_shard(shard, |it| it.replica().committed_meta().fate(receipt))
     }

@@ -134,16 +134,16 @@ impl edkv_session::Node for Node {
         self.placement().lineage(shard).any(|it| it == ancestor)
     }
 
-    fn kin_of(&self, _: u32) -> Option<Family> {
-        None
+    fn kin_of(&self, shard: u32) -> Option<Family> {
+        Family::kin_of(&self.placement(), shard)
     }
 
-    fn join_census(&self, _: Family, _: Time, _: Waker) -> Arc<OnceLock<Census>> {
-        unreachable!("no simulated client syncs across a split")
+    fn join_census(&self, family: Family, deadline: Time, waker: Waker) -> Arc<OnceLock<Census>> {
+        self.censuses.join(family, deadline, waker)
     }
 
-    fn recent_counts(&self, _: Family, _: Now) -> Option<Counts> {
-        unreachable!("no simulated client syncs across a split")
+    fn recent_counts(&self, family: Family, now: Now) -> Option<Counts> {
+        self.censuses.recent(self, family, now.time)
     }
 
     /// A session that takes a second lock panics here, where a real one might deadlock.

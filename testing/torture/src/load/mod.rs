@@ -104,7 +104,7 @@ struct Shared {
     began: Instant,
     next_id: AtomicU32,
     stopped: AtomicBool,
-    /// Whether shards may have been split. A sync's receipt then need not be of the epoch that answered.
+    /// Whether shards may have been split.
     has_splits: AtomicBool,
     /// How many connections were neither answered nor closed, within the workload's patience after the load had stopped.
     hung: AtomicU32,

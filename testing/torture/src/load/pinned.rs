@@ -171,9 +171,7 @@ impl Pinned {
         if let Ok((_, Some(receipt))) = call_result {
             self.latest.borrow_mut().insert(open.shard, Answered { id: open.op.id, receipt });
         }
-        let is_dated = !matches!(open.op.call, Call::Sync(_))
-            || !self.recorder.shared.has_splits.load(std::sync::atomic::Ordering::Relaxed);
-        self.recorder.close(open, call_result.map(|(found, receipt)| (found, receipt.filter(|_| is_dated))));
+        self.recorder.close(open, call_result);
     }
 
     fn understand(&self, call: Call, reply: &Reply) -> CallResult {

@@ -45,6 +45,11 @@ pub(super) fn split(harness: &mut Harness) -> Result<()> {
     let calm = harness.record_fault("The shards are doubled".to_owned(), WithoutMajority::Nobody, doubling)?;
     harness.expect(expect::all_are_served("A split fails no call", calm, true));
     harness.heal()?;
+    let (children, away) = (format!("{first}-{}", 2 * first - 1), harness.nodes()[2].zone());
+    let parting = || Tool::run(cluster, &["home", "--shards", &children, away]);
+    let calm = harness.record_fault("The children get another home".to_owned(), WithoutMajority::Nobody, parting)?;
+    harness.expect(expect::all_are_served("Parting the halves fails no call", calm, true));
+    harness.heal()?;
 
     type Damage = fn(&Node) -> Result<()>;
     let damages: [(&str, Damage); 3] =
