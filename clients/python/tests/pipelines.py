@@ -54,6 +54,22 @@ def a_bad_transaction_changes_nothing() -> None:
         check.assertIsNone(client.get("{t}a").value)
 
 
+async def a_sync_fails_with_a_write_of_a_transaction_that_it_waits_for() -> None:
+    async with edkv.AsyncClient(SEED, timeout=60, reply_timeout=60) as other:
+        await other.put("{w}fare", "a string")
+        for key in ("{w}fare", "{another slot}fare"):
+            scope = other.scope()
+            transaction = scope.transaction()
+            transaction.put("{w}state", "paid")
+            transaction.command("HINCRBY", key, "cents", 200)
+            writing = asyncio.create_task(transaction.execute())
+            with check.assertRaisesRegex(edkv.Rejected, "that this sync waited for"):
+                await scope.sync()
+            with check.assertRaises(edkv.Error):
+                await writing
+            await scope.sync()
+
+
 def large_requests_and_replies_do_not_wait_for_each_other() -> None:
     pipeline, value = client.pipeline(), bytes(1 << 20)
     for _ in range(20):
@@ -126,6 +142,7 @@ def lose_a_transaction_in_a_crash() -> None:
 
 every_kind_of_call_gives_its_usual_result()
 a_bad_transaction_changes_nothing()
+asyncio.run(a_sync_fails_with_a_write_of_a_transaction_that_it_waits_for())
 large_requests_and_replies_do_not_wait_for_each_other()
 count_through_a_handover()
 lose_a_transaction_in_a_crash()

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use edkv_client::{Client, Error, Options, Scope};
+use edkv_client::{Client, Error, Options, Scope, WriteCommands};
+use edkv_wire::{SLOTS, key_in};
 use tokio::task::JoinHandle;
 
 use crate::fake::{Fake, X, patient, receipt};
@@ -102,4 +103,28 @@ async fn a_sync_that_can_never_succeed_does_not_say_to_try_again() {
     drop(scope.put(X, "1"));
     fake.next().await.fail("OOM no room");
     assert!(matches!(scope.sync().await, Err(Error::Rejected(_))));
+}
+
+#[tokio::test]
+async fn a_failure_that_was_seen_is_forgiven_although_a_split_has_moved_its_call() {
+    let (mut fake, client, scope) = start().await;
+    fake.split(1);
+    let put = scope.put(key_in(&(SLOTS - 1..=SLOTS - 1)), "1");
+    let mut asked = fake.next().await;
+    while client.shard_count() == 2 {
+        asked.fail("CLUSTERDOWN no leader");
+        asked = fake.next().await;
+    }
+    asked.fail("OOM no room");
+    assert!(matches!(put.await, Err(Error::Rejected(_))));
+    scope.sync().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_write_that_could_not_be_sent_fails_syncs_until_its_caller_has_seen_that() {
+    let (_fake, _, scope) = start().await;
+    let without_a_key = scope.eval("return 1", &[], &[]);
+    assert!(matches!(scope.sync().await, Err(Error::Rejected(_))));
+    assert!(without_a_key.await.is_err());
+    scope.sync().await.unwrap();
 }

@@ -1,5 +1,7 @@
 //! Marks, syncs and fates once a shard has been split, and its halves have different leaders.
 
+mod billing;
+
 use anyhow::{Context, Result, bail};
 use edkv_client::{Client, Error, Receipt};
 use edkv_lab::{Cluster, Connection, LinkLimit, Options, wait_for};
@@ -245,4 +247,43 @@ async fn splits_fail_no_sync() -> Result<()> {
     }
     split(&cluster, &["--to", "24"])?;
     billers.try_join_next().map_or(Ok(()), |error| Err(error?.into()))
+}
+
+/// Our clients of `8d601802` would take another history for a recovery, and refuse every later answer of the shard.
+#[test]
+fn a_client_that_knows_no_families_is_shown_only_the_shards_own_history() -> Result<()> {
+    let (cluster, [low, ..]) = (start(Options { shards: 1, ..single() })?, quarters());
+    let mut old = cluster.node("a0").connect()?;
+    old.call(&["ED.HOLD", "0"]).and_then(|_| old.call(&["ED.IDS"]))?;
+    let early: Receipt = receipt(&old.call(&["ED.MARK", &low])?)?.parse()?;
+    split(&cluster, &["0"])?;
+    let next: Receipt = receipt(&sync(&mut old, &low, &early.to_string())?)?.parse()?;
+    assert!(next.covers(early), "{next} does not stand for both halves");
+    assert_eq!(receipt(&old.call(&["ED.MARK", &low])?)?.parse::<Receipt>()?.history, early.history);
+    Ok(())
+}
+
+/// `c0` hears nothing more of the child, and its copy stays young enough to be read.
+#[tokio::test]
+async fn a_replica_read_after_a_sync_shows_what_that_has_covered_in_the_other_half() -> Result<()> {
+    let cluster = start(Options { shards: 1, has_replica_addresses: true, ..losing() })?;
+    let (client, [low, .., fare]) = (connect(&cluster).await?, quarters());
+    let early = client.mark(&low).await?.receipt;
+    edkv(&cluster, &["config", "set", "replica_max_age", "10s"], "", 0)?;
+    part(&cluster, 1)?;
+    let nearby = client.replicas_in("c");
+    let old = client.put(&fare, "10.00").await?.receipt;
+    let caught_up = async {
+        while nearby.after(old).get(&fare).await?.node.id != "c0" {}
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(edkv_lab::PATIENCE, caught_up).await??;
+    cluster.change_network(|network| network.partition("a0", "c0"));
+    client.put(&fare, "12.50").await?;
+    let synced = client.sync(early).await?.receipt;
+    assert_eq!(nearby.after(synced).get(&fare).await?.value.as_deref(), Some(&b"12.50"[..]));
+    let mut replica = crate::replica_reads::open_replica(&cluster, cluster.node("c0"))?;
+    assert_eq!(replica.call(&["ED.AFTER", &synced.to_string()])?, ok());
+    assert!(crate::support::is_refusal(&replica.call(&["GET", &fare])?));
+    Ok(())
 }
