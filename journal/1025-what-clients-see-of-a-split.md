@@ -1,5 +1,7 @@
 # What clients see of a split
 
+> **Superseded in part** by [A receipt is a place](1100-a-receipt-is-a-place.md): where a receipt keeps its number of cuts.
+
 A client takes a receipt, a mark, a stream or a cursor for a whole shard. After a split each of those could cover half as much, with no error. That would be a charge for a record that vanishes.
 The options below were reasoned about, and only those chosen were built, unless it says otherwise.
 
