@@ -12,11 +12,14 @@
 
 - `edkv init` draws the seed, apart from the cluster's id.
 - A follower redirects a cursor that was never of its own order, and only the leader begins that scan again. That mends the clusters whose replicas still have no common seed.
-- The name of an order has a digest of the seed. So two runs of one interrupted init need not agree on a seed.
+- A run that finishes another's init cannot learn the seed. It tells the nodes that it claims that the seed is unknown, so no cluster ever has two.
+
+**A failed attempt.** `a39df4dc` let each run give its own seed, and put a digest of the seed in every cursor. `a_cursor_names_its_epoch_and_so_fits_no_other_leader`
+rightly failed: two leaders' names could then collide.
 
 A follower without the common seed also took each of its own cursors for one from before a split, since two places computed the name. Now one does.
 
 **Tests.** `a_scan_that_goes_round_the_replicas_of_a_new_cluster_gives_each_member_once`, and
 `only_the_leader_begins_again_a_scan_that_comes_from_a_replica_with_another_order`.
 
-**Cost.** A cursor of `8d601802` is foreign to this build, and the reverse. During that upgrade, a scan that alternates between the two builds' replicas keeps beginning again.
+**Cost.** Without a common seed, a scan that leaves its replica goes on at the leader, with redirections. A cluster whose nodes two runs have claimed may stay so.

@@ -79,7 +79,7 @@ class PatchLoad(MarkedLoad):
 
     async def _view(self, shard: load.Shard, node: str) -> None:
         """A user reads a replica, and also asks it for a key that is not the user's."""
-        client = wire.Client(f"{self.process}.viewer", self.plan.replica_ports, self.batches)
+        client = wire.Client(f"{self.process}.viewer", self.plan.replica_ports, self.batches, [(b"READONLY",)])
         trespass = [(b"AUTH", b"viewer", b"pw"), (b"GET", shard.counter)]
         while self.is_running:
             if await client.reach(node):

@@ -25,6 +25,8 @@ pub struct Init {
     claim: Claim,
     /// The versions at which the cluster may start.
     versions: Versions,
+    /// For a cluster whose id this run chooses.
+    hash_seed: Option<u64>,
     is_cancel: bool,
     rng: fastrand::Rng,
     phase: Phase,
@@ -79,10 +81,8 @@ pub enum Outcome {
     Cancelled,
 }
 
-/// Leaves out the hash seed, which each run draws for itself.
 fn checksum(placement: &Placement) -> u32 {
-    let placement = Placement { hash_seed: None, ..placement.clone() };
-    crc32fast::hash(&postcard::to_stdvec(&placement).expect("plain data can be written to memory"))
+    crc32fast::hash(&postcard::to_stdvec(placement).expect("plain data can be written to memory"))
 }
 
 impl Init {
@@ -94,6 +94,7 @@ impl Init {
             claim: Claim { id: placement.cluster_id, file: checksum, backup, version: placement.cluster_version },
             versions: Versions::since(placement.settings.version()),
             placement: Arc::new(placement),
+            hash_seed: None,
             is_cancel: false,
             rng: fastrand::Rng::with_seed(entropy),
             phase: Phase::Start,
@@ -113,7 +114,7 @@ impl Init {
 
     /// Gives the first replicas one order of keys. `secret` must not follow from the entropy, which the cluster's id reveals.
     pub fn with_hash_seed(mut self, secret: u64) -> Self {
-        Arc::make_mut(&mut self.placement).hash_seed = Some(secret);
+        self.hash_seed = Some(secret);
         self
     }
 
@@ -226,8 +227,14 @@ impl Init {
 
         let adopted = self.stage(&self.placement.nodes[0].id).and_then(Stage::claim);
         let version = common.min(self.versions.newest);
+        let hash_seed = match adopted {
+            None => self.hash_seed,
+            Some(claim) if self.has_claimed && claim.id == self.claim.id => self.placement.hash_seed,
+            Some(_) => Some(Placement::UNKNOWN_SEED),
+        };
         self.claim = adopted.unwrap_or_else(|| Claim { id: self.draw_id(), version, ..self.claim });
-        let placement = Placement { cluster_version: self.claim.version, ..Placement::clone(&self.placement) };
+        let placement =
+            Placement { cluster_version: self.claim.version, hash_seed, ..Placement::clone(&self.placement) };
         self.placement = Arc::new(placement.with_id(self.claim.id));
         (self.phase, self.has_claimed) = (Phase::ClaimFirst, true);
         Step::Send(self.claims(0..1))

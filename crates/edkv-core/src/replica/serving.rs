@@ -278,7 +278,7 @@ impl Shard {
     /// Two histories may happen to give one name. That is harmless if both have the cluster's order. Only a first history
     /// can lack that order, and the name's last bit then sets it apart.
     ///
-    /// Followers share their leader's epoch, so the seed's digest sets apart those that have another order.
+    /// Followers share their leader's epoch, so the seed's digest sets apart those that have an order of their own.
     #[inline(always)]
     fn name_order(&mut self, current: Receipt) {
         self.store.name_order(self.order_in(current.history, current.epoch));
@@ -287,7 +287,7 @@ impl Shard {
     #[inline(always)]
     fn order_in(&self, history: u64, epoch: u64) -> u64 {
         let has_own_order = self.hash_seed.is_none();
-        let digest = if has_own_order && self.leading.is_some() { 0 } else { self.store.seed_digest() };
+        let digest = if has_own_order && self.leading.is_none() { self.store.seed_digest() } else { 0 };
         history.wrapping_add(epoch).wrapping_add(digest) << 1 | u64::from(has_own_order)
     }
 

@@ -75,6 +75,19 @@ fn a_rerun_finishes_an_init_that_was_killed_at_any_step_along_with_every_node() 
     }
 }
 
+/// Followers with two seeds would take each other's cursors for their own.
+#[test]
+fn a_rerun_gives_no_node_another_hash_seed_than_the_first_nodes() {
+    let run = |secret| Run::of(Init::new(&three(), None, secret).with_hash_seed(secret));
+    for steps in 0..STEPS {
+        let mut machines = machines(&three());
+        run(1).advance_by(steps, &mut machines);
+        run(2).finish(&mut machines).unwrap();
+        let first = machines["a0"].placement().common_seed().unwrap();
+        assert!(machines.values().filter_map(|it| it.placement().common_seed()).all(|seed| seed == first));
+    }
+}
+
 #[test]
 fn an_init_outlasts_a_power_cut_in_any_write() {
     for (node, writes) in ["a0", "c0"].into_iter().flat_map(|node| (0..150).map(move |writes| (node, writes))) {

@@ -131,7 +131,7 @@ fn a_partitioned_leaders_replica_address_never_shows_the_put_that_it_loses() -> 
     let mut writer = a0.connect()?;
     cluster.change_network(|network| network.isolate(&["a0"]));
     let lost = receipt(&writer.call(&["ED.SET", "k", "lost"])?)?;
-    for pipeline in ["ED.HOLD 200; GET k", &format!("ED.AFTER {lost}; GET k")] {
+    for pipeline in ["ED.HOLD 200; GET k", "READONLY; GET k", &format!("ED.AFTER {lost}; GET k")] {
         let reply = call(&mut replica, pipeline)?;
         assert!(is_refusal(&reply) || (reply == bulk("kept") && !pipeline.contains("AFTER")), "{reply:?}");
     }
@@ -214,7 +214,7 @@ fn a_replica_reads_either_half_after_a_receipt_from_before_or_after_a_split() ->
         let receipts = [&low, &high].map(|key| (key, router.call(&["ED.SET", key, value])));
         split(&cluster, &["--to", "2"])?;
         for (key, reply) in receipts {
-            let read = format!("ED.AFTER {}; GET {key}", receipt(&reply?)?);
+            let read = format!("READONLY; ED.AFTER {}; GET {key}", receipt(&reply?)?);
             let answer = wait_for(&read, || {
                 Some(call(replica, &read)?).filter(|it| !is_moved_to(it, cluster.node("a0"))).context("it lags")
             })?;
