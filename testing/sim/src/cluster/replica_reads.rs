@@ -36,6 +36,8 @@ struct Read {
     sent: Time,
     /// The value of the write whose receipt the reader has passed, or 0.
     after: usize,
+    /// Without `READONLY`, the read may miss no write.
+    is_readonly: bool,
 }
 
 #[derive(Default)]
@@ -100,8 +102,10 @@ impl Cluster {
             let receipt = record.writes[key][..after].last().map_or(String::new(), |it| format!(" {}", it.receipt));
             let mut commands = Vec::from_iter(commands.iter().map(|command| command.replace('#', KEYS[key])));
             commands.insert(0, format!("ED.AFTER{receipt}"));
+            let is_readonly = has_receipt || writes_ago > 0;
+            commands.insert(0, if is_readonly { "READONLY" } else { "READWRITE" }.to_owned());
             connection.send(&commands);
-            reader.awaited = Some((Read { key, machine, sent: self.now, after }, commands.len()));
+            reader.awaited = Some((Read { key, machine, sent: self.now, after, is_readonly }, commands.len()));
         }
         let Some((read, left)) = &mut reader.awaited else { return };
         let replies = connection.poll(node);
@@ -125,8 +129,8 @@ impl Cluster {
             let is_durable = value == 0 || fates[value - 1] == Fate::Durable;
             self.violations.require(is_durable, Rule::ReplicaReads, || says("a write that was lost"));
 
-            let is_due =
-                |&(value, at): &(usize, Time)| value <= read.after || at + self.file.replica_max_age < read.sent;
+            let max_age = if read.is_readonly { self.file.replica_max_age } else { Duration::ZERO };
+            let is_due = |&(value, at): &(usize, Time)| value <= read.after || at + max_age < read.sent;
             let Some(oldest) = survivors.partition_point(is_due).checked_sub(1) else { continue };
             let possible = &survivors[oldest..survivors.partition_point(|&(_, at)| at <= answered)];
             let ends = possible[1..].iter().map(|&(_, at)| at).chain([answered]);
