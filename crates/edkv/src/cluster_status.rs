@@ -97,6 +97,26 @@ impl ClusterStatus {
         }
     }
 
+    /// The address of the member with the latest placement, if another member has an earlier one.
+    pub(crate) fn address_of_node_ahead(&self) -> Option<&str> {
+        let members = self.nodes.iter().filter(|node| !self.outsiders.contains(&node.info.id));
+        let mut versions = members.filter_map(|node| Some((node.status.as_ref()?.placement_version, node)));
+        let (latest, node) = versions.clone().max_by_key(|&(version, _)| version)?;
+        versions.any(|(version, _)| version < latest).then(|| node.answers_at.as_deref().unwrap_or(&node.info.address))
+    }
+
+    /// The problem of a split's child that cannot get its slots, if there is one.
+    pub(crate) fn unlisted_child(&self) -> Option<String> {
+        let is_born = self.nodes.iter().flat_map(Node::serving).any(|replica| replica.shard == self.shards);
+        let problem = || {
+            format!(
+                "The slots that a split has given to shard {} serve nobody until the meta group has a leader.",
+                self.shards
+            )
+        };
+        (is_born && self.leader(META_GROUP).is_none()).then(problem)
+    }
+
     async fn current_nodes(&self, client: &Client) -> Option<Vec<NodeInfo>> {
         let versions = self.nodes.iter().filter_map(|node| Some((node.status.as_ref()?.placement_version, &node.info)));
         let (_, latest) = versions.max_by_key(|&(version, _)| version)?;

@@ -73,7 +73,7 @@ async fn await_durable_rule(cluster: &mut PlacementClient, time_limit: Duration)
     let (placement, _) = cluster.fetch().await.map_err(|_| unconfirmed("any shard"))?;
     let mut lacking = Vec::from_iter(placement.slots.shards());
     loop {
-        let status = cluster.status().await;
+        let status = cluster.status_of(&placement).await;
         lacking.retain(|&shard| {
             status.replicas(shard).all(|it| it.state.durable_keys_version < placement.durable_keys_version)
         });

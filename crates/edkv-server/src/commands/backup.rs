@@ -74,9 +74,7 @@ impl Backup {
         let (placement, shards) = (host.cluster.placement(), shards.map(number).transpose()?);
         // Such a caller would label the file with a number of shards that may be from before the split.
         if shards.is_none() && placement.children_of(shard).next().is_some() {
-            return Err(
-                bad_input(format!("shard {shard} has been split; back up with the nodes' own build of edkv")).into()
-            );
+            return Err(bad_input(format!("shard {shard} has been split; back up with the nodes' own build of edkv")));
         }
         let is_current = |replica: &mut _| {
             shards.is_none_or(|it| it == placement.shards.len() as u64) && has_placed_slots(replica, &placement)

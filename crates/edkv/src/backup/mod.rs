@@ -59,7 +59,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     if args.verify {
         return conclude(verify(&args.directory).map_err(Into::into), args.remote.json);
     }
-    args.remote.operate(async |client| Ok(back_up(&args, client).await?))
+    args.remote.operate(async |client| Ok(back_up(&args, args.remote.survey(client).await.0).await?))
 }
 
 /// Fails if `directory` is left from a backup that was interrupted.

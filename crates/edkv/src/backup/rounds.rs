@@ -4,6 +4,7 @@
 //! that fails costs only the copies that it was the source of.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::rc::Rc;
@@ -22,7 +23,7 @@ use tokio::time::sleep;
 use super::connection::NodeConnection;
 use super::copy::{End, Following, Pacer, ShardCopy};
 use super::unix_ms;
-use crate::cluster_status::{ClusterStatus, MAX_ASKING, Replica};
+use crate::cluster_status::{ClusterStatus, MAX_ASKING, Node, Replica};
 use crate::node::placement;
 
 /// The first and the longest pause between rounds. The pause doubles, since each round may hold up syncs.
@@ -96,6 +97,8 @@ struct Copier<'a> {
     last_status: RefCell<Rc<ClusterStatus>>,
     /// How many copies each node has been chosen for.
     load: RefCell<BTreeMap<String, u32>>,
+    /// How often each node has been asked to take the points.
+    asked_for_points: RefCell<BTreeMap<String, u32>>,
     progress: ProgressBar,
 }
 
@@ -114,6 +117,7 @@ pub(super) async fn copy_all(client: &Client, directory: &Path, rate: u64, timeo
         nodes: nodes.into(),
         last_status: Rc::new(ClusterStatus::of(Vec::new(), shards, None)).into(),
         load: RefCell::default(),
+        asked_for_points: RefCell::default(),
         progress: ProgressBar::new(shards.into()),
     };
     let mut tasks: Vec<_> = (0..shards).map(|shard| Task { shard, ..Task::default() }).collect();
@@ -233,7 +237,8 @@ impl Copier<'_> {
         }
     }
 
-    /// Has the node that leads the most shards take the points.
+    /// Has the node that leads the most shards take the points. Each later attempt asks another, since a node may be unable
+    /// to reach some leader.
     async fn take_points(
         &self,
         tasks: &[Task],
@@ -247,7 +252,17 @@ impl Copier<'_> {
         }
         let wanted = tasks.iter().filter(|task| !task.is_given_up).count();
         ensure!(is_last || count >= wanted, "another shard is not ready");
-        let &(node, _) = leaders.values().max_by_key(|(_, shards)| shards.len()).context(NO_LEADER)?;
+        ensure!(count > 0, NO_LEADER);
+        let rank = |node: &&Node| {
+            (
+                self.asked_for_points.borrow().get(&node.info.id).copied(),
+                !node.is_ready(),
+                Reverse(node.serving().count()),
+            )
+        };
+        let members = status.nodes.iter().filter(|node| node.replicas().next().is_some());
+        let node = &members.min_by_key(rank).context(NO_LEADER)?.info;
+        *self.asked_for_points.borrow_mut().entry(node.id.clone()).or_default() += 1;
         let leaders = leaders.into_iter().map(|(id, (_, shards))| (id.to_owned(), shards)).collect();
         let plan = postcard::to_stdvec(&PointsPlan { leaders, may_lack_shards: is_last, patience: self.timeout / 2 })?;
         // The node's waits for the leaders add up to less than this.

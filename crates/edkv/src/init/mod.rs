@@ -143,15 +143,9 @@ async fn init(
     let ClusterFile { name, shards, .. } = file;
     match outcome {
         Outcome::Created(id) => {
-            wait_until_serving(file, credentials, args.wait).await.map_err(|error| {
-                let next = match error.is::<LockedOut>() {
-                    true => "The backup's users are in force. Run `edkv status` with one of their passwords.",
-                    false => {
-                        "It serves as soon as its nodes are running and can reach each other; `edkv status` says more."
-                    }
-                };
-                Failure::new(Exit::Unknown, &format!("cluster {name} was made, with id {id}, but {error:#}"), next)
-            })?;
+            wait_until_serving(file, credentials, args.wait)
+                .await
+                .map_err(|error| not_seen_serving(name, id, &error))?;
             let source = backup.map(|backup| format!(", from {backup}")).unwrap_or_default();
             let text =
                 format!("Made cluster {name}, with id {id}{source}. All {shards} shards serve.\n{}", how_to_name(id));
@@ -192,6 +186,14 @@ async fn init(
         ),
         Outcome::Cancelled => done("No init is pending on any of these nodes.".into(), json!({ "cancelled": true })),
     }
+}
+
+fn not_seen_serving(name: &str, id: ClusterId, error: &anyhow::Error) -> Failure {
+    let next = match error.is::<LockedOut>() {
+        true => "The backup's users are in force. Run `edkv status` with one of their passwords.",
+        false => "It serves as soon as its nodes are running and can reach each other; `edkv status` says more.",
+    };
+    Failure::new(Exit::Unknown, &format!("cluster {name} was made, with id {id}, but {error:#}"), next)
 }
 
 /// The versions at which the cluster may start, given its settings, the backup and `--cluster-version`.

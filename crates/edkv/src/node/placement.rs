@@ -88,6 +88,8 @@ impl PlacementClient {
                     return Ok(());
                 }
                 Ok(Reply::Error(ErrorReply::Moved { address, .. })) => {
+                    // The sender goes last. It may be cut off, and would name the same node again.
+                    self.addresses.rotate_left(1);
                     self.addresses.retain(|other| *other != address);
                     self.addresses.push_front(address);
                 }

@@ -72,15 +72,7 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                 lacks_room = true;
             }
         }
-        if progress.done && shards_to_confirm(&placement, op).next().is_some() {
-            progress.handovers_left = unconfirmed_handovers(&placement, &cluster.status_of(&placement).await, op);
-            if progress.handovers_left == 0 {
-                // A leader serves on for a round trip after it has begun to hand a shard back.
-                tokio::time::sleep(POLL_EVERY).await;
-                progress.handovers_left = unconfirmed_handovers(&placement, &cluster.status_of(&placement).await, op);
-            }
-            progress.done = progress.handovers_left == 0;
-        }
+        progress.confirm_handovers(cluster, &placement, op).await;
         let silence = dead.map(|NodeEntry { id, client, .. }| {
             format!("{id} does not answer at {client}, so repair has given its replicas to other nodes")
         });
@@ -88,13 +80,8 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         let summary = progress.summary();
         if progress.done || !wait {
             bar.finish_and_clear();
-            if let Some(Node { id, zone, .. }) = stuck_removal(&placement, op).filter(|_| progress.done) {
-                let why = format!("{id} has not been removed, because its replicas have nowhere to go");
-                let next = format!(
-                    "Keep it running. The removal is pending, and goes on once zone {zone} has another active node with room: add \
-                     one, or undrain one. `edkv node undrain {id}` cancels the removal."
-                );
-                return Err(Failure::new(Exit::Unknown, &why, &next));
+            if let Some(node) = stuck_removal(&placement, op).filter(|_| progress.done) {
+                return Err(pending_removal(node));
             }
             if let Some(why) = silence.filter(|_| !was_dead) {
                 let next = "The operation has taken effect. Start the node, or correct its addresses with `edkv node add`, \
@@ -193,6 +180,15 @@ fn stuck_removal<'a>(placement: &'a Placement, op: Option<&AdminOp>) -> Option<&
     placement.nodes.iter().filter(is_meant).find(|node| node.state == NodeState::Removing)
 }
 
+fn pending_removal(Node { id, zone, .. }: &Node) -> Failure {
+    let why = format!("{id} has not been removed, because its replicas have nowhere to go");
+    let next = format!(
+        "Keep it running. The removal is pending, and goes on once zone {zone} has another active node with room: add \
+         one, or undrain one. `edkv node undrain {id}` cancels the removal."
+    );
+    Failure::new(Exit::Unknown, &why, &next)
+}
+
 impl Progress {
     fn of(placement: &Placement, outcome: &Placement, shards: &[ShardInfo], op: Option<&AdminOp>) -> Self {
         let moves_of = |(group, placed): (u32, &ShardPlacement)| {
@@ -205,7 +201,8 @@ impl Progress {
             let must_go_home = is_rehomed(op, shard.shard) || leader.is_some_and(is_drained);
             must_go_home && leader != Some(homes.node_of(shard.shard))
         };
-        let handovers_left = shards.iter().filter(must_hand_over).count();
+        // `shards` was read after the placement, and may have another child.
+        let handovers_left = shards.iter().filter(|it| placement.has_group(it.shard)).filter(must_hand_over).count();
         let moving = placement.groups().filter(|(_, placed)| placed.is_moving());
         Self {
             version: placement.version,
@@ -215,6 +212,18 @@ impl Progress {
             under_way: moving.map(|(group, _)| describe_move(placement, group)).collect(),
             handovers_left,
             notes: outcome.nodes.iter().filter_map(|node| describe_stranded(outcome, node)).collect(),
+        }
+    }
+
+    /// If all seems done, asks the leaders themselves.
+    async fn confirm_handovers(&mut self, cluster: &PlacementClient, placement: &Placement, op: Option<&AdminOp>) {
+        // A leader serves on for a round trip after it has begun to hand a shard back.
+        for pause in [Duration::ZERO, POLL_EVERY] {
+            if self.done && shards_to_confirm(placement, op).next().is_some() {
+                tokio::time::sleep(pause).await;
+                self.handovers_left = unconfirmed_handovers(placement, &cluster.status_of(placement).await, op);
+                self.done = self.handovers_left == 0;
+            }
         }
     }
 

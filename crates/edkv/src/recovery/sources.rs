@@ -42,6 +42,11 @@ pub(super) fn assign(backup: &[Verified], placement: &Placement) -> Result<Files
             let why = format!("the backup is of {} shards, and this cluster has {count}", label.shards);
             return refuse(why, "`edkv init --from` can change the number.");
         }
+        // A file does not name its slots. Only the other files show that none of the shard's keys is elsewhere.
+        if label.cluster_id != placement.first_id() && backup.len() < label.shards as usize {
+            let why = "this is only part of another cluster's backup, whose shards may have had other slots";
+            return refuse(why.into(), "Give the whole directory, and name the shards with --shards.");
+        }
         let is_in_file = |shard: &u32| then(*shard) == Some(label.as_of.shard);
         let mut ends = slots.iter().flat_map(|slots| [*slots.start(), *slots.end()]);
         if label.as_of.shard < count && !ends.all(|slot| is_in_file(&placement.slots.shard_of(slot))) {

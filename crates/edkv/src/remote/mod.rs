@@ -4,6 +4,7 @@ pub(crate) mod clusters;
 mod failure;
 
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use edkv_client::{Client, Options};
@@ -12,6 +13,7 @@ use serde_json::Value;
 
 use self::clusters::Clusters;
 pub(crate) use self::failure::{Failure, describe_cut};
+use crate::cluster_status::ClusterStatus;
 use crate::secrets::CredentialFlags;
 use crate::text::print;
 
@@ -69,6 +71,9 @@ pub(crate) struct Remote {
     pub(crate) json: bool,
     #[command(flatten)]
     credentials: CredentialFlags,
+    /// The options of the first connection.
+    #[arg(skip)]
+    options: OnceLock<Box<Options>>,
 }
 
 /// A subcommand's result, as text and as JSON.
@@ -103,12 +108,26 @@ impl Remote {
         })
     }
 
+    /// Asks every node for its status. A client has the nodes and shards of whichever seed answered first, and that seed may
+    /// be cut off. So if the nodes' placements differ, this goes on with a client of the node that has the latest.
+    pub(crate) async fn survey(&self, client: Client) -> (Client, ClusterStatus) {
+        let status = ClusterStatus::take_with_seeds(&client, &self.addr, self.timeout).await;
+        if let Some((address, options)) = status.address_of_node_ahead().zip(self.options.get())
+            && let Ok(current) = Client::connect_with([address], Options::clone(options)).await
+        {
+            let status = ClusterStatus::take_with_seeds(&current, &self.addr, self.timeout).await;
+            return (current, status);
+        }
+        (client, status)
+    }
+
     /// `work` also gets the options with which to connect again. The credentials are read once, since they may be in a pipe.
     fn run_with(&self, work: impl AsyncFnOnce(Client, Options) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async {
             let (credentials, cluster_id) = (self.credentials.load()?, self.cluster_id.map(|id| id.to_string()));
             let options = Options { timeout: self.timeout, credentials, cluster_id, ..Options::default() };
+            self.options.get_or_init(|| options.clone().into());
             work(Client::connect_with(&self.addr, options.clone()).await?, options).await
         };
         conclude(runtime.block_on(run), self.json)

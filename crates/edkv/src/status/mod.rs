@@ -40,8 +40,9 @@ struct Shard {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.remote.observe(async |client| {
-        let cluster_status = ClusterStatus::take_with_seeds(&client, &args.remote.addr, args.remote.timeout).await;
-        let (nodes, cluster, problems) = (&cluster_status.nodes, cluster_status.cluster(), cluster_status.problems());
+        let (client, cluster_status) = args.remote.survey(client).await;
+        let (nodes, cluster, unserved) = (&cluster_status.nodes, cluster_status.cluster(), cluster_status.unlisted_child());
+        let problems = Vec::from_iter(unserved.iter().cloned().chain(cluster_status.problems()));
         let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &cluster_status)).collect();
         let serving = shards.iter().filter(|shard| shard.leader.is_some()).count();
         let ready = nodes.iter().filter(|node| node.is_ready() && node.error.is_none()).count();
@@ -49,7 +50,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let is_whole = cluster_status.leader(META_GROUP).is_some() && shards.iter().all(|shard| shard.is_whole(&cluster_status));
         let has_room = !nodes.iter().any(|node| node.is_disk_full() || node.memory_problem().is_some());
         let is_settled = pending.is_empty() && !cluster_status.has_pending_admin_op();
-        let (exit, health) = match (serving == shards.len(), ready == nodes.len() && is_whole && has_room && is_settled) {
+        let serves_every_slot = serving == shards.len() && unserved.is_none();
+        let (exit, health) = match (serves_every_slot, ready == nodes.len() && is_whole && has_room && is_settled) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
             (false, _) => (Exit::Unavailable, "unavailable"),

@@ -161,3 +161,17 @@ fn a_backup_from_before_splits_recovers_each_shard_with_its_own_keys() -> Result
     assert_eq!(cluster.node("a0").status()?.replicas.iter().map(|replica| replica.keys).sum::<u64>(), 200);
     Ok(())
 }
+
+#[test]
+fn one_file_of_a_cluster_with_other_slots_recovers_no_shard() -> Result<()> {
+    let (cluster, _) = with_records(Options { shards: 2, ..single() })?;
+    split(&cluster, &["0"])?;
+    edkv(&cluster, &["backup", "saved"], "", 0)?;
+    // Shard 0 has a quarter of the slots there, and a third here.
+    let other = start(Options { shards: 3, ..led_by_a0() })?;
+    crate::recovery::lose_majority(&other)?;
+    let from = format!("--from={}", cluster.dir().join("saved/shard-00000.backup").display());
+    let printed = edkv(&other, &["recover", "--shards=0", &from, "--yes", "--timeout=60s"], "", 1)?;
+    assert!(printed.contains("only part of another cluster's backup"), "{printed}");
+    Ok(())
+}

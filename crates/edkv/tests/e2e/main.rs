@@ -83,6 +83,7 @@ mod storms;
 mod strays;
 mod support;
 mod synced_pops;
+mod tools_in_partitions;
 mod transactions;
 mod unborn;
 mod upgrades;
