@@ -9,7 +9,8 @@ use std::process::{Command, ExitCode};
 use anyhow::Result;
 use edkv_cluster::ClusterFile;
 use edkv_server::{Origin, Seed};
-use rustix::process::geteuid;
+use rustix::process::{geteuid, getpid};
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use tracing_subscriber::EnvFilter;
 
 use crate::log_writer::{self, LogWriter};
@@ -115,9 +116,16 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
 /// Replaces this process by a new run of the same command, so that no supervisor is needed. Returns only if that fails.
 fn start_again() -> anyhow::Error {
+    // This thread may have pinned itself to one core, and the new program would inherit that.
+    _ = sched_getaffinity(Some(getpid())).and_then(|cores| sched_setaffinity(None, &cores));
     let mut args = std::env::args_os();
-    let exec = |program| Command::new(program).arg0(args.next().unwrap_or_default()).args(args).exec();
-    anyhow::Error::new(std::env::current_exe().map_or_else(|error| error, exec)).context("cannot start again")
+    let error = Command::new(this_program()).arg0(args.next().unwrap_or_default()).args(args).exec();
+    anyhow::Error::new(error).context("cannot start again")
+}
+
+/// The running program, even if an upgrade has replaced its file. Its own path comes first, since that names the process.
+fn this_program() -> PathBuf {
+    std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into())
 }
 
 /// The process keeps its id, so the watchdog sends no death notice. The machine that this one was copied from may be alive.
@@ -156,7 +164,7 @@ fn serve(args: Args, allocator: edkv_allocator::Allocator) -> Result<()> {
 }
 
 fn watchdog_for(args: &Args) -> Command {
-    let mut command = Command::new(std::env::current_exe().unwrap_or_default());
+    let mut command = Command::new(this_program());
     command.arg("watchdog");
     args.security.peer.pass_to(&mut command);
     command.args(["--", &args.node]);

@@ -113,6 +113,7 @@ async fn update_for_ever(
 ) -> io::Result<Infallible> {
     let (mut pipe, mut leader_changes, mut written) =
         (pipe::Sender::from_owned_fd(pipe)?, host.cluster.leader_changes.subscribe(), String::new());
+    let mut placements = host.cluster.placements();
     loop {
         let line = serde_json::to_string(&DeathNotice::of(host, for_clients))? + "\n";
         if line != written {
@@ -120,6 +121,7 @@ async fn update_for_ever(
             written = line;
         }
         tokio::time::sleep(DEBOUNCE).await;
-        leader_changes.changed().await.map_err(io::Error::other)?;
+        let changed = tokio::select! { it = leader_changes.changed() => it, it = placements.changed() => it };
+        changed.map_err(io::Error::other)?;
     }
 }

@@ -1,12 +1,15 @@
 //! A hypervisor that reports a restore. An ordinary file stands in for its device.
 
+use std::fs;
 use std::os::unix::fs::FileExt;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use edkv_lab::{Cluster, Options};
-use tempfile::NamedTempFile;
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use tempfile::{NamedTempFile, TempDir};
 
-use crate::support::{Records, Router, single, small, start, wait_until};
+use crate::support::{EDKV, Records, Router, single, small, start, wait_until};
 
 // The offsets in Linux's `struct vmclock_abi`: of the version, of the byte with bit 8 of the flags, and of the counter.
 const VERSION: u64 = 8;
@@ -44,6 +47,48 @@ fn a_restored_node_answers_nothing_more_and_starts_again_as_after_a_reboot() -> 
         node.restart()?;
         cluster.wait_ready()?;
         assert_eq!(node.log().matches(AS_AFTER_A_REBOOT).count(), 2, "a plain restart is no reboot");
+    }
+    Ok(())
+}
+
+fn restore(cluster: &Cluster, device: &NamedTempFile, generation: u8) -> Result<()> {
+    let node = cluster.node("a0");
+    let mut client = node.connect()?;
+    client.call(&["GET", "trip"])?;
+    device.as_file().write_all_at(&[generation], COUNTER)?;
+    // So a client's thread is likely to be the first to notice.
+    _ = client.call(&["GET", "trip"]);
+    wait_until("a new incarnation", || Ok(node.log().matches(AS_AFTER_A_REBOOT).count() == usize::from(generation)))?;
+    cluster.wait_ready()
+}
+
+#[test]
+fn a_restored_node_starts_again_although_its_programs_file_is_gone() -> Result<()> {
+    let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let binary = dir.path().join("edkv");
+    fs::hard_link(EDKV, &binary)?;
+    let (cluster, device) = start_with_device(Options { binary: binary.clone(), ..single() })?;
+    fs::remove_file(binary)?;
+    (1..=2).try_for_each(|generation| restore(&cluster, &device, generation))?;
+    wait_until("a third watchdog", || Ok(cluster.node("a0").log().matches("started a watchdog").count() == 3))
+}
+
+#[test]
+fn a_restored_node_starts_again_on_all_its_cores() -> Result<()> {
+    let (cluster, device) = start_with_device(single())?;
+    let pid = cluster.node("a0").pid().context("it is running")? as i32;
+    let (all, mut one) = (sched_getaffinity(Pid::from_raw(pid))?, CpuSet::new());
+    one.set(sched_getcpu());
+    for generation in 1..=5 {
+        for task in fs::read_dir(format!("/proc/{pid}/task"))? {
+            let thread = task?.file_name().to_string_lossy().parse()?;
+            if thread != pid {
+                // As a busy loop does. This fails if the thread has ended.
+                _ = sched_setaffinity(Pid::from_raw(thread), &one);
+            }
+        }
+        restore(&cluster, &device, generation)?;
+        assert_eq!(sched_getaffinity(Pid::from_raw(pid))?.count(), all.count());
     }
     Ok(())
 }

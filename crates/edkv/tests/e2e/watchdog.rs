@@ -114,6 +114,23 @@ fn the_end_of_its_pipe_is_not_taken_for_a_death() -> Result<()> {
 }
 
 #[test]
+fn a_freeze_is_judged_by_the_lease_that_was_set_last() -> Result<()> {
+    let timing = Timing { lease: Duration::from_millis(500), ..small().timing };
+    let cluster = start(Options { shards: 1, timing, ..small() })?;
+    let node = cluster.home_node(0);
+    crate::backups::edkv(&cluster, &["config", "set", "timing.lease", "10s"], "", 0)?;
+    wait_until("the new lease", || Ok(node.placement()?.settings.timing.lease > timing.lease))?;
+    // The thread that answers this is the one that informs the watchdog.
+    node.http_get("/health")?;
+    let mut client = node.connect()?;
+    client.call(&["PING"])?;
+    node.pause_sparing_watchdog();
+    std::thread::sleep(8 * timing.lease);
+    node.resume();
+    client.call(&["PING"]).map(drop)
+}
+
+#[test]
 fn a_frozen_nodes_clients_are_reset_and_their_requests_never_run() -> Result<()> {
     let cluster = start(Options { shards: 1, ..small() })?;
     let (node, records) = (cluster.home_node(0), Records::small(0..10));
