@@ -21,8 +21,9 @@ use super::pacing::Pacer;
 use super::pool::ClientPool;
 use crate::commands::Context;
 use crate::memory::Account;
-use crate::net::accept::{accept_each, max_clients};
+use crate::net::accept::accept_each;
 use crate::net::buffer::ReadBuffer;
+use crate::net::descriptors::{max_clients, max_operators};
 use crate::net::limiter::Place;
 use crate::net::security::Port;
 
@@ -33,18 +34,32 @@ const OPERATORS: usize = 16;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The places for connections.
+#[derive(Default)]
 struct Room {
-    clients: Arc<Semaphore>,
-    operators: Arc<Semaphore>,
-    /// The permits of `operators`, which are as many as the limit on open files allows.
-    most_operators: usize,
+    clients: Places,
+    operators: Places,
+}
+
+/// Counts the places that are taken. Their limit changes with the cluster.
+struct Places(Arc<Semaphore>);
+
+impl Default for Places {
+    fn default() -> Self {
+        Self(Semaphore::new(Semaphore::MAX_PERMITS).into())
+    }
+}
+
+impl Places {
+    fn take(&self, limit: usize) -> Option<OwnedSemaphorePermit> {
+        let place = self.0.clone().try_acquire_owned().ok()?;
+        (Semaphore::MAX_PERMITS - self.0.available_permits() <= limit).then_some(place)
+    }
 }
 
 impl Room {
     fn place_for_operator(&self, context: &Context) -> Option<OwnedSemaphorePermit> {
-        let (cluster, taken) = (context.host.cluster, self.most_operators - self.operators.available_permits());
-        let has_room = taken < OPERATORS + cluster.placement().shards_on(cluster.me.number).count();
-        has_room.then(|| self.operators.clone().try_acquire_owned().ok())?
+        let cluster = context.host.cluster;
+        self.operators.take(max_operators().min(OPERATORS + cluster.placement().shards_on(cluster.me.number).count()))
     }
 
     /// Finds a place for a connection that has authenticated, or else refuses the connection.
@@ -55,7 +70,7 @@ impl Room {
         input: &mut ReadBuffer,
     ) -> io::Result<(OwnedSemaphorePermit, Arc<Account>)> {
         let has_tls = matches!(stream, Stream::Tls(..));
-        if let Ok(permit) = self.clients.clone().try_acquire_owned()
+        if let Some(permit) = self.clients.take(max_clients())
             && let Some(account) = Account::open(&context.memory, has_tls)
         {
             return Ok((permit, account));
@@ -78,9 +93,7 @@ pub(crate) async fn accept_clients(
     readers: Option<Arc<TcpListener>>,
     pool: &'static ClientPool,
 ) {
-    let places = |count| Arc::new(Semaphore::new(count));
-    let most_operators = max_clients() / 8;
-    let room = Arc::new(Room { clients: places(max_clients()), operators: places(most_operators), most_operators });
+    let room = Arc::new(Room::default());
     let pacer = &*Box::leak(Box::new(Pacer::new()));
     let handle = |port: Port, tcp: TcpStream, place: Place| {
         let room = room.clone();

@@ -10,7 +10,7 @@ use edkv_wire::REDIS_VERSION;
 
 use super::{Call, Command, counting};
 use crate::clock;
-use crate::net::accept::max_clients;
+use crate::net::descriptors::max_clients;
 use crate::observe::traffic::{CommandCounts, Counts};
 
 type Section = fn(&Call, &Counts, &mut Fields);

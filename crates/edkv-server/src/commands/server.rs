@@ -11,7 +11,7 @@ use edkv_wire::EventClasses;
 use super::endpoint::Endpoint;
 use super::slowlog::set_slowlog_threshold;
 use super::{Call, Command};
-use crate::net::accept::max_clients;
+use crate::net::descriptors::max_clients;
 use crate::observe::slowlog;
 use crate::peer;
 

@@ -39,6 +39,7 @@ use crate::client::ClientPool;
 use crate::clock;
 use crate::commands::{Context, Surveys, follow_users};
 use crate::memory::{Memory, monitor_for_ever};
+use crate::net::descriptors;
 use crate::net::security::reload_for_ever;
 use crate::observe::audit;
 use crate::observe::clients::Clients;
@@ -84,6 +85,7 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
     if let Some((other, file)) = certified.zip(options.origin.file()).filter(|(name, file)| *name != file.name) {
         return Err(Error::OtherCluster(other.to_owned(), file.name.clone()));
     }
+    descriptors::reserve_for_threads(options.threads.get()).map_err(std::io::Error::other)?;
     if let Some(vmclock) = &options.vmclock {
         vmclock.watch().map_err(|error| Error::VmClock(vmclock.path.clone(), error))?;
     }
@@ -178,6 +180,15 @@ async fn come_up(
     Ok(Some(running))
 }
 
+/// Keeps enough descriptors from the clients for the links that the placement calls for.
+async fn reserve_descriptors(cluster: &Cluster, workers: usize) {
+    let mut placements = cluster.placements();
+    placements.mark_changed();
+    while placements.changed().await.is_ok() {
+        descriptors::reserve_for_peers(&cluster.placement(), cluster.me.number, workers, MAX_WORKERS);
+    }
+}
+
 /// Makes the shared parts, and starts the threads that a node needs while it loads its data.
 fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Result<Parts, Error> {
     let loads = leak(Loads::new(options.threads.get(), options.cores));
@@ -189,6 +200,7 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
     let listed = (options.listed_nodes(), options.given_peers());
     let cluster =
         leak(Cluster::new(me, placement, listed, options.required_id(), security.peer_tls.clone(), memory.clone()));
+    tokio::spawn(reserve_descriptors(cluster, workers.count()));
     // Each replica is given this placement as it is loaded.
     cluster.desk.note_in_force(&cluster.placement());
     let replicas = leak(Replicas::new(options.cores, workers, control, log, disk, memory.clone()));

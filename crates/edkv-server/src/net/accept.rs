@@ -1,12 +1,10 @@
 //! The accept loop of every port.
 
-use rustix::process::{Resource, getrlimit};
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 
 use super::limiter::{HandshakeLimiter, Place};
 use super::security::Port;
@@ -51,14 +49,4 @@ fn listen_again(listener: &TcpListener) -> io::Result<TcpListener> {
     let duplicate = listener.as_fd().try_clone_to_owned()?;
     rustix::net::listen(&duplicate, BACKLOG)?;
     TcpListener::from_std(duplicate.into())
-}
-
-/// Half of the process's file descriptors. If clients took them all, the log could not open a file and the node would
-/// stop.
-pub(crate) fn max_clients() -> usize {
-    max_descriptors() / 2
-}
-
-pub(crate) fn max_descriptors() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(Semaphore::MAX_PERMITS, |limit| limit as usize)
 }

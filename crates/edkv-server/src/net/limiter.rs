@@ -11,10 +11,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::security::Port;
 
-/// The most unauthenticated connections on one port.
-const MAX_PENDING: usize = 1024;
-/// The limit is also at most the process's file descriptors divided by this, so that the log can always open a file.
-const DESCRIPTOR_DIVISOR: usize = 16;
 /// How long a connection may stay unauthenticated.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -48,7 +44,7 @@ pub(crate) struct Place {
 
 impl HandshakeLimiter {
     pub(super) fn for_port(port: Port) -> Self {
-        let limit = (super::accept::max_descriptors() / DESCRIPTOR_DIVISOR).clamp(1, MAX_PENDING);
+        let limit = super::descriptors::max_handshakes();
         let grace = if matches!(port, Port::Client | Port::Replica) {
             GRACE_FOR_A_PLACE * limit as u32
         } else {

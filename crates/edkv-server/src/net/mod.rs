@@ -2,6 +2,7 @@
 
 pub(crate) mod accept;
 pub(crate) mod buffer;
+pub(crate) mod descriptors;
 pub(crate) mod limiter;
 pub(crate) mod passwords;
 pub(crate) mod security;

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use super::metrics::Metrics;
 use crate::clock;
 use crate::memory::Memory;
-use crate::net::accept::max_clients;
+use crate::net::descriptors::max_clients;
 use crate::net::security::Security;
 use crate::state::{DiskSpace, LocalHost, LogQueue};
 

@@ -1,0 +1,73 @@
+//! Divides the process's limit on open files. The node's own needs come first: if connections took the last descriptor,
+//! the log could not open a file, and the node would stop.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use edkv_cluster::Placement;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::Semaphore;
+
+/// For the listeners, the data directory's files, and the threads that every node has.
+const FIXED: usize = 64;
+/// For an event loop, and for a replica that is loaded meanwhile.
+const PER_THREAD: usize = 8;
+/// For messages and errands, in both directions.
+const PER_NODE: usize = 4;
+/// The links to a node that shares a shard, besides the workers' own.
+const OTHER_LINKS: usize = 3;
+/// A node does not start with room for fewer clients, and keeps this many places however its cluster grows.
+const FEWEST_CLIENTS: usize = 32;
+/// There is one place for an operator's tool for this many clients.
+const CLIENTS_PER_OPERATOR: usize = 8;
+/// Each of the four ports may have this fraction of the limit for unauthenticated connections.
+const PART_FOR_HANDSHAKES: usize = 16;
+const PORTS: usize = 4;
+
+/// What the node needs for its threads and files, and (below) for its peers. Like the limit, these are the process's.
+static OWN: AtomicUsize = AtomicUsize::new(0);
+static FOR_PEERS: AtomicUsize = AtomicUsize::new(0);
+
+/// The limit on open files leaves a node no room for clients.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the limit of {limit} open files is too low for {threads} threads; raise the hard limit, or pass fewer --threads"
+)]
+pub(crate) struct TooFewDescriptors {
+    limit: usize,
+    threads: usize,
+}
+
+pub(crate) fn reserve_for_threads(threads: usize) -> Result<(), TooFewDescriptors> {
+    OWN.store(threads.saturating_mul(PER_THREAD).saturating_add(FIXED), Relaxed);
+    if room_for_clients() < FEWEST_CLIENTS { Err(TooFewDescriptors { limit: limit(), threads }) } else { Ok(()) }
+}
+
+/// Node `me` has so many `workers`. Those of its peers are taken to be `most_workers`.
+pub(crate) fn reserve_for_peers(placement: &Placement, me: u32, workers: usize, most_workers: usize) {
+    let links = placement.peers_of(me).len() * (workers + most_workers + 2 * OTHER_LINKS);
+    FOR_PEERS.store(links + PER_NODE * placement.nodes.len(), Relaxed);
+}
+
+pub(crate) fn max_clients() -> usize {
+    room_for_clients().max(FEWEST_CLIENTS)
+}
+
+/// How many operators' connections there is room for, beyond [`max_clients`].
+pub(crate) fn max_operators() -> usize {
+    max_clients() / CLIENTS_PER_OPERATOR
+}
+
+/// How many unauthenticated connections one port may have.
+pub(super) fn max_handshakes() -> usize {
+    (limit() / PART_FOR_HANDSHAKES).clamp(1, 1024)
+}
+
+fn room_for_clients() -> usize {
+    let free =
+        limit().saturating_sub(OWN.load(Relaxed)).saturating_sub(FOR_PEERS.load(Relaxed) + PORTS * max_handshakes());
+    (free / (CLIENTS_PER_OPERATOR + 1) * CLIENTS_PER_OPERATOR).min(limit() / 2)
+}
+
+fn limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(Semaphore::MAX_PERMITS, |limit| limit as usize)
+}
