@@ -52,6 +52,11 @@ impl Recovered {
         self.scan.preloaded.lock().remove(&group)
     }
 
+    /// Keeps what the replay of another group has made for `group`, until [`Self::take_preloaded`].
+    pub fn add_preloaded(&self, group: Group, preloaded: Preloaded) {
+        self.scan.preloaded.lock().insert(group, preloaded);
+    }
+
     /// The chunks of `group`'s checkpoint, if any. The chunks were verified at opening, so an error means that the disk
     /// is failing now.
     pub fn chunks(&self, group: Group) -> impl Iterator<Item = Result<Vec<u8>>> {

@@ -96,7 +96,7 @@ pub use self::orphans::{Inheritance, ORPHANS_RETURN_WITHIN, SlotWatch};
 use self::output::LogEntry;
 pub use self::output::Output;
 use self::records::Record;
-pub use self::records::{FirstReplica, RecoveryError, Start, create_replicas, preload};
+pub use self::records::{FirstReplica, RecoveryError, Start, borrowed_from, create_replicas, preload};
 pub use self::renewal::{Export, Seedling};
 use self::reports::Reports;
 pub use self::reports::{Report, Shortage};

@@ -228,7 +228,9 @@ impl Replay {
             {
                 self.reload(begin..number, again.get_or_insert_with(records))?;
             }
-            if let Record::BornOf(parent) = record {
+            if let Record::BornOf(parent) = record
+                && self.unfinished.is_none()
+            {
                 let mut lender = Self::new(self.seed, 0);
                 (parent < shard).then(|| lender.take_all(log, parent, Some(shard))).transpose()?;
                 // Damage to the parent's files takes the child's keys too.
@@ -236,7 +238,13 @@ impl Replay {
                 self.unfinished = Some(Unfinished::Loading(store.into()));
             }
             self.take(number, record)?;
-            self.child.take_if(|(born, _)| Some(*born) != child);
+            if let Some((born, store)) = self.child.take_if(|(born, _)| Some(*born) != child)
+                && child.is_none()
+                && borrowed_from(log, born) == Some(shard)
+            {
+                let unfinished = Some(Unfinished::Loading(store.into()));
+                log.add_preloaded(born, Box::new(Self { unfinished, ..Self::new(self.seed, self.kept_bytes) }));
+            }
             if self.child.is_some() {
                 break;
             }
@@ -310,6 +318,14 @@ impl Replay {
         }
         Ok(())
     }
+}
+
+/// The parent whose files `shard` still borrows, if any. The parent's replay leaves the keys for such a shard. So recover
+/// the parent first, or the shard loads another copy of the whole parent.
+pub fn borrowed_from(log: &Recovered, shard: u32) -> Option<u32> {
+    // The shard's own replay reports any error.
+    let Record::BornOf(parent) = decode(&log.records(shard).next()?.ok()?).ok()? else { return None };
+    log.chunks(shard).next().is_none().then_some(parent)
 }
 
 /// Replays a checkpoint for a [`Preload`](edkv_log::Preload), so that [`Shard::recover`](super::Shard::recover) reads only the later records.

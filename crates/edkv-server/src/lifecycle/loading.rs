@@ -2,6 +2,7 @@
 //!
 //! Peers hear nothing from the node meanwhile. It only asks a few of them who leads.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsFd;
@@ -14,7 +15,7 @@ use ed_raft::NodeId;
 use edkv_core::bootstrap::{self, Watchwords};
 use edkv_core::covered::{Covered, Finding};
 use edkv_core::rebalance::Preloader;
-use edkv_core::replica::RecoveryError;
+use edkv_core::replica::{RecoveryError, borrowed_from};
 use edkv_core::witnesses::Witnesses;
 use edkv_log::{Log, Recovered};
 use parking_lot::Mutex;
@@ -199,10 +200,14 @@ fn replay(options: &Options, context: &Context, log: &Log, recovered: &Recovered
     // The largest go first, so that the threads end together.
     let mut groups = Vec::from_iter(edkv_core::rebalance::groups_to_start(&host, &placement, recovered));
     groups.sort_by_key(|&group| std::cmp::Reverse(recovered.bytes_of(group)));
-    let waiting = Mutex::new(groups.into_iter());
+    let (waiting, borrowers) = (Mutex::new(groups.into_iter()), Mutex::new(BTreeSet::new()));
+    let start = |group| reconciler.start(group, &placement, recovered).map_err(|error| Error::of_shard(group, error));
     let work = || -> Result<(), Error> {
         while let Some(group) = { waiting.lock().next() } {
-            reconciler.start(group, &placement, recovered).map_err(|error| Error::of_shard(group, error))?;
+            match borrowed_from(recovered, group) {
+                Some(_) => _ = borrowers.lock().insert(group),
+                None => start(group)?,
+            }
         }
         Ok(())
     };
@@ -210,5 +215,7 @@ fn replay(options: &Options, context: &Context, log: &Log, recovered: &Recovered
         let threads: Vec<_> = (0..threads(options, context)).map(|_| scope.spawn(work)).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))
     })?;
+    // A parent has a lower number than its children.
+    borrowers.into_inner().into_iter().try_for_each(start)?;
     Ok(reconciler)
 }
