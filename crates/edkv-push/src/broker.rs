@@ -8,18 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, Waker};
 
-use edkv_store::SlotSet;
+use edkv_store::{SlotSet, TooMuchWork, Work};
 use edkv_wire::slot;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
-use crate::channels::Channels;
+use crate::channels::{Channels, WORK_AT_ONCE};
 use crate::inlet::Inlet;
 use crate::outlet::Outlet;
 use crate::record::{self, BadBatch, FromInlet, FromOutlet};
 use crate::{Holds, Inbox, Kind, Message};
-
-/// The lock is released after about this many deliveries of a peer's batch.
-const DELIVERIES_AT_ONCE: usize = 256;
 
 /// A node's subscriptions, and its connections for messages.
 #[derive(Default)]
@@ -80,18 +78,29 @@ impl Broker {
         }
     }
 
-    /// Sends `message`, and returns the number of its receivers on this node. Takes a hold for each queue that is crowded.
-    /// The caller must then send no more until they have all been dropped.
-    pub fn publish(&self, message: Message, holds: &mut Holds) -> usize {
-        let slot = message.is_sharded.then(|| slot(message.channel));
-        let state = &mut *self.state.lock();
-        state.outlets.values_mut().for_each(|outlet| outlet.offer(message, slot, holds));
-        state.channels.deliver(message, None, holds)
+    /// Sends `message`, unless the queue of a peer that may want it is full. Returns whether it was sent. Takes a hold for
+    /// each queue that is crowded or full. The caller must then send no more until they have all been dropped.
+    #[must_use]
+    pub fn publish(&self, message: Message, holds: &mut Holds) -> bool {
+        let (slot, mut work) = (message.is_sharded.then(|| slot(message.channel)), Work::LIMIT);
+        let State { outlets, channels, .. } = &mut *self.state.lock();
+        let mut wanting: SmallVec<[_; 8]> =
+            outlets.values_mut().filter(|it| it.wants(message, slot, &mut work)).collect();
+        if let Some(full) = wanting.iter_mut().find(|outlet| outlet.is_full()) {
+            full.hold(holds);
+            return false;
+        }
+        wanting.into_iter().for_each(|outlet| outlet.queue(message, holds));
+        if channels.deliver(message, None, holds) + Work::LIMIT.left() - work.left() >= WORK_AT_ONCE {
+            // The caller's next message then waits for a new turn, so the thread does its other work first.
+            drop(holds());
+        }
+        true
     }
 
-    /// What [`Self::publish`] would return.
-    pub fn count_receivers(&self, message: Message) -> usize {
-        self.state.lock().channels.count_receivers(message)
+    /// How many subscriptions on this node match `message`.
+    pub fn count_receivers(&self, message: Message, work: &mut Work) -> Result<usize, TooMuchWork> {
+        self.state.lock().channels.count_receivers(message, work)
     }
 
     /// Whether this node has a replica of the shard of `slot`.
@@ -213,11 +222,11 @@ impl Broker {
     /// Consumes the first part of a batch from the peer's [`Self::poll_outlet`]. Takes holds as [`Self::publish`] does.
     pub fn receive_at_inlet(&self, id: InletId, batch: &mut &[u8], holds: &mut Holds) -> Result<(), BadBatch> {
         let State { inlets, channels, .. } = &mut *self.state.lock();
-        let ((_, inlet), mut deliveries) = (inlets.get_mut(&id).ok_or(BadBatch)?, 0);
-        while !batch.is_empty() && deliveries < DELIVERIES_AT_ONCE {
+        let ((_, inlet), mut work) = (inlets.get_mut(&id).ok_or(BadBatch)?, 0);
+        while !batch.is_empty() && work < WORK_AT_ONCE {
             match record::take(batch)? {
                 FromOutlet::Ask(slots) => inlet.begin_list(slots),
-                FromOutlet::Message(message) => deliveries += channels.deliver(message, None, holds).max(1),
+                FromOutlet::Message(message) => work += channels.deliver(message, None, holds),
                 FromOutlet::Heard => inlet.note_heard()?,
             }
         }

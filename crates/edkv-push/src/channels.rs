@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use edkv_store::{SlotSet, TooMuchWork, Work, matches_glob};
-use edkv_wire::resp::encode_request;
+use edkv_store::{SlotSet, TooMuchWork, Work};
+use edkv_wire::resp::Writer;
 use edkv_wire::slot;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::matching::{is_special, matches};
 use crate::{Holds, Inbox};
 
 /// The channels of keyspace events begin with this.
 const EVENT_PREFIX: &[u8] = b"__key";
-/// Enough for the framing of any delivery.
-const FRAMING_BYTES: usize = 64;
+/// The work of posting a message to one subscriber.
+const POST: usize = 256;
+/// Whoever has many messages to deliver releases the broker's lock after about this much work.
+pub(crate) const WORK_AT_ONCE: usize = 256 * POST;
 
 /// What a subscription names. The three kinds have separate names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,37 +53,45 @@ impl Message<'_> {
     pub(crate) fn kind(&self) -> Kind {
         if self.is_sharded { Kind::Sharded } else { Kind::Channel }
     }
-
-    pub(crate) fn matches(&self, pattern: &[u8]) -> Result<bool, TooMuchWork> {
-        matches_glob(pattern, self.channel, &mut { Work::LIGHT })
-    }
 }
 
-/// A message, encoded once for all the subscribers of one name.
+/// A message, for all the subscribers of one name.
 pub struct Delivery {
     /// The subscription's kind.
     pub kind: Kind,
     /// The subscription's name.
     pub name: Arc<[u8]>,
-    /// For a keyspace event, the key that it tells of.
-    pub key: Option<Box<[u8]>>,
-    array: Vec<u8>,
+    body: Arc<Body>,
+}
+
+/// The one copy of a message, however many names it matches.
+struct Body {
+    channel: Box<[u8]>,
+    payload: Box<[u8]>,
+    key: Option<Box<[u8]>>,
 }
 
 impl Delivery {
-    fn new(kind: Kind, name: &Arc<[u8]>, Message { channel, payload, .. }: Message, key: Option<&[u8]>) -> Arc<Self> {
-        let mut array = Vec::with_capacity(FRAMING_BYTES + name.len() + channel.len() + payload.len());
-        match kind {
-            Kind::Channel => encode_request(&mut array, &[b"message", channel, payload]),
-            Kind::Pattern => encode_request(&mut array, &[b"pmessage", &name[..], channel, payload]),
-            Kind::Sharded => encode_request(&mut array, &[b"smessage", channel, payload]),
-        }
-        Arc::new(Self { kind, name: name.clone(), key: key.map(Box::from), array })
+    /// For a keyspace event, the key that it tells of.
+    pub fn key(&self) -> Option<&[u8]> {
+        self.body.key.as_deref()
     }
 
-    /// The message in RESP, without the first byte, in which the two versions differ.
-    pub fn encoded(&self) -> &[u8] {
-        &self.array[1..]
+    /// Writes the message as a push.
+    pub fn write(&self, out: &mut Writer) {
+        let words: &[&[u8]] = match self.kind {
+            Kind::Channel => &[b"message"],
+            Kind::Pattern => &[b"pmessage", &self.name],
+            Kind::Sharded => &[b"smessage"],
+        };
+        out.push(words.len() + 2);
+        words.iter().for_each(|word| out.bulk(word));
+        out.bulk(&self.body.channel);
+        out.bulk(&self.body.payload);
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.name.len() + self.body.channel.len() + self.body.payload.len()
     }
 }
 
@@ -143,29 +154,43 @@ impl Channels {
         self.by_kind[kind as usize].get(name).map_or(0, SmallVec::len)
     }
 
-    pub(crate) fn count_receivers(&self, message: Message) -> usize {
-        self.matching(message).map(|(.., subscribers)| subscribers.len()).sum()
+    pub(crate) fn count_receivers(&self, message: Message, work: &mut Work) -> Result<usize, TooMuchWork> {
+        let mut count = self.count_subscribers(message.kind(), message.channel);
+        for (pattern, subscribers) in self.patterns_for(message) {
+            match matches(pattern, message.channel, work) {
+                _ if work.is_spent() => return Err(TooMuchWork),
+                Ok(is_match) => count += usize::from(is_match) * subscribers.len(),
+                Err(TooMuchWork) => subscribers.iter().for_each(|inbox| inbox.note_miss()),
+            }
+        }
+        Ok(count)
     }
 
-    /// Posts `message`, which may be an event about `key`. Returns the number of receivers.
+    /// Posts `message`, which may be an event about `key`. Returns the work that this took. Closes the subscribers of
+    /// any pattern that cannot be matched within the limits on work.
     pub(crate) fn deliver(&self, message: Message, key: Option<&[u8]>, holds: &mut Holds) -> usize {
-        let deliver = |(kind, name, subscribers): (_, _, &Subscribers)| {
-            let delivery = Delivery::new(kind, name, message, key);
+        let (Message { channel, payload, .. }, mut work, mut posts, mut body) = (message, Work::LIMIT, 0, None);
+        let copy = || Arc::new(Body { channel: channel.into(), payload: payload.into(), key: key.map(Box::from) });
+        let mut post = |kind, name: &Arc<[u8]>, subscribers: &Subscribers| {
+            let delivery = Arc::new(Delivery { kind, name: name.clone(), body: body.get_or_insert_with(copy).clone() });
             subscribers.iter().for_each(|inbox| inbox.deliver(&delivery, holds));
-            subscribers.len()
+            posts += subscribers.len();
         };
-        self.matching(message).map(deliver).sum()
+        if let Some((name, subscribers)) = self.by_kind[message.kind() as usize].get_key_value(channel) {
+            post(message.kind(), name, subscribers);
+        }
+        for (pattern, subscribers) in self.patterns_for(message) {
+            match matches(pattern, channel, &mut work) {
+                Ok(true) => post(Kind::Pattern, pattern, subscribers),
+                Ok(false) => {}
+                Err(TooMuchWork) => subscribers.iter().for_each(|inbox| inbox.note_miss()),
+            }
+        }
+        Work::LIMIT.left() - work.left() + POST * posts.max(1)
     }
 
-    fn matching(&self, message: Message) -> impl Iterator<Item = (Kind, &Arc<[u8]>, &Subscribers)> {
-        let exact = self.by_kind[message.kind() as usize].get_key_value(message.channel);
-        let is_match = move |(pattern, subscribers): &(&Arc<[u8]>, &Subscribers)| {
-            let answer = message.matches(pattern);
-            answer.inspect_err(|_| subscribers.iter().for_each(|inbox| inbox.note_miss())).unwrap_or(false)
-        };
-        let patterns = self.by_kind[Kind::Pattern as usize].iter().take_while(move |_| !message.is_sharded);
-        let patterns = patterns.filter(is_match).map(|(name, subscribers)| (Kind::Pattern, name, subscribers));
-        exact.map(|(name, subscribers)| (message.kind(), name, subscribers)).into_iter().chain(patterns)
+    fn patterns_for(&self, message: Message) -> impl Iterator<Item = (&Arc<[u8]>, &Subscribers)> {
+        self.by_kind[Kind::Pattern as usize].iter().take_while(move |_| !message.is_sharded)
     }
 
     pub(crate) fn wants_events(&self) -> bool {
@@ -182,7 +207,7 @@ impl Channels {
 }
 
 fn may_match_events(kind: Kind, name: &[u8]) -> bool {
-    let wildcard = name.iter().position(|byte| b"*?[\\".contains(byte)).filter(|_| kind == Kind::Pattern);
+    let wildcard = name.iter().position(is_special).filter(|_| kind == Kind::Pattern);
     kind != Kind::Sharded
         && (name.starts_with(EVENT_PREFIX) || wildcard.is_some_and(|at| EVENT_PREFIX.starts_with(&name[..at])))
 }

@@ -8,12 +8,11 @@ use edkv_store::Event;
 use edkv_wire::EventClasses;
 use parking_lot::Mutex;
 
+use crate::channels::WORK_AT_ONCE;
 use crate::{Broker, Holds, Message};
 
 /// Beyond this backlog, events are dropped and their subscribers are disconnected.
 const MAX_BYTES: usize = 16 << 20;
-/// The broker's lock is released after about this many deliveries.
-const DELIVERIES_AT_ONCE: usize = 256;
 
 /// The events that are still to be delivered.
 #[derive(Default)]
@@ -59,9 +58,9 @@ impl Events {
 
     /// Consumes the first part of a batch. Takes holds as [`Broker::publish`] does.
     pub fn deliver(broker: &Broker, batch: &mut &[u8], holds: &mut Holds) {
-        let (mut channel, mut deliveries) = (Vec::new(), 0);
+        let (mut channel, mut work) = (Vec::new(), 0);
         broker.with_channels(|channels| {
-            while !batch.is_empty() && deliveries < DELIVERIES_AT_ONCE {
+            while !batch.is_empty() && work < WORK_AT_ONCE {
                 let Event { channels: wanted, name, key } = Event::take(batch);
                 let forms = [
                     (EventClasses::KEYSPACE, b"__keyspace@0__:", key, name.as_bytes()),
@@ -72,7 +71,7 @@ impl Events {
                     channel.extend_from_slice(prefix);
                     channel.extend_from_slice(subject);
                     let message = Message { is_sharded: false, channel: &channel, payload };
-                    deliveries += channels.deliver(message, Some(key), holds).max(1);
+                    work += channels.deliver(message, Some(key), holds);
                 }
             }
         });

@@ -8,13 +8,10 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 
-use crate::{Delivery, Holds};
+use crate::{Delivery, Holds, Invalidations};
 
 /// From this many messages or bytes on, publishers wait.
 const CROWDED: (usize, usize) = (512, 256 << 10);
-/// A write cannot wait, so invalidations of more bytes than this become one of every key.
-const MAX_INVALIDATED_BYTES: usize = 1 << 20;
-const BYTES_PER_KEY: usize = 32;
 
 /// Any thread may post to an inbox.
 pub struct Inbox {
@@ -54,28 +51,6 @@ pub enum Notice {
     Ended(Arc<[u8]>),
 }
 
-/// Keys that have changed.
-#[derive(Default)]
-pub struct Invalidations {
-    /// Empty if `is_total`.
-    pub keys: Vec<Arc<[u8]>>,
-    /// Any key may have changed.
-    pub is_total: bool,
-    bytes: usize,
-}
-
-impl Invalidations {
-    /// `None` stands for every key.
-    fn add(&mut self, key: Option<&Arc<[u8]>>) {
-        self.bytes += key.map_or(0, |key| BYTES_PER_KEY + key.len());
-        match key {
-            _ if self.is_total => {}
-            Some(key) if self.bytes <= MAX_INVALIDATED_BYTES => self.keys.push(key.clone()),
-            _ => *self = Self { is_total: true, ..Self::default() },
-        }
-    }
-}
-
 impl Inbox {
     /// `session` is woken whenever the inbox stops being empty.
     pub fn new(id: u64, session: Waker) -> Arc<Self> {
@@ -100,19 +75,14 @@ impl Inbox {
         self.state.lock().is_closed
     }
 
-    /// Says that `key` has changed, or with `None` that any key may have.
-    pub fn invalidate(&self, key: Option<&Arc<[u8]>>) {
-        self.post(|mail| mail.invalidations.add(key));
-    }
-
-    /// Like [`Self::invalidate`], for a key that another connection has tracked.
-    pub fn redirect(&self, key: Option<&Arc<[u8]>>) {
-        self.post(|mail| mail.redirected.add(key));
+    /// Says that any key may have changed.
+    pub fn invalidate_all(&self) {
+        self.post(|mail| mail.invalidations.add_all());
     }
 
     pub(crate) fn deliver(&self, delivery: &Arc<Delivery>, holds: &mut Holds) {
         self.post(|mail| {
-            mail.bytes += delivery.encoded().len();
+            mail.bytes += delivery.bytes();
             mail.notices.push(Notice::Delivery(delivery.clone()));
             if mail.notices.len() >= CROWDED.0 || mail.bytes >= CROWDED.1 {
                 mail.holds.push(holds());
@@ -130,7 +100,7 @@ impl Inbox {
 
     /// Wakes under the lock. So once any post has returned, the session's next turn looks at the inbox.
     #[inline]
-    fn post(&self, add: impl FnOnce(&mut Mail)) {
+    pub(crate) fn post(&self, add: impl FnOnce(&mut Mail)) {
         let mut state = self.state.lock();
         if !state.is_closed {
             add(&mut state.mail);

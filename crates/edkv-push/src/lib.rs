@@ -9,13 +9,15 @@
 //! ```
 //!
 //! Whoever must wait leaves a *hold* with each part that it waits for. A hold is the clone of a waker that wakes when its
-//! last clone is dropped. A shard never waits, and takes no lock that is held while messages are delivered.
+//! last clone is dropped. A shard never waits for a hold, and all work under a lock here is [metered](edkv_store::Work).
 
 mod broker;
 mod channels;
 mod events;
 mod inbox;
 mod inlet;
+mod invalidations;
+mod matching;
 mod outlet;
 mod record;
 mod tracking;
@@ -23,7 +25,8 @@ mod tracking;
 pub use self::broker::{Broker, InletId};
 pub use self::channels::{Delivery, Kind, Message};
 pub use self::events::Events;
-pub use self::inbox::{Inbox, Invalidations, Mail, Notice};
+pub use self::inbox::{Inbox, Mail, Notice};
+pub use self::invalidations::Invalidations;
 pub use self::record::BadBatch;
 pub use self::tracking::{Tracker, Tracking};
 

@@ -6,13 +6,16 @@
 use std::collections::BTreeSet;
 use std::task::{Context, Poll, Waker};
 
-use edkv_store::SlotSet;
+use edkv_store::{SlotSet, Work};
 
+use crate::matching::matches;
 use crate::record::{self, BadBatch, FromInlet, FromOutlet};
 use crate::{Holds, Kind, Message};
 
 /// From this many queued bytes on, publishers wait. If the peer is unreachable, their messages are dropped instead.
 const CROWDED_BYTES: usize = 256 << 10;
+/// From this many on, nothing more is queued. A message then stays with its connection, which is charged for it.
+const FULL_BYTES: usize = 1 << 20;
 /// What a name takes in a [`Names`], besides its bytes.
 const BYTES_PER_NAME: usize = 48;
 
@@ -53,25 +56,36 @@ pub(crate) struct Names {
 }
 
 impl Names {
-    fn may_match(&self, message: Message) -> bool {
+    fn may_match(&self, message: Message, work: &mut Work) -> bool {
         let mut patterns = self.by_kind[Kind::Pattern as usize].iter();
         (!self.is_complete && !mutant::on("filter-by-half-a-list"))
             || self.has_overflowed
             || self.by_kind[message.kind() as usize].contains(message.channel)
-            || (!message.is_sharded && patterns.any(|pattern| message.matches(pattern).unwrap_or(true)))
+            || (!message.is_sharded
+                && patterns.any(|pattern| matches(pattern, message.channel, work) != Ok(false) || work.is_spent()))
     }
 }
 
 impl Outlet {
-    /// Queues `message` if the peer may want it. `slot` is that of a sharded channel.
-    pub(crate) fn offer(&mut self, message: Message, slot: Option<u16>, holds: &mut Holds) {
+    /// Whether the peer may want `message`, and may get it. `slot` is that of a sharded channel.
+    pub(crate) fn wants(&self, message: Message, slot: Option<u16>, work: &mut Work) -> bool {
         let is_futile = self.state == State::Unreachable && self.queued.len() >= CROWDED_BYTES;
-        if slot.is_some_and(|slot| !self.shared.contains(slot)) || is_futile || !self.names.may_match(message) {
-            return;
-        }
+        slot.is_none_or(|slot| self.shared.contains(slot)) && !is_futile && self.names.may_match(message, work)
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.queued.len() >= FULL_BYTES
+    }
+
+    /// Keeps a hold until the queue has been sent or dropped.
+    pub(crate) fn hold(&mut self, holds: &mut Holds) {
+        self.holds.push(holds());
+    }
+
+    pub(crate) fn queue(&mut self, message: Message, holds: &mut Holds) {
         record::append(&FromOutlet::Message(message), &mut self.queued);
         if self.queued.len() >= CROWDED_BYTES && self.state != State::Unreachable {
-            self.holds.push(holds());
+            self.hold(holds);
         }
         self.wake();
     }

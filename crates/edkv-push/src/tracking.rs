@@ -16,7 +16,8 @@ use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 
-use crate::Inbox;
+use crate::invalidations::Pool;
+use crate::{Inbox, Invalidations};
 
 /// The table has this many parts, each with a lock. A part stays small enough to grow without a stall.
 const STRIPES: usize = 256;
@@ -26,6 +27,8 @@ const BYTES_PER_KEY: usize = 96;
 const BYTES_PER_READER: usize = 32;
 /// A full part invalidates this fraction of its keys.
 const EVICTED_PART: usize = 32;
+/// A write that has taken this many posts and lookups, or about 10 ms under its shard's lock, invalidates every key.
+const MAX_STEPS_OF_A_WRITE: usize = 128 << 10;
 const SHARD_WORDS: usize = 16;
 
 thread_local! {
@@ -37,6 +40,7 @@ thread_local! {
 /// One connection's tracking, from `CLIENT TRACKING ON` until `OFF`.
 pub struct Tracker {
     inbox: Arc<Inbox>,
+    pool: Arc<Pool>,
     /// A bit for each shard that the connection has read. Far-apart shards share bits.
     shards: Box<[AtomicU64; SHARD_WORDS]>,
     is_broadcast: bool,
@@ -47,6 +51,7 @@ pub struct Tracking {
     is_used: AtomicBool,
     has_prefixes: AtomicBool,
     max_stripe_bytes: AtomicUsize,
+    pool: Arc<Pool>,
     hasher: FixedState,
     stripes: Box<[Mutex<Stripe>]>,
     /// Boxed, so that taking the lock does not disturb the puts that read `is_used`.
@@ -94,7 +99,19 @@ impl Tracker {
 
     /// Invalidates `key` for this tracker alone. Its client then keeps no reply about `key` that is under way.
     pub fn invalidate(&self, key: &[u8]) {
-        self.inbox.invalidate(Some(&key.into()));
+        self.tell(&key.into());
+    }
+
+    /// Passes this tracker's `invalidations` on to another connection.
+    pub fn redirect(&self, invalidations: &Invalidations, to: &Inbox) {
+        to.post(|mail| match invalidations.is_total {
+            true => mail.redirected.add_all(),
+            false => invalidations.keys.iter().for_each(|key| mail.redirected.add(key, &self.pool)),
+        });
+    }
+
+    fn tell(&self, key: &Arc<[u8]>) {
+        self.inbox.post(|mail| mail.invalidations.add(key, &self.pool));
     }
 
     fn is_writing(&self, key: &[u8]) -> bool {
@@ -112,15 +129,17 @@ impl Tracking {
             is_used: false.into(),
             has_prefixes: false.into(),
             max_stripe_bytes: usize::MAX.into(),
+            pool: Pool::unlimited(),
             hasher: FixedState::with_seed(seed),
             stripes: (0..STRIPES).map(|_| Mutex::default()).collect(),
             registry: Box::default(),
         }
     }
 
-    /// Limits the table of keys. A key that has to make way is invalidated.
+    /// Limits the table of keys, and likewise the invalidations that wait. A key that has to make way is invalidated.
     pub fn limit_memory(&self, bytes: usize) {
         self.max_stripe_bytes.store(bytes / STRIPES, Relaxed);
+        self.pool.max_bytes.store(bytes, Relaxed);
     }
 
     /// Whether there is any tracker. Every put asks.
@@ -131,7 +150,8 @@ impl Tracking {
 
     /// Begins to track for a connection: the keys that it reads, or else its [prefixes](Self::add_prefix).
     pub fn begin(&self, inbox: &Arc<Inbox>, is_broadcast: bool) -> Arc<Tracker> {
-        let tracker = Arc::new(Tracker { inbox: inbox.clone(), shards: Box::default(), is_broadcast });
+        let tracker =
+            Arc::new(Tracker { inbox: inbox.clone(), pool: self.pool.clone(), shards: Box::default(), is_broadcast });
         let mut registry = self.registry.write();
         registry.trackers.insert(inbox.id, tracker.clone());
         self.is_used.store(true, SeqCst);
@@ -178,7 +198,7 @@ impl Tracking {
             while let Some(entry) = (*bytes >= goal).then(|| evicted.next()).flatten() {
                 *bytes -= entry.bytes();
                 let readers = entry.readers.iter().filter(|_| !mutant::on("evict-a-tracked-key-in-silence"));
-                readers.filter_map(Weak::upgrade).for_each(|reader| reader.inbox.invalidate(Some(&entry.key)));
+                readers.filter_map(Weak::upgrade).for_each(|reader| reader.tell(&entry.key));
             }
         }
         let entry = entries.entry(hash, |it| *it.key == *key, |it| it.hash).or_insert_with(|| {
@@ -198,35 +218,55 @@ impl Tracking {
         OWN_WRITES.take();
     }
 
-    /// Call when `key` has been written, before the write's reply.
-    pub fn note_write(&self, key: &[u8]) {
-        self.tell_readers(key);
-        if !self.has_prefixes.load(SeqCst) {
-            return;
-        }
-        let mut shared = None;
-        for (&length, of_length) in self.registry.read().prefixes.range(..=key.len()) {
-            for follower in of_length.get(&key[..length]).into_iter().flatten().filter(|it| !it.is_writing(key)) {
-                follower.inbox.invalidate(Some(shared.get_or_insert_with(|| key.into())));
+    /// Call with the `keys` of one write to `shard`, before the write's reply. `None` stands for every key.
+    pub fn note_write<'a>(&self, shard: u32, keys: impl Iterator<Item = Option<&'a [u8]>>) {
+        let mut steps = 0;
+        for key in keys {
+            match key {
+                Some(key) if steps < MAX_STEPS_OF_A_WRITE => steps += self.tell_readers(key) + self.tell_followers(key),
+                _ => return self.flush(shard),
             }
         }
     }
 
-    fn tell_readers(&self, key: &[u8]) {
+    /// Returns the number of posts and lookups.
+    fn tell_followers(&self, key: &[u8]) -> usize {
+        if !self.has_prefixes.load(SeqCst) {
+            return 0;
+        }
+        let (mut shared, mut steps) = (None, 0);
+        for (&length, of_length) in self.registry.read().prefixes.range(..=key.len()) {
+            let followers = of_length.get(&key[..length]).map_or(&[][..], Vec::as_slice);
+            steps += 1 + followers.len();
+            for follower in followers.iter().filter(|it| !it.is_writing(key)) {
+                follower.tell(shared.get_or_insert_with(|| key.into()));
+            }
+        }
+        steps
+    }
+
+    /// Returns the number of readers.
+    fn tell_readers(&self, key: &[u8]) -> usize {
         let hash = self.hasher.hash_one(key);
         let Stripe { entries, bytes } = &mut *self.stripe(hash).lock();
-        let Ok(mut found) = entries.find_entry(hash, |it| *it.key == *key) else { return };
+        let Ok(mut found) = entries.find_entry(hash, |it| *it.key == *key) else { return 0 };
         *bytes -= found.get().bytes();
         let Entry { key, readers, .. } = found.get_mut();
+        let count = readers.len();
         // A writer that is not told may cache what it wrote, and so stays a reader.
         readers.retain(|reader| match reader.upgrade() {
             Some(reader) if !reader.is_writing(key) => {
-                reader.inbox.invalidate(Some(key));
+                reader.tell(key);
                 false
             }
             reader => reader.is_some(),
         });
-        if readers.is_empty() { drop(found.remove()) } else { *bytes += found.get().bytes() }
+        if readers.is_empty() {
+            drop(found.remove())
+        } else {
+            *bytes += found.get().bytes()
+        }
+        count
     }
 
     /// Call when any key of `shard` may have changed, or may change without a word to this node.
@@ -234,7 +274,7 @@ impl Tracking {
         for tracker in self.registry.read().trackers.values() {
             let (word, bit) = tracker.bit(shard);
             if tracker.is_broadcast || word.fetch_and(!bit, SeqCst) & bit != 0 {
-                tracker.inbox.invalidate(None);
+                tracker.inbox.invalidate_all();
             }
         }
     }

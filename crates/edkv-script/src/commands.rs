@@ -9,7 +9,7 @@ use crate::vm::meter::{self, OverLimit};
 use crate::vm::{Outside, Result};
 
 const OTHER_SLOT: &str = "ERR Script attempted to access keys that do not hash to the same slot";
-/// The work of keeping one message and counting its receivers.
+/// The work of keeping one message.
 const MESSAGE: usize = 2048;
 
 /// What a script needs of the node. The shard may be locked during any call.
@@ -23,7 +23,8 @@ pub trait Host {
     /// The Unix time in milliseconds. Only a script that runs on no shard asks.
     fn time_ms(&self) -> u64;
     /// Takes a `PUBLISH` or `SPUBLISH`, to send if the script's writes stay. Returns the number of receivers, or an error.
-    fn publish(&self, _args: &[&[u8]]) -> Result<usize, String> {
+    /// If that spends all the `work`, the script is stopped.
+    fn publish(&self, _args: &[&[u8]], _work: &mut Work) -> Result<usize, String> {
         Err(BadCommand::NotAllowed.to_string())
     }
 }
@@ -91,7 +92,10 @@ impl Outside for Commands<'_, '_> {
 impl Commands<'_, '_> {
     /// Writes the reply to a command, which may be an error.
     fn answer(&mut self, args: &[&[u8]]) -> Result<(), OverLimit> {
-        match self.host.command(args) {
+        let command = self.host.command(args);
+        // Checking a user's patterns can take any time up to that of a whole command.
+        meter::look()?;
+        match command {
             Ok(spec) if spec.writes && !self.may_write => {
                 self.out.error("ERR Write commands are not allowed from read-only scripts.");
             }
@@ -128,11 +132,14 @@ impl Commands<'_, '_> {
 
     fn publish(&mut self, args: &[&[u8]]) -> Result<(), OverLimit> {
         meter::spend(MESSAGE + args.iter().map(|arg| meter::SCANNED_BYTE * arg.len()).sum::<usize>())?;
-        match self.host.publish(args) {
+        let allowed = meter::left();
+        let mut work = Work::new(allowed);
+        match self.host.publish(args, &mut work) {
+            _ if work.is_spent() => return Err(meter::stop()),
             Ok(receivers) => self.out.int(receivers as i64),
             Err(error) => self.out.error(error),
         }
-        Ok(())
+        meter::spend(allowed - work.left())
     }
 
     /// A sharded channel counts as a key.

@@ -62,14 +62,15 @@ impl Work {
         self.left < self.half
     }
 
+    /// Whether nothing is left.
     #[inline]
-    pub(crate) fn is_spent(self) -> bool {
+    pub fn is_spent(self) -> bool {
         self.left == 0
     }
 
     /// Deducts `cost`. If too little is left, spends the remainder and fails.
     #[inline]
-    pub(crate) fn pay(&mut self, cost: usize) -> Result<(), TooMuchWork> {
+    pub fn pay(&mut self, cost: usize) -> Result<(), TooMuchWork> {
         self.left = self.left.saturating_sub(cost);
         if self.is_spent() { Err(TooMuchWork) } else { Ok(()) }
     }

@@ -20,7 +20,9 @@ libfuzzer_sys::fuzz_target!(|batches: Vec<(bool, &[u8])>| {
         if !is_to_inlet {
             _ = broker.receive_at_outlet(1, batch);
         }
-        assert_eq!(broker.publish(Message { is_sharded: false, channel: b"*", payload: b"" }, &mut holds), 2);
+        let message = Message { is_sharded: false, channel: b"*", payload: b"" };
+        assert_eq!(broker.count_receivers(message, &mut Default::default()), Ok(2));
+        assert!(broker.publish(message, &mut holds));
         while broker.poll_inlet(inlet, &cx).is_ready() {}
         while broker.poll_outlet(1, &cx).is_ready() {}
     }

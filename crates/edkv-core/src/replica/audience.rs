@@ -86,10 +86,5 @@ impl Audience {
 
 #[inline(never)]
 fn invalidate(hub: &Hub, shard: u32, effect: &[u8]) {
-    for key in edkv_store::keys_in(effect) {
-        match key {
-            Some(key) => hub.tracking.note_write(key),
-            None => hub.tracking.flush(shard),
-        }
-    }
+    hub.tracking.note_write(shard, edkv_store::keys_in(effect));
 }

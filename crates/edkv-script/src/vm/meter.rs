@@ -166,7 +166,7 @@ pub(crate) fn check_size(bytes: usize) -> Result<(), OverLimit> {
 }
 
 /// Looks at the clock.
-pub(super) fn look() -> Result<(), OverLimit> {
+pub(crate) fn look() -> Result<(), OverLimit> {
     METER.with(Meter::look)
 }
 

@@ -32,7 +32,7 @@ use crate::state::Cluster;
 use crate::threads::{self, Slice};
 
 const READ_BYTES: usize = 64 << 10;
-/// Each connection of a node can add one message to a batch that is already crowded.
+/// A batch has at most 1 MiB and one message. Only a node of an earlier release sends more.
 const MAX_BATCH_BYTES: usize = 1 << 30;
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// A connection is given up after this long without a byte. So a frozen peer delays a `SUBSCRIBE` this long at most.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use edkv_core::replica::{Action, Interpreter, Outcome, Program, Step, Steps};
 use edkv_script::{BadCommand, Failure, Form, Host, Invocation, NO_SCRIPT, Prepared, Runner};
-use edkv_store::{Spec, fits_arity};
+use edkv_store::{Spec, Work, fits_arity};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Writer;
 
@@ -229,8 +229,8 @@ impl<N: Node> Host for Commands<'_, N> {
         self.node.shard_time(self.node.now())
     }
 
-    fn publish(&self, args: &[&[u8]]) -> Result<usize, String> {
-        self.drafts.borrow_mut().add(&self.node.hub().broker, args).map_err(|why| format!("ERR {why}"))
+    fn publish(&self, args: &[&[u8]], work: &mut Work) -> Result<usize, String> {
+        self.drafts.borrow_mut().add(&self.node.hub().broker, args, work).map_err(|why| format!("ERR {why}"))
     }
 }
 

@@ -137,9 +137,8 @@ pub(crate) fn exchange<N: Node>(call: &mut Call<N>) {
                 pushes.has_missed = true;
                 return;
             }
-            Notice::Delivery(it)
-                if it.key.as_ref().is_some_and(|key| !permissions.allows_key(key, KeyAccess::Read)) => {}
-            Notice::Delivery(it) => out.encoded_push(it.encoded()),
+            Notice::Delivery(it) if it.key().is_some_and(|key| !permissions.allows_key(key, KeyAccess::Read)) => {}
+            Notice::Delivery(it) => it.write(out),
             Notice::Ended(channel) => pushes.subscriptions.note_end(&channel, out),
         }
     }
@@ -148,6 +147,7 @@ pub(crate) fn exchange<N: Node>(call: &mut Call<N>) {
         tracking::pass_on(permissions, caching, std::mem::take(&mut mail.invalidations), is_subscriber, out);
     }
     tracking::write_all(&mail.redirected, false, is_subscriber, out);
+    pushes.has_missed |= out.overflow().is_some();
 }
 
 impl<N: Node> Call<'_, N> {

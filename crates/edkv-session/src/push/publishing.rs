@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use edkv_push::{Broker, Message};
+use edkv_store::Work;
 use edkv_wire::slot;
 
 use super::subscribing::check_name;
@@ -15,6 +16,10 @@ use crate::{Args, Call, Node, Result, Stop, Suspended, bad_input};
 
 /// What a kept message takes, besides its bytes.
 const BYTES_PER_MESSAGE: usize = 64;
+/// The limit on the messages of one `MULTI` or script.
+const MAX_DRAFTED_BYTES: usize = 32 << 20;
+const TOO_MUCH_WORK: &str = "too much work to match the channel against this node's patterns; the message was not sent. \
+    Use fewer patterns, a shorter channel, or fewer messages in one MULTI";
 
 /// The messages that a connection has published, and that have not left yet.
 #[derive(Default)]
@@ -25,12 +30,18 @@ pub(crate) struct Outbox {
     bytes: usize,
     /// A queue that took the last message is crowded, and has a hold.
     is_held: bool,
+    /// The first message is due, and has met a full queue. The connection's replies wait too, or a client could leave
+    /// one such message behind after another.
+    is_blocked: bool,
 }
 
 /// The messages of the running `MULTI` or script.
 #[derive(Default)]
 pub(crate) struct Drafts {
     messages: Vec<Kept>,
+    bytes: usize,
+    /// What is left for counting the receivers of messages that no script has published.
+    work: Work,
     /// The position in the `MULTI` of the command that is running. Scripts run before the commands without a key.
     pub(crate) step: usize,
 }
@@ -57,12 +68,20 @@ impl Kept {
 }
 
 impl Drafts {
-    /// Keeps the message of a request, and returns the number of its receivers on this node.
-    pub(crate) fn add(&mut self, broker: &Broker, args: Args) -> Result<usize, String> {
+    /// Keeps the message of a request, and returns the number of its receivers on this node. Past a limit, spends all
+    /// of `work`, so that a script is stopped.
+    pub(crate) fn add(&mut self, broker: &Broker, args: Args, work: &mut Work) -> Result<usize, String> {
         let message @ Message { is_sharded, channel, payload } = message_in(args)?;
+        let receivers = broker.count_receivers(message, work).map_err(|_| TOO_MUCH_WORK)?;
         let bytes = [channel, payload].concat().into();
-        self.messages.push(Kept { bytes, channel_len: channel.len(), is_sharded, step: self.step, is_at_risk: false });
-        Ok(broker.count_receivers(message))
+        let kept = Kept { bytes, channel_len: channel.len(), is_sharded, step: self.step, is_at_risk: false };
+        if self.bytes + kept.memory() > MAX_DRAFTED_BYTES {
+            *work = Work::new(0);
+            return Err(format!("one script or MULTI may publish {MAX_DRAFTED_BYTES} bytes at most"));
+        }
+        self.bytes += kept.memory();
+        self.messages.push(kept);
+        Ok(receivers)
     }
 
     #[inline]
@@ -80,15 +99,20 @@ impl Outbox {
         self.queued.is_empty()
     }
 
-    /// Every hold has been dropped.
-    pub(crate) fn note_room(&mut self) {
-        self.is_held = false;
+    #[inline]
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.is_blocked
     }
 
-    /// Sends the messages that waited only for room. Their client may have had its replies.
+    /// Every hold has been dropped.
+    pub(crate) fn note_room(&mut self) {
+        (self.is_held, self.is_blocked) = (false, false);
+    }
+
+    /// Sends the messages that waited only for room, if the session could not outlive its client for long enough.
     pub(super) fn send_rest(&mut self, broker: &Broker, closed_gaps: u64) {
         for (_, kept) in self.queued.drain(..).take_while(|&(gaps, _)| gaps <= closed_gaps) {
-            broker.publish(kept.message(), &mut || std::task::Waker::noop().clone());
+            _ = broker.publish(kept.message(), &mut || std::task::Waker::noop().clone());
         }
     }
 
@@ -117,7 +141,10 @@ fn message_in<'a>(args: Args<'a>) -> Result<Message<'a>, String> {
 pub(super) fn publish<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let message = message_in(args).map_err(bad_input)?;
     let draft = |call: &mut Call<N>| {
-        let receivers = call.pushes.outbox.drafts.add(&call.node.hub().broker, args).map_err(bad_input)?;
+        let (mut work, drafts) = (call.pushes.outbox.drafts.work, &mut call.pushes.outbox.drafts);
+        let added = drafts.add(&call.node.hub().broker, args, &mut work);
+        drafts.work = work;
+        let receivers = added.map_err(bad_input)?;
         call.out().int(receivers as i64);
         Ok(())
     };
@@ -130,7 +157,12 @@ pub(super) fn publish<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     if call.replies.has_waits() || call.pushes.outbox.is_held || !call.pushes.outbox.is_empty() {
         return with_drafts(call, draft);
     }
-    let receivers = send(call, message);
+    let Ok(receivers) = call.node.hub().broker.count_receivers(message, &mut call.work()) else {
+        return call.require_permit(true).and(Err(bad_input(TOO_MUCH_WORK)));
+    };
+    if !send(call, message) {
+        return Err(Stop::Suspend(Suspended::ForSubscribers));
+    }
     call.out().int(receivers as i64);
     Ok(())
 }
@@ -141,6 +173,7 @@ pub(crate) fn with_drafts<N: Node>(call: &mut Call<N>, run: impl FnOnce(&mut Cal
     if call.pushes.outbox.is_held {
         return Err(Stop::Suspend(Suspended::ForSubscribers));
     }
+    call.pushes.outbox.drafts.work = Work::LIMIT;
     let gaps_before = call.replies.gaps().end;
     let result = run(call);
     if !call.pushes.outbox.drafts.is_empty() {
@@ -164,19 +197,24 @@ fn queue_drafts<N: Node>(call: &mut Call<N>, gaps_before: u64) {
 pub(crate) fn send_due<N: Node>(call: &mut Call<N>) {
     let closed = call.replies.gaps().start;
     while !call.pushes.outbox.is_held
-        && let Some((_, kept)) = call.pushes.outbox.queued.pop_front_if(|(gaps, _)| *gaps <= closed)
+        && let Some((gaps, kept)) = call.pushes.outbox.queued.pop_front_if(|(gaps, _)| *gaps <= closed)
     {
-        call.pushes.outbox.bytes -= kept.memory();
-        send(call, kept.message());
+        if send(call, kept.message()) {
+            call.pushes.outbox.bytes -= kept.memory();
+        } else {
+            call.pushes.outbox.queued.push_front((gaps, kept));
+            call.pushes.outbox.is_blocked = true;
+        }
     }
     let queued = &mut call.pushes.outbox.queued;
     queued.shrink_to(4 * queued.len().max(1));
 }
 
-fn send<N: Node>(call: &mut Call<N>, message: Message) -> usize {
+/// Returns false if the message must wait for room.
+fn send<N: Node>(call: &mut Call<N>, message: Message) -> bool {
     let mut hold = None;
     let mut holds = || hold.get_or_insert_with(|| call.wakeups.on_drop(Ticket::Room)).clone();
-    let receivers = call.node.hub().broker.publish(message, &mut holds);
+    let is_sent = call.node.hub().broker.publish(message, &mut holds);
     call.pushes.outbox.is_held = hold.is_some();
-    receivers
+    is_sent
 }

@@ -139,7 +139,7 @@ pub(crate) fn around<N: Node>(
     let result = run(call);
     // A split has come in between, so the keys may have been noted under another shard than the one that was read.
     if routed.is_some_and(|(slot, shard)| call.node.shard_of(slot) != shard) {
-        call.pushes.inbox.invalidate(None);
+        call.pushes.inbox.invalidate_all();
     }
     if observer.skips_own_writes {
         call.node.hub().tracking.end_own_writes();
@@ -186,8 +186,7 @@ pub(super) fn pass_on(
                 out.int(*id as i64);
             }
         }
-        Some(Redirection { inbox, .. }) if *is_total => inbox.redirect(None),
-        Some(Redirection { inbox, .. }) => keys.iter().for_each(|key| inbox.redirect(Some(key))),
+        Some(Redirection { inbox, .. }) => caching.tracker.redirect(&invalidations, inbox),
         None => write_all(&invalidations, is_broadcast, is_subscriber, out),
     }
 }
@@ -322,7 +321,7 @@ fn switch_on<N: Node>(call: &mut Call<N>, mut options: Options) -> Result {
     pushes.is_used = true;
     // The transaction's reads have run before this step, and nobody has noted them.
     if call.transaction.has_keys() && is_in_exec {
-        pushes.inbox.invalidate(None);
+        pushes.inbox.invalidate_all();
     }
     let caching = pushes.caching.get_or_insert_with(|| {
         let tracker = tracking.begin(&pushes.inbox, options.is_broadcast);

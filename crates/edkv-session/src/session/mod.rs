@@ -246,7 +246,7 @@ impl<N: Node> Session<N> {
         )
     }
 
-    /// Call when the connection has ended. Returns true while messages wait for their commands to be durable. The host must
+    /// Call when the connection has ended. Returns true while messages wait for durability, or for room. The host must
     /// then call this again whenever the session is woken, and [`Self::close`] only afterwards.
     pub fn outlives_client(&mut self, node: &N) -> bool {
         if self.pushes.outbox.is_empty() {
@@ -259,7 +259,7 @@ impl<N: Node> Session<N> {
             self.suspended = None;
         }
         self.handle_wakeups(node);
-        !self.pushes.outbox.is_empty() && self.replies.has_waits()
+        !self.pushes.outbox.is_empty()
     }
 
     /// Removes what the session has left in the shards. Afterwards, that memory would be charged to nobody.
@@ -347,13 +347,13 @@ impl<N: Node> Session<N> {
         }
     }
 
-    /// Whether any command is waiting for durability, or for other nodes to hear of a subscription.
+    /// Whether any command is waiting for durability, or for other nodes to take a subscription or a message.
     pub fn has_waits(&self) -> bool {
         self.replies.has_waits() || self.is_muted()
     }
 
     fn is_muted(&self) -> bool {
-        self.pushes.subscriptions.is_muted()
+        self.pushes.subscriptions.is_muted() || self.pushes.outbox.is_blocked()
     }
 
     /// Whether the client subscribes to anything.

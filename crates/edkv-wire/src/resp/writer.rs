@@ -216,15 +216,6 @@ impl Writer {
         self.header(kind, len);
     }
 
-    /// A whole push that is already encoded, but for its first byte.
-    #[inline]
-    pub fn encoded_push(&mut self, rest: &[u8]) {
-        if self.make_room(1 + rest.len()) {
-            self.bytes.push(self.choose(b'*', b'>'));
-            self.bytes.extend_from_slice(rest);
-        }
-    }
-
     /// Bytes that are already encoded as RESP.
     #[inline]
     pub fn raw(&mut self, encoded: &[u8]) {
