@@ -1,5 +1,6 @@
 //! The rules `+command`, `-command|subcommand` and `+@category`. The last rule that fits a request decides.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use crate::{Problem, SYNTAX};
@@ -75,7 +76,7 @@ pub(crate) struct CommandRules {
     rules: Vec<(bool, Target)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Target {
     Category(&'static str),
     /// A command, perhaps only with this second word.
@@ -91,9 +92,19 @@ impl CommandRules {
             return Ok(());
         }
         let target = Target::parse(&target, allows, catalog)?;
-        self.rules.retain(|(_, earlier)| !target.covers(earlier));
         self.rules.push((allows, target));
         Ok(())
+    }
+
+    /// Drops each rule that a later one leaves without effect.
+    pub(crate) fn settle(&mut self) {
+        let mut later = BTreeSet::new();
+        self.rules.reverse();
+        self.rules.retain(|(_, target)| match target {
+            Target::Command(name, Some(_)) if later.contains(&Target::Command(name.clone(), None)) => false,
+            _ => later.insert(target.clone()),
+        });
+        self.rules.reverse();
     }
 
     pub(crate) fn allows(&self, command: &CommandFacts) -> bool {
@@ -135,12 +146,6 @@ impl Target {
             }
             _ => Err(UNKNOWN),
         }
-    }
-
-    /// Whether a rule with this target leaves an `earlier` one without effect.
-    fn covers(&self, earlier: &Self) -> bool {
-        self == earlier
-            || matches!((self, earlier), (Self::Command(name, None), Self::Command(other, _)) if name == other)
     }
 
     fn fits(&self, command: &CommandFacts) -> bool {

@@ -15,10 +15,12 @@
 //! | `users` | A cluster's [`Users`], which are part of its placement |
 //! | `user` | One [`User`]: flags, passwords and selectors |
 //! | `selector` | A [`Selector`]: the keys and channels that some commands may use |
+//! | `patterns` | A selector's patterns, and the search among them |
 //! | `commands` | The rules about commands and their categories |
 
 mod commands;
 mod hash;
+mod patterns;
 mod selector;
 mod user;
 mod users;

@@ -1,8 +1,9 @@
 //! One set of permissions. A request is allowed if a single selector allows its command, and all its keys and channels.
 
-use edkv_store::{Work, matches_glob};
+use edkv_store::Work;
 
 use crate::commands::CommandRules;
+use crate::patterns::{Pattern, Patterns};
 use crate::{Catalog, CommandFacts, Problem, SYNTAX, as_word};
 
 const AFTER_ALL_KEYS: Problem = "Adding a pattern after the * pattern (or the 'allkeys' flag) is not valid and does not \
@@ -24,7 +25,7 @@ pub enum KeyAccess {
 }
 
 impl KeyAccess {
-    fn includes(self, needed: Self) -> bool {
+    pub(crate) fn includes(self, needed: Self) -> bool {
         self == needed || self == Self::ReadWrite || needed == Self::Any
     }
 }
@@ -34,39 +35,19 @@ impl KeyAccess {
 pub struct Selector {
     commands: CommandRules,
     has_all_keys: bool,
-    keys: Vec<(KeyAccess, Pattern)>,
+    keys: Patterns,
     has_all_channels: bool,
-    channels: Vec<Pattern>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Pattern {
-    text: String,
-    /// The length of the beginning that has no wildcard.
-    literal_bytes: usize,
-}
-
-impl Pattern {
-    fn new(text: &str) -> Self {
-        Self { text: text.into(), literal_bytes: text.find(['*', '?', '[', '\\']).unwrap_or(text.len()) }
-    }
-
-    /// If `work` runs out, the safe answer is no.
-    #[inline]
-    fn matches(&self, name: &[u8], work: &mut Work) -> bool {
-        let (literal, rest) = self.text.as_bytes().split_at(self.literal_bytes);
-        name.strip_prefix(literal).is_some_and(|end| rest == b"*" || matches_glob(rest, end, work) == Ok(true))
-    }
+    channels: Patterns,
 }
 
 impl Selector {
     pub(crate) fn apply(&mut self, rule: &[u8], catalog: &dyn Catalog) -> Result<(), Problem> {
         let rule = as_word(rule)?;
         match (rule.to_ascii_lowercase().as_str(), rule.split_at_checked(1).ok_or(SYNTAX)?) {
-            ("allkeys" | "~*", _) => (self.has_all_keys, self.keys) = (true, Vec::new()),
-            ("resetkeys", _) => (self.has_all_keys, self.keys) = (false, Vec::new()),
-            ("allchannels" | "&*", _) => (self.has_all_channels, self.channels) = (true, Vec::new()),
-            ("resetchannels", _) => (self.has_all_channels, self.channels) = (false, Vec::new()),
+            ("allkeys" | "~*", _) => (self.has_all_keys, self.keys) = (true, Patterns::default()),
+            ("resetkeys", _) => (self.has_all_keys, self.keys) = (false, Patterns::default()),
+            ("allchannels" | "&*", _) => (self.has_all_channels, self.channels) = (true, Patterns::default()),
+            ("resetchannels", _) => (self.has_all_channels, self.channels) = (false, Patterns::default()),
             ("allcommands", _) => self.commands.add(true, "@all", catalog)?,
             ("nocommands", _) => self.commands.add(false, "@all", catalog)?,
             ("alldbs" | "db=0", _) => {}
@@ -83,8 +64,7 @@ impl Selector {
                 self.add_keys(access, pattern)?;
             }
             (_, ("&", _)) if self.has_all_channels => return Err(AFTER_ALL_CHANNELS),
-            (_, ("&", pattern)) if self.channels.iter().any(|known| known.text == pattern) => {}
-            (_, ("&", pattern)) => self.channels.push(Pattern::new(pattern)),
+            (_, ("&", pattern)) => self.channels.add(pattern, KeyAccess::Any),
             (_, (sign @ ("+" | "-"), target)) => self.commands.add(sign == "+", target, catalog)?,
             _ => return Err(SYNTAX),
         }
@@ -92,19 +72,20 @@ impl Selector {
     }
 
     fn add_keys(&mut self, access: KeyAccess, pattern: &str) -> Result<(), Problem> {
-        match self.keys.iter_mut().find(|(_, known)| known.text == pattern) {
-            _ if self.has_all_keys => return Err(AFTER_ALL_KEYS),
-            Some((known, _)) if *known == access => {}
-            Some((known, _)) => *known = KeyAccess::ReadWrite,
-            None => self.keys.push((access, Pattern::new(pattern))),
+        if self.has_all_keys {
+            return Err(AFTER_ALL_KEYS);
         }
+        self.keys.add(pattern, access);
         Ok(())
     }
 
     /// Call after the last rule. `%RW~* ~a` would be listed as `~* ~a`, which is no valid pair of rules.
     pub(crate) fn simplify(&mut self) {
+        self.commands.settle();
+        self.keys.settle();
+        self.channels.settle();
         if self.allows_all_keys(KeyAccess::ReadWrite) {
-            (self.has_all_keys, self.keys) = (true, Vec::new());
+            (self.has_all_keys, self.keys) = (true, Patterns::default());
         }
     }
 
@@ -121,19 +102,18 @@ impl Selector {
     /// Whether one pattern matches `key`, and gives all of `access`.
     #[inline]
     pub fn allows_key(&self, key: &[u8], access: KeyAccess, work: &mut Work) -> bool {
-        self.has_all_keys
-            || self.keys.iter().any(|(given, pattern)| given.includes(access) && pattern.matches(key, work))
+        self.has_all_keys || self.keys.allow(key, access, work)
     }
 
     /// Whether `*` gives `access`.
     pub fn allows_all_keys(&self, access: KeyAccess) -> bool {
-        self.has_all_keys || self.keys.iter().any(|(given, pattern)| given.includes(access) && pattern.text == "*")
+        self.has_all_keys || self.keys.has(b"*", access)
     }
 
     /// Whether the channel `name` may be used. A subscriber's pattern must be one of the selector's, letter for letter.
     pub fn allows_channel(&self, name: &[u8], is_pattern: bool, work: &mut Work) -> bool {
-        let fits = |own: &Pattern| if is_pattern { own.text.as_bytes() == name } else { own.matches(name, work) };
-        self.has_all_channels || self.channels.iter().any(fits)
+        let (own, access) = (&self.channels, KeyAccess::Any);
+        self.has_all_channels || if is_pattern { own.has(name, access) } else { own.allow(name, access, work) }
     }
 
     /// Whether every key and every channel may be used.
@@ -148,7 +128,7 @@ impl Selector {
 
     /// The fields of `ACL GETUSER`.
     pub fn fields(&self) -> [(&'static str, String); 4] {
-        let key = |(access, Pattern { text, .. }): &(KeyAccess, Pattern)| match access {
+        let key = |Pattern { text, access, .. }: &Pattern| match access {
             KeyAccess::Read => format!("%R~{text}"),
             KeyAccess::Write => format!("%W~{text}"),
             KeyAccess::ReadWrite | KeyAccess::Any => format!("~{text}"),

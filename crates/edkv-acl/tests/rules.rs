@@ -55,6 +55,14 @@ proptest! {
     }
 
     #[test]
+    fn many_patterns_allow_what_any_of_them_does(rules in vec(("R|W", "[abc]{0,3}[*?]?[ab]?"), 1..12), key in "[abc]{0,4}") {
+        let user = user(&Vec::from_iter(rules.iter().map(|(access, pattern)| format!("%{access}~{pattern}"))).join(" "));
+        let (key, mut work) = (key.as_bytes(), Work::default());
+        let is_allowed = rules.iter().any(|(access, it)| access == "R" && matches_glob(it.as_bytes(), key, &mut work) == Ok(true));
+        prop_assert_eq!(user.selectors()[0].allows_key(key, KeyAccess::Read, &mut work), is_allowed);
+    }
+
+    #[test]
     fn a_pattern_means_what_it_does_in_keys(pattern in r"[ab*?\[\]^\\-]{0,6}", key in r"[ab*\\]{0,4}") {
         let (user, key) = (user(&format!("%R~{pattern}")), key.as_bytes());
         let allows = |access| user.selectors()[0].allows_key(key, access, &mut Work::default());
