@@ -14,7 +14,7 @@ fn key(name: &str) -> String {
     format!("{{{}}}{name}", key_for_shard(0, 6))
 }
 
-fn command(head: &[&str], tail: impl IntoIterator<Item = String>) -> Vec<String> {
+pub(crate) fn command(head: &[&str], tail: impl IntoIterator<Item = String>) -> Vec<String> {
     head.iter().map(|&word| word.to_owned()).chain(tail).collect()
 }
 

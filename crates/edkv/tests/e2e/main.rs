@@ -45,6 +45,7 @@ mod keyspace;
 mod libraries;
 mod library_defaults;
 mod like_valkey;
+mod limits;
 mod links;
 mod marker;
 mod masters;

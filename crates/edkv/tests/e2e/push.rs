@@ -23,7 +23,7 @@ pub(crate) fn want_events(cluster: &Cluster, classes: &str) -> Result<()> {
 }
 
 /// A connection in RESP3 that has had the reply to `command`.
-fn subscriber(node: &Node, command: &[&str]) -> Result<Connection> {
+pub(crate) fn subscriber(node: &Node, command: &[&str]) -> Result<Connection> {
     let mut connection = node.connect()?;
     connection.call(&["HELLO", "3"])?;
     let reply = connection.call(command)?;
@@ -32,12 +32,12 @@ fn subscriber(node: &Node, command: &[&str]) -> Result<Connection> {
 }
 
 /// The last element of the next push.
-fn next_push(connection: &mut Connection) -> Result<Reply> {
+pub(crate) fn next_push(connection: &mut Connection) -> Result<Reply> {
     connection.receive()?.as_array().and_then(<[_]>::last).cloned().context("that is no push")
 }
 
 /// The last element of each push that comes before the reply to a `PING`.
-fn pushes_so_far(connection: &mut Connection) -> Result<Vec<Reply>> {
+pub(crate) fn pushes_so_far(connection: &mut Connection) -> Result<Vec<Reply>> {
     let (mut pushes, mut reply) = (Vec::new(), connection.call(&["PING"])?);
     while let Reply::Array(mut push) = reply {
         pushes.extend(push.pop());

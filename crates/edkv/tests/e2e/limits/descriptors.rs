@@ -1,0 +1,57 @@
+//! Clients get only the descriptors that the node does not need itself.
+
+use std::net::TcpStream;
+use std::process::Command;
+
+use anyhow::Result;
+use edkv_lab::{Cluster, Node, Options, Threads};
+use edkv_wire::resp::Reply;
+
+use crate::support::{Records, Router, complaint, single, wait_until};
+
+fn with_many_threads() -> Result<Cluster> {
+    Cluster::prepare(Options { threads: Threads::Each(32), ..single() })
+}
+
+fn limited_to(descriptors: usize, node: &Node) -> Result<Command> {
+    let (mut limited, serve) = (Command::new("sh"), node.serve_command()?);
+    limited.args(["-c", &format!(r#"ulimit -n {descriptors}; exec "$@""#), "sh"]);
+    limited.arg(serve.get_program()).args(serve.get_args());
+    Ok(limited)
+}
+
+#[test]
+fn connections_leave_a_node_with_many_threads_descriptors_for_its_disk() -> Result<()> {
+    const LIMIT: usize = 512;
+    let cluster = with_many_threads()?;
+    let (node, addresses) = (cluster.node("a0"), cluster.node("a0").addresses());
+    node.start_stand_in(&mut limited_to(LIMIT, node)?)?;
+    cluster.init(&[])?;
+    let (mut router, mut clients) = (Router::new(&cluster), Vec::new());
+    router.save(&Records::small(0..100))?;
+    loop {
+        let mut client = node.connect()?;
+        if !matches!(client.call(&["PING"]), Ok(Reply::Simple(_))) {
+            break;
+        }
+        clients.push(client);
+    }
+    let in_use = || anyhow::Ok(std::fs::read_dir(format!("/proc/{}/fd", node.pid().unwrap_or_default()))?.count());
+    let before = in_use()?;
+    assert!(before + LIMIT / 4 < LIMIT, "{before} are in use, and a quarter is for unauthenticated connections");
+
+    let open = |number: usize| TcpStream::connect([addresses.http, addresses.listen_peer][number % 2]);
+    let _silent: Vec<_> = (0..LIMIT / 8).map(open).collect::<Result<_, _>>()?;
+    // Connections are accepted in order, so this one follows those.
+    wait_until("an answer", || Ok(node.http_get("/health")?.0 == 200))?;
+    // This much needs a new segment.
+    router.save(&Records::large(0))
+}
+
+#[test]
+fn a_node_without_descriptors_for_clients_does_not_start() -> Result<()> {
+    let cluster = with_many_threads()?;
+    let complaint = complaint(&mut limited_to(256, cluster.node("a0"))?)?;
+    assert!(complaint.contains("256 open files is too low for 32 threads"), "{complaint}");
+    Ok(())
+}

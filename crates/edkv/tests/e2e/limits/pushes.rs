@@ -1,0 +1,97 @@
+//! One write or message that concerns very many subscribers, patterns or caches.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use edkv_lab::{Connection, Node, Options};
+use edkv_wire::resp::Reply;
+
+use super::{MIB, check_peaks, command};
+use crate::push::{next_push, pushes_so_far, subscriber};
+use crate::support::{bulk, led_by_a0, ok, single, start};
+
+const MAX_MEMORY: Option<u64> = Some(192 << 20);
+
+#[test]
+fn a_write_that_would_take_long_to_invalidate_drops_every_cached_key() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, tracking) = (cluster.node("a0"), ["CLIENT", "TRACKING", "ON", "BCAST", "PREFIX", "{a}"]);
+    let mut caches = (0..400).map(|_| subscriber(node, &tracking)).collect::<Result<Vec<_>>>()?;
+    for (count, expected) in [(5000, Reply::Nil), (2, Reply::Array(vec![bulk("{a}0"), bulk("{a}1")]))] {
+        let pairs = (0..count).flat_map(|number| [format!("{{a}}{number}"), "1".into()]);
+        assert_eq!(node.connect()?.call(&command(&["MSET"], pairs))?, ok());
+        for cache in &mut caches {
+            let pushes = pushes_so_far(cache)?;
+            let keys = pushes.iter().map(Reply::as_array).collect::<Option<Vec<_>>>();
+            assert!(keys.map_or(Reply::Nil, |it| Reply::Array(it.concat())) == expected, "after {count} keys");
+        }
+    }
+    Ok(())
+}
+
+fn with_many_patterns(node: &Node) -> Result<Connection> {
+    let mut connection = subscriber(node, &["PING"])?;
+    for first in (0..60_000).step_by(1000) {
+        connection.send(&command(&["PSUBSCRIBE"], (first..first + 1000).map(|trip| format!("*:trip:{trip}:*"))))?;
+        (0..1000).try_for_each(|_| connection.receive().map(drop))?;
+    }
+    Ok(connection)
+}
+
+#[test]
+fn matching_patterns_counts_as_work() -> Result<()> {
+    let cluster = start(single())?;
+    let node = cluster.node("a0");
+    let (mut reader, mut writer) = (with_many_patterns(node)?, node.connect()?);
+    let channel = "region:north:city:springfield:".repeat(10) + "trip:7:state";
+
+    let (script, before) = ("for i = 1, 1000 do redis.call('PUBLISH', ARGV[1], 'undone') end", node.usage()?.cpu);
+    assert!(matches!(writer.call(&["EVAL", script, "1", "key", &channel])?, Reply::Error(_)));
+    let took = node.usage()?.cpu - before;
+    assert!(took < Duration::from_secs(1), "the script took {took:?} of processor time");
+
+    let refusal = writer.call(&["PUBLISH", &channel.repeat(20), "refused"])?;
+    assert!(format!("{refusal:?}").contains("too much work"), "{refusal:?}");
+    assert_eq!(writer.call(&["PUBLISH", &channel, "sent"])?, Reply::Int(1));
+    assert_eq!(pushes_so_far(&mut reader)?, [bulk("sent")]);
+    Ok(())
+}
+
+#[test]
+fn a_message_is_not_copied_for_each_pattern_that_it_matches() -> Result<()> {
+    let cluster = start(Options { max_memory: MAX_MEMORY, ..single() })?;
+    let node = cluster.node("a0");
+    let mut reader = subscriber(node, &["PING"])?;
+    (1..=200).try_for_each(|stars| reader.call(&["PSUBSCRIBE", &"*".repeat(stars)]).map(drop))?;
+    assert_eq!(node.connect()?.call(&["PUBLISH", "news", &"x".repeat(4 * MIB)])?, Reply::Int(200));
+    check_peaks(&cluster)
+}
+
+#[test]
+fn publishers_that_connect_for_each_message_wait_for_a_paused_peer() -> Result<()> {
+    let payload = "x".repeat(MIB);
+    for publish in [&["PUBLISH", "news"][..], &["EVAL", "return redis.call('PUBLISH', 'news', ARGV[1])", "0"]] {
+        let cluster = start(Options { max_memory: MAX_MEMORY, ..led_by_a0() })?;
+        let (home, peer, request) = (cluster.node("a0"), cluster.node("c0"), command(publish, [payload.clone()]));
+        let mut reader = subscriber(peer, &["SUBSCRIBE", "news"])?;
+        let send = |count| {
+            (0..count).try_for_each(|_| {
+                let reply = home.connect()?.call(&request)?;
+                ensure!(reply == Reply::Int(0), "{reply:?}");
+                Ok(())
+            })
+        };
+        // A message that has met a full queue is sent later.
+        thread::scope(|scope| {
+            let publishers = [(); 4].map(|()| scope.spawn(|| send(3)));
+            (0..12).try_for_each(|_| next_push(&mut reader).map(|it| assert!(it == bulk(&payload))))?;
+            publishers.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
+        })?;
+        peer.pause();
+        send(400)?;
+        peer.resume();
+        check_peaks(&cluster)?;
+    }
+    Ok(())
+}
