@@ -206,10 +206,9 @@ fn a_process_that_starts_with_its_clock_ahead_confirms_no_step() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new leader doubts right clocks")]
 fn a_new_leader_whose_threads_are_late_knows_the_exact_time() {
     let report = run(Target::Recovery, 4_410_004_715, false);
-    assert!(report.violations.is_empty(), "known issue: a new leader doubts right clocks: {report}");
+    assert!(report.violations.is_empty(), "a new leader doubts right clocks: {report}");
 }
 
 #[test]

@@ -34,7 +34,7 @@ use self::granting::Granting;
 use self::roll::Ended;
 pub(crate) use self::roll::{Exchange, Ticket, View};
 use crate::node::Resources;
-use crate::replica::{Now, Shortage};
+use crate::replica::{Now, OwnClock, Shortage};
 
 /// With fewer replicas, busy shards keep their own leases. Their entries renew those anyway, and the nodes' heartbeats
 /// would add more packets than they could spare in probes.
@@ -63,6 +63,8 @@ struct State {
     sent_at: Option<Time>,
     /// When the retries that have been booked would end, with no burst.
     retries_until: Time,
+    /// The node's clocks, with every step forward since the first review.
+    clock: Option<OwnClock>,
     rng: fastrand::Rng,
 }
 
@@ -188,9 +190,14 @@ impl Leases {
             poll_at: Time::NEVER,
             sent_at: None,
             retries_until: Time::ZERO,
+            clock: None,
             rng,
         });
         Self { state, many_replicas: MANY_REPLICAS, replicas: AtomicU64::new(0) }
+    }
+
+    pub(crate) fn own_clock(&self) -> Option<OwnClock> {
+        self.state.lock().clock
     }
 
     /// Behaves as on a node with many replicas, for a simulation that has few.
@@ -207,6 +214,7 @@ impl Leases {
     pub fn review(&self, now: Now, node: NodeState) -> (Duties, Time) {
         let (state, mut duties) = (&mut *self.state.lock(), Duties::default());
         self.replicas.store(node.replicas, Relaxed);
+        state.clock.get_or_insert(OwnClock::new(now)).note_time(now, node.lease);
         let own = (node.shortage(), node.resources.memory.is_some_and(|it| it.retained.is_some()));
         let before = std::mem::replace(&mut state.own, own);
         if own.0.is_news_after(&before.0) || own.1 != before.1 {

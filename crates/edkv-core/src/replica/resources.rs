@@ -272,6 +272,9 @@ impl Shard {
 impl Shard {
     /// Has the node keep this replica's leases. The host must then call [`Self::catch_up`].
     pub fn share_leases(&mut self, leases: Arc<Leases>) {
+        if let Some(clock) = leases.own_clock() {
+            self.clock.inherit_steps(clock);
+        }
         self.attachments.share(leases, self.number);
     }
 

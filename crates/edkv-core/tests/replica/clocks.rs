@@ -410,6 +410,40 @@ fn one_restart_confirms_no_step() {
     }
 }
 
+/// A move makes a new replica, in a process that has seen the step.
+#[test]
+fn new_replicas_on_running_nodes_confirm_no_step() {
+    let mut group = Group::asleep();
+    group.call(0, "SET key 1 EX 3600");
+    group.skews.extend([(1, TWO_HOURS), (2, TWO_HOURS)]);
+    group.wait();
+    for node in [1, 2] {
+        group.start(node as u32, None);
+        group.shards[node].share_leases(group.leases[node].0.clone());
+        (0..2).for_each(|_| group.wait());
+        assert!(group.shards[node].replica().is_verified());
+    }
+    assert_eq!(group.call(0, "EXISTS key"), "1");
+}
+
+/// A longer lease gives the silent clocks their votes back, and the leader then waits for them to report again.
+#[test]
+fn a_time_that_rests_on_silent_clocks_does_not_outlast_its_allowance_for_drift() {
+    let mut group = Group::new();
+    for (cut_off, ms) in [(&[2][..], 500), (&[1], 90), (&[1, 2], 220)] {
+        group.cut_off = cut_off.iter().copied().collect();
+        group.pass(Duration::from_millis(ms));
+    }
+    group.shards[0].configure(ed_raft::Config { lease: Duration::from_secs(2), ..Default::default() });
+    for drift in 1..40 {
+        group.skews.extend([0, 1, 2].map(|node| (node, drift)));
+        group.pass(Duration::from_millis(17));
+        let now = group.clocks_of(0);
+        assert!(group.shards[0].replica().leading().is_some());
+        assert_eq!(group.shards[0].wall_time(now).earliest_ms, now.unix_ms);
+    }
+}
+
 /// The leader's doubt has grown to the follower's whole error. Its first report after its own step must not end that doubt.
 #[test]
 fn a_leader_s_step_does_not_confirm_a_follower_s_while_a_voter_is_down() {

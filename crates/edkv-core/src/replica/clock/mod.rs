@@ -33,7 +33,7 @@ use self::bounds::ClockBounds;
 pub(crate) use self::bounds::has_stepped;
 use self::carried::Carried;
 use self::majority::{Agreement, MajorityClock};
-use self::own::OwnClock;
+pub(crate) use self::own::OwnClock;
 pub(super) use self::peers::ClockReport;
 use self::peers::{HeardClock, Peers};
 use self::steps::{SteppedClock, without_steps};
@@ -94,6 +94,11 @@ impl Clock {
     /// The clock of a child, whose members are on the same nodes.
     pub(super) fn for_child(&self) -> Self {
         Self { own: self.own, peers: self.peers.clone(), carried: self.carried, ..Self::new(self.own.latest) }
+    }
+
+    /// See [`OwnClock::inherit_steps`].
+    pub(super) fn inherit_steps(&mut self, node: OwnClock) {
+        self.own.inherit_steps(node);
     }
 
     pub(super) fn prefetch_heap(&self) {
@@ -333,7 +338,9 @@ impl Clock {
         let (lease, silence) = (self.longest_lease, replica.config().heartbeat + SILENCE);
         let votes_until = |clock: &HeardClock| (clock.at + lease).min(clock.since + silence);
         let heard = known.clone().filter(|clock| now <= votes_until(clock));
-        let good_until = heard.clone().map(|clock| votes_until(&clock)).min().unwrap_or(Time::NEVER);
+        // The bounds on a silent clock allow for only one more lease of drift.
+        let if_silent = known.clone().next().map_or(Time::NEVER, |_| self.own.latest.time + lease);
+        let good_until = heard.clone().map(|clock| votes_until(&clock)).min().unwrap_or(if_silent);
 
         // The report that showed a step is itself from before `stepped_at`.
         let reports_before = |time: Option<Time>| heard.clone().filter(move |it| Some(it.since) <= time).count();

@@ -12,7 +12,7 @@ use crate::replica::Now;
 const CONFIRMED_WITHIN_MS: u64 = 1000;
 
 #[derive(Clone, Copy)]
-pub(super) struct OwnClock {
+pub(crate) struct OwnClock {
     /// The latest reading. Readings may arrive out of order.
     pub(super) latest: Now,
     /// When a reading last showed that the wall clock had been set.
@@ -25,7 +25,7 @@ pub(super) struct OwnClock {
 }
 
 impl OwnClock {
-    pub(super) fn new(now: Now) -> Self {
+    pub(crate) fn new(now: Now) -> Self {
         Self { latest: now, stepped_at: None, unconfirmed_ms: 0, is_checked: mutant::on("trust-a-new-process-clock") }
     }
 
@@ -48,9 +48,16 @@ impl OwnClock {
         }
     }
 
-    pub(super) fn note_time(&mut self, now: Now, lease: Duration) {
+    pub(crate) fn note_time(&mut self, now: Now, lease: Duration) {
         if now.time >= self.latest.time {
             *self = Self { latest: now, ..self.with_step(now, lease) };
+        }
+    }
+
+    /// Takes on the steps that the `node` has seen since it started. A new replica has seen none, and so would confirm them.
+    pub(super) fn inherit_steps(&mut self, node: Self) {
+        if !self.is_checked {
+            self.unconfirmed_ms = self.unconfirmed_ms.max(node.unconfirmed_ms);
         }
     }
 
