@@ -32,3 +32,4 @@ Nothing was timed.
 | Spare a library that names itself, such as redis-py | Its health check can replace a connection without a word. And a name is a guess |
 | Let a connection that was aborted pass its settlement on to the next one with the same bytes | That cures phpredis's minute, but two PHP workers that both lost a watch and both send `DECR stock` look like one retry |
 | Probe the watcher's connection with a keepalive | A balancer answers the probe for a client that has gone |
+| Mark the slot of a connection that ends just after an aborted `EXEC`, in case its client never read the nil, and sends the transaction again | Each request that loses a race and gives up would fail its slot's new connections for a minute, with no fault. Marking only after a reset is left to try, so this is a known issue |

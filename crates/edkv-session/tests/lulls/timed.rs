@@ -131,6 +131,18 @@ fn a_late_transaction_is_aborted_although_another_late_connection_came_first() {
     assert!(Client::new(&node).is_aborted("seat"), "known issue: the transaction commits without its watch");
 }
 
+/// The node cannot see whether a client that has closed its connection has read the nil.
+#[test]
+#[should_panic(expected = "known issue: the aborted transaction commits")]
+fn a_transaction_whose_abort_was_never_read_is_aborted_again() {
+    let node = LoneNode::start();
+    let mut watcher = Client::watching(&node, "seat");
+    Client::new(&node).say("SET seat taken");
+    assert!(watcher.say("MULTI; SET seat mine; EXEC").ends_with("*-1\r\n"));
+    watcher.session.close(&node);
+    assert!(Client::new(&node).is_aborted("seat"), "known issue: the aborted transaction commits");
+}
+
 #[test]
 fn noloop_hides_no_expiry_that_a_clients_own_write_finds() {
     let cases = [
