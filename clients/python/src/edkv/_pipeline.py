@@ -158,7 +158,7 @@ class Pipelines(ABC):
     async def _send_in_order(self, calls: Sequence[Call[Any]]) -> None:
         """Gives each call its outcome, in order. A scope, or an attempt of `durably`, also notes the receipts."""
 
-    def _note_failed_write(self, error: Exception) -> None:  # noqa: B027
+    def _note_failed_write(self, error: Exception) -> None:
         """Only a scope needs to know."""
 
     def pipeline(self) -> AsyncPipeline:

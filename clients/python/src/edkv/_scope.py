@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 
 from ._call import Argument, Call
 from ._commands import WriteCommands, unchanged, write
-from ._errors import Error, Lost, Rejected, Unavailable
+from ._errors import Lost, Rejected, Unavailable
 from ._owners import on_every_shard
 from ._pipeline import Pipelines
 from ._scope_state import InFlight, ScopeState, ShardPlan
