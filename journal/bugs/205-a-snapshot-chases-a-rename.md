@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Superseded by [1144](1144-a-snapshot-that-holds-still.md), which fixes it.
+
 Found by the audit of `89a44e3`, among the issues that were already known.
 
 ## How it showed

@@ -68,7 +68,7 @@ pub use commands::arguments::check_database;
 pub use commands::{COMMANDS, Category, Spec, fits_arity, lookup};
 pub use durable_keys::DurableRule;
 pub use effect::{DecodeError, Effect, MAX_EFFECT_BYTES, keys_in, split_chunk, strings_in, validate, version_of};
-pub use feed::{Feed, FeedChange, FeedChanges, FeedKeys, FeedSetting, Prefixes, Selection, Unreadable};
+pub use feed::{Feed, FeedChange, FeedChanges, FeedKeys, FeedSetting, FrozenKeys, Prefixes, Selection, Unreadable};
 pub use garbage::Garbage;
 pub use glob::matches as matches_glob;
 pub use patch::Patch;

@@ -8,7 +8,7 @@ A scan sees each key at a different moment, and may see puts that will be lost. 
    its last read on.
 
 A `copy` takes its source's value, which may not be exact yet, or not be followed. Its target is then read again, in
-another round of the same steps.
+another round of the same steps. If the rounds do not end, the leader is asked for a frozen snapshot.
 Removing the last element of a half-read key ends the key's expiry, so the expiry is read last.
 """
 
@@ -20,6 +20,7 @@ from ._call import Call
 from ._changes import Cursor, Record, ShardCopy, Type, pairs, parse_entry_id, with_each
 from ._commands import ed_call, marked_call, scored, unchanged
 from ._errors import Lost, Rejected
+from ._frozen import take_frozen
 from ._types import Answer
 
 if TYPE_CHECKING:
@@ -28,6 +29,8 @@ if TYPE_CHECKING:
 KEYS_AT_ONCE = 200
 """The `COUNT` of a scan of keys. The reads of those keys are one pipeline, which must fit in the socket's buffers."""
 ELEMENTS_AT_ONCE = 1000
+ROUNDS_BEFORE_FREEZING = 4
+"""After so many rounds, the renames are taken to outrun the reads."""
 
 Read = tuple[str, bytes]
 """The next read of one key: a command, and a scan's cursor. The first read of a value has the cursor 0."""
@@ -86,16 +89,20 @@ class Attempt:
         """Returns False if the leader has changed, which a scan's cursor may not survive."""
         mark = await self._client.mark(self.cursor.stream)
         await self._read_every_key()
-        is_first_round = True
+        rounds = 0
         while True:
             synced = await self._client.sync(mark)
             if synced.epoch != mark.epoch:
                 return False
-            await self._replay(synced.index, is_first_round)
+            await self._replay(synced.index, rounds == 0)
             if not self._copied:
                 return True
+            rounds += 1
+            is_outrun = rounds % ROUNDS_BEFORE_FREEZING == 0
+            if is_outrun and (frozen := await take_frozen(self._client, self.cursor.stream, self._prefixes)):
+                self.copy, self.cursor = frozen
+                return True
             await self._read(self._copied)
-            is_first_round = False
 
     async def _read_every_key(self) -> None:
         cursor, only = b"0", with_each(b"FEED", self._prefixes)

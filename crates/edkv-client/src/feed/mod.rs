@@ -9,6 +9,7 @@
 mod change;
 mod claims;
 mod copy;
+mod frozen;
 mod line;
 mod outlet;
 mod position;

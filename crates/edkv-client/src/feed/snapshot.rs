@@ -8,7 +8,7 @@
 //!    its last read on.
 //!
 //! A `copy` takes its source's value, which may not be exact yet, or not be followed. Its target is then read again, in
-//! another round of the same steps.
+//! another round of the same steps. If the rounds do not end, the leader is asked for a [`frozen`] snapshot.
 //! Removing the last element of a half-read key ends the key's expiry, so the expiry is read last.
 
 use std::collections::BTreeSet;
@@ -17,10 +17,13 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
 use super::change::{entry_fields, entry_id};
-use super::{COUNT, Cursor, Edit, ShardCopy, Source};
+use super::{COUNT, Cursor, Edit, ShardCopy, Source, frozen};
 use crate::call::{Access, Request, Shape};
 use crate::commands::{self, number};
 use crate::{Answer, Client, Error, Pending, ReadCommands};
+
+/// After so many rounds, the renames are taken to outrun the reads.
+const ROUNDS_BEFORE_FREEZING: u32 = 4;
 
 type Key = Vec<u8>;
 
@@ -100,14 +103,21 @@ impl Attempt<'_> {
     async fn run(&mut self) -> Result<bool, Error> {
         let mark = self.client.mark(&self.cursor.stream).await?.receipt;
         self.read_every_key().await?;
-        let mut is_first_round = true;
+        let mut round = 0;
         loop {
             let synced = self.client.sync(mark).await?.receipt;
             if synced.epoch != mark.epoch {
                 return Ok(false);
             }
-            self.replay(synced.index, std::mem::take(&mut is_first_round)).await?;
+            self.replay(synced.index, round == 0).await?;
             if self.copied.is_empty() {
+                return Ok(true);
+            }
+            round += 1;
+            if round % ROUNDS_BEFORE_FREEZING == 0
+                && let Some(frozen) = frozen::take(self.source, &self.cursor.stream).await
+            {
+                (self.copy, self.cursor) = frozen;
                 return Ok(true);
             }
             self.read(self.copied.clone()).await?;

@@ -245,7 +245,8 @@ impl Connection {
     /// Polls the connection, then charges its memory to its account. Closes the connection if the account refuses.
     fn poll_within_budget(&mut self, cx: &mut Context) -> Poll<io::Result<Next>> {
         let next = self.poll_io(cx);
-        let (memory, holds_snapshot) = (self.memory(), self.runner.session.caller.holds_snapshot());
+        let session = &self.runner.session;
+        let (memory, holds_snapshot) = (self.memory(), session.holds_snapshot() || session.caller.holds_snapshot());
         self.publish_buffers(memory);
         if matches!(next, Poll::Ready(Ok(Next::Close) | Err(_))) {
             return next;

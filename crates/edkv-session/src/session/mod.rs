@@ -371,6 +371,11 @@ impl<N: Node> Session<N> {
         self.transaction.is_open()
     }
 
+    /// Whether an `ED.FOLLOW SNAPSHOT` is keeping a shard's old values alive.
+    pub fn holds_snapshot(&self) -> bool {
+        self.routing.following.as_ref().is_some_and(|it| it.holds_snapshot())
+    }
+
     /// Whether any command has gone to a shard.
     #[inline]
     pub fn has_used_a_shard(&self) -> bool {

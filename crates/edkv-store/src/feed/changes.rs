@@ -137,6 +137,7 @@ impl FeedChange<'_> {
 }
 
 /// Consecutive changes from a feed. They can be read without the shard's lock.
+#[derive(Clone)]
 pub struct FeedChanges {
     after: FeedId,
     /// The first log entry that is left out.
@@ -177,6 +178,16 @@ impl FeedChanges {
             self.blocks.clear();
         }
         self
+    }
+
+    /// Only the changes after `id`, if there are any.
+    pub fn after(self, id: FeedId) -> Option<Self> {
+        Some(Self { after: id, ..self }).filter(|rest| rest.iter().next().is_some())
+    }
+
+    /// The bytes that the changes keep alive.
+    pub fn memory(&self) -> usize {
+        self.blocks.iter().map(|block| block.entries.len()).sum()
     }
 
     /// Whether the consumer already has every committed change.
@@ -256,6 +267,12 @@ impl FeedChanges {
     pub fn write_selected(&self, selection: &Selection, may_read: impl Fn(&[u8]) -> bool, out: &mut Writer) {
         out.array(selection.shown + usize::from(!selection.is_last_shown));
         self.selected(selection, may_read).for_each(|(id, change)| change.write(id, out));
+    }
+
+    /// Like [`Self::write_selected`], but every change gets `id`.
+    pub fn write_all_at(&self, id: FeedId, selection: &Selection, may_read: impl Fn(&[u8]) -> bool, out: &mut Writer) {
+        out.array(selection.shown + usize::from(!selection.is_last_shown));
+        self.selected(selection, may_read).for_each(|(_, change)| change.write(id, out));
     }
 
     /// Like [`Self::write`], for one `skip` to `id`.

@@ -9,6 +9,7 @@
 
 mod block;
 mod changes;
+mod frozen;
 mod keys;
 
 use std::collections::VecDeque;
@@ -22,6 +23,7 @@ use self::block::{BLOCK_BYTES, Entry, OpenBlock};
 use self::changes::has_changes;
 pub(crate) use self::changes::{EMPTY, SKIP};
 pub use self::changes::{FeedChange, FeedChanges, Selection};
+pub use self::frozen::FrozenKeys;
 pub use self::keys::{FeedKeys, Prefixes};
 use self::keys::{Rule, Rules};
 use crate::effect::{Change, Kind, decode, encode};

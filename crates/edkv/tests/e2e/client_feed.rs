@@ -4,6 +4,7 @@ mod coverage;
 #[expect(dead_code, reason = "the example's `main` is not called")]
 #[path = "../../../edkv-client/examples/dispatch.rs"]
 mod dispatch;
+mod frozen;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write, copy};
@@ -28,6 +29,11 @@ const KEYS_PER_TAG: u32 = 60;
 
 pub(crate) fn with_feed(options: Options) -> Options {
     Options { shards: 2, feed: edkv_cluster::Feed { keep: 256 << 20 }, ..options }
+}
+
+pub(crate) fn stream_of(node: &mut Connection, key: &str) -> Result<String> {
+    let reply = node.call(&["ED.FEED", key])?;
+    Ok(reply.as_array().and_then(|it| it[0].as_str()).with_context(|| format!("{reply:?}"))?.to_owned())
 }
 
 pub(crate) fn wait_for_entries(cluster: &Cluster, node: &str, count: u64) -> Result<()> {
@@ -342,7 +348,6 @@ fn renaming_in_each_round_trip(node: SocketAddr, renamer: Connection) -> Result<
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the snapshot never ends")]
 async fn a_snapshot_ends_although_one_key_is_renamed_in_every_round_trip() {
     let cluster = start(Options { shards: 1, ..with_feed(single()) }).unwrap();
     let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
@@ -354,6 +359,6 @@ async fn a_snapshot_ends_although_one_key_is_renamed_in_every_round_trip() {
     let client = Client::connect_with([address(&cluster, "a0")], options).await.unwrap();
 
     let snapshot = tokio::time::timeout(Duration::from_secs(5), client.feed(FeedPosition::default()).next()).await;
-    let event = snapshot.expect("known issue: the snapshot never ends").unwrap();
+    let event = snapshot.expect("the snapshot never ends").unwrap();
     assert!(matches!(event, Event::Snapshot { keys, .. } if keys.records.len() == 1));
 }

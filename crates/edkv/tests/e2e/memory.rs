@@ -181,11 +181,24 @@ fn windows_and_old_versions_stay_bounded_while_every_disk_is_slow() -> Result<()
 
 #[test]
 fn a_backup_that_is_not_read_is_dropped_before_it_keeps_too_much_alive() -> Result<()> {
-    let cluster = start(Options { max_memory: LIMIT, shards: 1, ..single() })?;
+    check_unread_snapshots(0, |backup| backup.call(&["ED.BACKUP", "BEGIN", "0"]))
+}
+
+#[test]
+fn a_feeds_snapshot_that_nobody_reads_is_dropped() -> Result<()> {
+    check_unread_snapshots(64 << 10, |consumer| {
+        let stream = edkv_lab::wait_for("the feed to be on", || crate::client_feed::stream_of(consumer, "k"))?;
+        consumer.call(&["ED.FOLLOW", "PREFIX", "none", "SNAPSHOT", &stream])
+    })
+}
+
+/// Again and again, has a new connection `begin` a snapshot, and overwrites every key. The feed has `keep` bytes.
+fn check_unread_snapshots(keep: u64, begin: fn(&mut edkv_lab::Connection) -> Result<Reply>) -> Result<()> {
+    let cluster = start(Options { max_memory: LIMIT, shards: 1, feed: edkv_cluster::Feed { keep }, ..single() })?;
     let (keys, mut router, mut backups) = (fill(&cluster, "k")?, Router::new(&cluster), Vec::new());
     for version in ["1", "2", "3", "4", "5"] {
         backups.push(cluster.node("a0").connect()?);
-        backups.last_mut().unwrap().call(&["ED.BACKUP", "BEGIN", "0"])?;
+        begin(backups.last_mut().unwrap())?;
         for key in &keys {
             assert_eq!(router.call(&["SET", key, &version.repeat(MIB)])?, ok());
         }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::reply::{self, News, SKIPS_WAIT};
 use super::request::{Request, parse_id, parse_prefixes};
+use super::snapshot::Snapshot;
 use crate::acl::KeyFilter;
 use crate::commands::Progress;
 use crate::dispatch::route;
@@ -32,8 +33,19 @@ type StreamKey = (u32, Option<u64>);
 /// Streams, in the order in which they will be read.
 type Due = Arc<Mutex<VecDeque<StreamKey>>>;
 
-/// The streams that a connection follows.
+/// What a connection's `ED.FOLLOW` goes on with.
 pub(crate) struct Following {
+    subject: Subject,
+    pub(crate) memory: usize,
+}
+
+enum Subject {
+    Streams(Streams),
+    Snapshot(Box<Snapshot>),
+}
+
+/// The streams that a connection follows.
+struct Streams {
     prefixes: Prefixes,
     streams: BTreeMap<StreamKey, Stream>,
     due: Due,
@@ -41,7 +53,7 @@ pub(crate) struct Following {
     skipped: BTreeSet<StreamKey>,
     tell_skips_at: Time,
     alarm: Option<Alarm>,
-    pub(crate) memory: usize,
+    memory: usize,
 }
 
 struct Stream {
@@ -82,28 +94,38 @@ impl Drop for Bell {
     }
 }
 
-/// `ED.FOLLOW [COUNT n] [BLOCK ms] [[PREFIX prefix ...] STREAMS name ... id ...]`
+/// `ED.FOLLOW [COUNT n] [BLOCK ms] [[PREFIX prefix ...] STREAMS name ... id ... | SNAPSHOT name]`
 pub(super) fn follow<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let request = Request::parse(args)?;
+    let is_amid_snapshot = call.routing.following.as_ref().is_some_and(|it| it.holds_snapshot());
+    call.require_permit(request.snapshot.is_some() || (is_amid_snapshot && request.names.is_empty()))?;
     let deadline = if let Some(Progress::Follow(deadline)) = call.progress.take() {
         // The wait must not use up the time for which later commands may be held by a refusal.
         call.routing.batch.restart_clock(call.now.time);
         deadline
     } else {
-        if !request.names.is_empty() {
-            let following = Following::new(call, &request)?;
-            stop_following(call);
-            call.routing.following = Some(Box::new(following));
+        if let Some(name) = request.snapshot {
+            Subject::Snapshot(Box::new(Snapshot::take(call, name, &request.prefixes)?)).leave_with(call);
+        } else if !request.names.is_empty() {
+            Subject::Streams(Streams::new(call, &request)?).leave_with(call);
         } else if !request.prefixes.is_empty() {
             return Err(bad_input("syntax error: PREFIX needs STREAMS"));
         }
         request.deadline(call.now.time)
     };
-    let Some(mut following) = call.routing.following.take_if(|it| !it.streams.is_empty()) else {
-        return Err(bad_input("this connection follows no stream; give STREAMS"));
+    let has_more = |it: &mut Box<Following>| !matches!(&it.subject, Subject::Streams(it) if it.streams.is_empty());
+    let mut streams = match call.routing.following.take_if(has_more).map(|it| it.subject) {
+        Some(Subject::Streams(streams)) => streams,
+        Some(Subject::Snapshot(mut snapshot)) => {
+            if snapshot.reply(call)? {
+                Subject::Snapshot(snapshot).leave_with(call);
+            }
+            return Ok(());
+        }
+        None => return Err(bad_input("this connection follows no stream; give STREAMS")),
     };
-    let result = following.try_to_reply(call, &request, deadline);
-    call.routing.following = Some(following);
+    let result = streams.try_to_reply(call, &request, deadline);
+    Subject::Streams(streams).leave_with(call);
     match result {
         Ok(()) => {}
         Err(Stop::Suspend(_)) => *call.progress = Some(Progress::Follow(deadline)),
@@ -115,7 +137,7 @@ pub(super) fn follow<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 
 /// Forgets the connection's streams, and takes back its bells.
 pub(crate) fn stop_following<N: Node>(call: &mut Call<N>) {
-    let Some(following) = call.routing.following.take() else { return };
+    let Some(Subject::Streams(following)) = call.routing.following.take().map(|it| it.subject) else { return };
     for number in following.streams.values().map(|stream| stream.shard).chain(following.alarm.map(|alarm| alarm.shard))
     {
         call.node.lock(number).into_iter().for_each(|mut shard| shard.cancel_waits(call.caller.id()));
@@ -123,6 +145,24 @@ pub(crate) fn stop_following<N: Node>(call: &mut Call<N>) {
 }
 
 impl Following {
+    /// Whether the connection keeps a shard's old values alive.
+    pub(crate) fn holds_snapshot(&self) -> bool {
+        matches!(self.subject, Subject::Snapshot(_))
+    }
+}
+
+impl Subject {
+    fn leave_with<N: Node>(self, call: &mut Call<N>) {
+        let memory = match &self {
+            Self::Streams(streams) => streams.memory,
+            Self::Snapshot(snapshot) => snapshot.memory(),
+        };
+        stop_following(call);
+        call.routing.following = Some(Box::new(Following { subject: self, memory }));
+    }
+}
+
+impl Streams {
     fn new<N: Node>(call: &Call<N>, request: &Request) -> Result<Self> {
         let (prefixes, mut streams) = (parse_prefixes(&request.prefixes)?, BTreeMap::new());
         for (&name, id) in request.names.iter().zip(request.ids) {

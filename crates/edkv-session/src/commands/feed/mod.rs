@@ -5,6 +5,7 @@
 mod follow;
 mod reply;
 mod request;
+mod snapshot;
 
 use ed_raft::{Refusal, Time};
 use edkv_core::lineage;

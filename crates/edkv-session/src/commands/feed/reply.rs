@@ -17,6 +17,8 @@ pub(super) const SKIPS_WAIT: Duration = Duration::from_millis(100);
 /// One stream's part of a reply.
 pub(super) enum News {
     Changes(FeedChanges, Selection),
+    /// A part of a snapshot, which is of this id.
+    Keys(FeedChanges, Selection, FeedId),
     /// The consumer follows none of the changes up to this id.
     Skip(FeedId),
     End(ErrorReply),
@@ -48,6 +50,7 @@ pub(super) fn write(streams: &[(impl AsRef<[u8]>, News)], readable: &KeyFilter, 
         out.bulk(name.as_ref());
         match news {
             News::Changes(changes, selection) => changes.write_selected(selection, |key| readable.shows(key), out),
+            News::Keys(part, selection, id) => part.write_all_at(*id, selection, |key| readable.shows(key), out),
             News::Skip(id) => FeedChanges::write_only_skip(*id, out),
             News::End(error) => out.bulk(error.to_string()),
         }

@@ -13,18 +13,20 @@ use crate::{Args, Result, bad_input, number};
 const MAX_PREFIXES: usize = 10_000;
 const MAX_PREFIX_BYTES: usize = 1 << 20;
 
-/// `[COUNT n] [BLOCK ms] [PREFIX prefix ...] [STREAMS name ... id ...]`
+/// `[COUNT n] [BLOCK ms] [PREFIX prefix ...] [STREAMS name ... id ... | SNAPSHOT name]`
 pub(super) struct Request<'a> {
     pub(super) count: usize,
     pub(super) block: Option<Duration>,
     pub(super) prefixes: Vec<&'a [u8]>,
+    pub(super) snapshot: Option<&'a [u8]>,
     pub(super) names: Args<'a>,
     pub(super) ids: Args<'a>,
 }
 
 impl<'a> Request<'a> {
     pub(super) fn parse(args: Args<'a>) -> Result<Self> {
-        let mut request = Self { count: usize::MAX, block: None, prefixes: Vec::new(), names: &[], ids: &[] };
+        let mut request =
+            Self { count: usize::MAX, block: None, prefixes: Vec::new(), snapshot: None, names: &[], ids: &[] };
         let mut rest = &args[1..];
         while let [option, values @ ..] = rest {
             let is = |name: &str| option.eq_ignore_ascii_case(name.as_bytes());
@@ -34,6 +36,7 @@ impl<'a> Request<'a> {
                 }
                 [ms, ..] if is("block") => request.block = Some(Duration::from_millis(number(ms)?)),
                 [prefix, ..] if is("prefix") => request.prefixes.push(prefix),
+                [name] if is("snapshot") => request.snapshot = Some(name),
                 [_, ..] if is("streams") && values.len() % 2 == 0 => {
                     (request.names, request.ids) = values.split_at(values.len() / 2);
                     break;

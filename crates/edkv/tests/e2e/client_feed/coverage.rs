@@ -9,7 +9,7 @@ use edkv_lab::{Cluster, Connection, Options, PATIENCE, wait_for};
 use edkv_wire::{FeedSplit, SLOTS, key_in};
 
 use crate::backups::edkv;
-use crate::client_feed::with_feed;
+use crate::client_feed::{stream_of, with_feed};
 use crate::python::python;
 use crate::splits::{quarters, split};
 use crate::support::{address, single, start, unhurried};
@@ -221,11 +221,6 @@ async fn pythons_feeds_cover_their_slots_after_splits_restores_and_recoveries() 
         reader.check_child_alone().await?;
     }
     Ok(())
-}
-
-fn stream_of(node: &mut Connection, key: &str) -> Result<String> {
-    let reply = node.call(&["ED.FEED", key])?;
-    Ok(reply.as_array().and_then(|it| it[0].as_str()).with_context(|| format!("{reply:?}"))?.to_owned())
 }
 
 #[test]
