@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use edkv_client::{Client, Error, Event, Feed, FeedPosition, Put};
-use edkv_lab::{Cluster, Connection, Options, PATIENCE, wait_for};
+use edkv_lab::{Cluster, Options, PATIENCE, wait_for};
 use edkv_wire::{FeedSplit, SLOTS, key_in};
 
 use crate::backups::edkv;
