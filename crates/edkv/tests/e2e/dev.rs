@@ -284,6 +284,7 @@ fn clients_in_a_chosen_zone_have_its_delays_and_a_replica_address() -> Result<()
     assert_eq!(site.call_a0(&["SET", "k", "1"])?, ok());
     assert!(began.elapsed().as_millis() >= 40);
     let mut replica = Connection::open((Ipv4Addr::LOCALHOST, site.port + 401).into(), PATIENCE)?;
+    assert_eq!(replica.call(&["READONLY"])?, ok());
     wait_for("a read within zone b", || {
         let (began, reply) = (std::time::Instant::now(), replica.call(&["GET", "k"])?);
         ensure!(reply == bulk("1") && began.elapsed().as_millis() < 40, "{reply:?}");
