@@ -41,10 +41,7 @@ struct Progress {
 pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, wait: bool) -> Result<Report, Failure> {
     let style = ProgressStyle::with_template("{bar:24} {elapsed} {wide_msg}").expect("the template is well formed");
     let (bar, mut most, mut moved_at) = (ProgressBar::new(0).with_style(style), 0, Duration::ZERO);
-    let mut newcomer = match op {
-        Some(AdminOp::Add(new) | AdminOp::Replace { new, .. }) => Some(new),
-        _ => None,
-    };
+    let mut newcomer = op.and_then(added_node);
     let (added, mut was_dead) = (newcomer, None);
     loop {
         let (placement, shards) = cluster.fetch().await?;
@@ -58,8 +55,7 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         let dead = added.filter(|new| placement.node_named(&new.id).is_some_and(|it| it.state == NodeState::Dead));
         // A node that was dead already is only being given new addresses, and is started afterwards.
         let was_dead = *was_dead.get_or_insert(dead.is_some());
-        let mut progress = Progress::of(&placement, &placement.outcome(), &shards, op);
-        let mut lacks_room = false;
+        let (mut progress, mut lacks_room) = (Progress::of(&placement, &placement.outcome(), &shards, op), false);
         if progress.moves_left == 0 || !progress.under_way.is_empty() {
             moved_at = bar.elapsed();
         } else if bar.elapsed() > moved_at + STALLED_AFTER {
@@ -112,6 +108,13 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
         bar.set_position((most - progress.moves_left) as u64);
         bar.set_message(summary);
         tokio::time::sleep(POLL_EVERY).await;
+    }
+}
+
+fn added_node(op: &AdminOp) -> Option<&NodeEntry> {
+    match op {
+        AdminOp::Add(new) | AdminOp::Replace { new, .. } => Some(new),
+        _ => None,
     }
 }
 

@@ -85,7 +85,7 @@ fn a_node_at_its_limit_of_clients_has_room_for_a_backup_of_all_its_shards() -> R
     node.stop()?;
     let (serve, mut limited) = (node.serve_command()?, Command::new("sh"));
     limited.args(["-c", r#"ulimit -n 512; exec "$@""#, "sh"]).arg(serve.get_program()).args(serve.get_args());
-    let _process = Process(limited.spawn()?);
+    let _process = Process(limited.stderr(Stdio::null()).spawn()?);
     wait_for("the node to serve", || edkv(&cluster, &["status"], "", 0))?;
     let client = || {
         let mut connection = node.connect()?;

@@ -53,8 +53,8 @@ fn an_operation_finds_the_meta_group_while_the_zone_of_its_former_leader_is_cut_
     wait_until("another leader", || {
         Ok(!leads_meta_group(former)? && outside.iter().any(|node| leads_meta_group(node).unwrap_or(false)))
     })?;
-    // The command begins with the first node, which is in that zone.
-    edkv(&cluster, &["node", "pace", "3", "--timeout=30s"], "", 0).map(drop)
+    // The command begins with a random node, and a third of the nodes are in that zone.
+    (0..30).try_for_each(|_| edkv(&cluster, &["node", "pace", "3", "--timeout=30s"], "", 0).map(drop))
 }
 
 #[test]
