@@ -28,6 +28,9 @@ Two kinds of client send no `ASKING`.
 - A program that was written from our documents knows only `MOVED`. If a client has named no library, and a request arrives by itself, the reply is `MOVED` to this node, and the same request, by itself and next, counts as the answer.
 - A client for a single Redis, or a pipeline of node-redis, follows nothing. It is disconnected a second after it was first sent back.
 
+The first version broke two tests of programs without a library, and so two refusals still end with their batch. One is a missed `ED.DEADLINE`, which stops later writes by itself. The other is a plain read that arrives alone from a client
+with no name, as when a program looks for the leader. No write is reordered by that, but if such a client had pipelined the read and sends it again, it can see its own later writes. That is a choice for the sake of existing programs.
+
 The hold also depends on the library now, since each does something else after `CLUSTERDOWN`. fred and ioredis are [held without limit](bugs/1203-clusterdown-stranded-fred.md), and redis-py [for 4 s](bugs/1204-the-hold-outlasted-redis-pys-timeout.md), after which it [gets `MOVED`](bugs/1194-redis-py-reordered-a-pipeline-in-a-brief-restart.md).
 
 ## What it costs

@@ -30,6 +30,8 @@ pub(crate) struct Batch {
     refused: Vec<(Slots, Refusal)>,
     /// When the first of those did.
     refused_at: Time,
+    /// The batch has one refused request, which later batches need not wait for.
+    pub(super) is_fleeting: bool,
     /// Whether any shard refused a request of the batch before.
     pub(super) follows_refusal: bool,
     // Off until the connection sends `ED.RESUME`. Keeps a pipelined write from overtaking a refused one: of eight runs
@@ -63,7 +65,7 @@ impl Batch {
             let refused = self.refused.drain(..);
             if let Some(unresumed) = &mut self.unresumed {
                 unresumed.extend(refused);
-            } else if dialect == Dialect::Redis {
+            } else if dialect == Dialect::Redis && !self.is_fleeting {
                 refused.for_each(|(slots, _)| self.unseen.add(slots));
             }
         }
@@ -127,7 +129,8 @@ impl Batch {
         }
     }
 
-    pub(super) fn note_refusal(&mut self, slots: Slots, refusal: Refusal, now: Time) {
+    pub(super) fn note_refusal(&mut self, slots: Slots, refusal: Refusal, is_fleeting: bool, now: Time) {
+        self.is_fleeting = is_fleeting && self.refused.is_empty();
         if self.refused.is_empty() {
             self.refused_at = now;
         }

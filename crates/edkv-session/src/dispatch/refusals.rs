@@ -4,7 +4,7 @@ use ed_raft::Refusal;
 use edkv_wire::ErrorReply;
 
 use super::batch::Standing;
-use super::{Dialect, Keys};
+use super::{Dialect, Handler, Keys};
 use crate::commands::replica;
 use crate::{Call, Node, Result, Stop};
 
@@ -52,8 +52,10 @@ fn ask(slot: u16, address: &str) -> ErrorReply {
 }
 
 /// Refuses a command that would overtake one of its own batch, or one for which the client owes an `ED.RESUME`.
-pub(super) fn check_batch<N: Node>(call: &Call<N>, slot: u16, writes: bool) -> Result<(), ErrorReply> {
-    match call.routing.batch.standing(slot, writes, call.routing.dialect) {
+pub(super) fn check_batch<N: Node>(call: &mut Call<N>, slot: u16, writes: bool) -> Result<(), ErrorReply> {
+    let standing = call.routing.batch.standing(slot, writes, call.routing.dialect);
+    call.routing.batch.is_fleeting &= standing.is_none();
+    match standing {
         None => Ok(()),
         Some(Standing::Unresumed(Refusal::NotLeader(_))) => Err(reply_until_resumed(call, slot)),
         Some(Standing::OfThisBatch(refusal) | Standing::Unresumed(refusal)) => Err(reply(call, slot, refusal)),
@@ -68,8 +70,23 @@ pub(crate) fn refuse<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) -
 }
 
 pub(super) fn note_refusal<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) {
+    note(call, slot, refusal, is_a_probe(call));
+}
+
+/// Notes a write that came after its `ED.DEADLINE`. The deadline itself keeps later writes from overtaking it.
+pub(super) fn note_missed_deadline<N: Node>(call: &mut Call<N>, slot: u16) {
+    note(call, slot, Refusal::Settling, true);
+}
+
+fn note<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal, is_fleeting: bool) {
     let map = call.node.slots();
-    call.routing.batch.note_refusal(map.slots_of(map.shard_of(slot)), refusal, call.now.time);
+    call.routing.batch.note_refusal(map.slots_of(map.shard_of(slot)), refusal, is_fleeting, call.now.time);
+}
+
+/// Whether the running command is a plain read by itself, with which a program that has no library looks for the leader.
+fn is_a_probe<N: Node>(call: &Call<N>) -> bool {
+    let is_read = call.command.is_some_and(|it| matches!(it.handler, Handler::Data(data) if !data.spec.writes));
+    is_read && call.routing.batch.unseen.is_alone && !call.routing.library.is_known() && !call.transaction.is_open()
 }
 
 /// The reply to a command that follows a redirection of an earlier batch. That redirection may have gone stale.

@@ -12,7 +12,9 @@ use edkv_wire::{ErrorReply, Receipt, SlotMap};
 
 use super::batch::Batch;
 use super::library::{Library, USUAL_HOLD};
-use super::refusals::{check_batch, follows_unseen_refusal, is_routed_by_key, note_refusal, send_back};
+use super::refusals::{
+    check_batch, follows_unseen_refusal, is_routed_by_key, note_missed_deadline, note_refusal, send_back,
+};
 pub(crate) use super::refusals::{check_order, refuse, reply, reply_without_guess};
 use super::{BRIEF_HOLD, Dialect, Lull};
 use crate::commands::feed::Following;
@@ -268,9 +270,10 @@ fn too_late(caller: &mut impl Caller, shard: &Shard) -> Option<Late> {
 fn refuse_late<N: Node>(call: &mut Call<N>, shard: N::Locked<'_>, slot: u16, why: Late) -> Stop {
     let number = shard.number();
     drop(shard);
-    match (refuse(call, slot, Refusal::Settling), why) {
-        (refusal, Late::GivenUp) => refusal,
-        (_, Late::PastDeadline) => {
+    match why {
+        Late::GivenUp => refuse(call, slot, Refusal::Settling),
+        Late::PastDeadline => {
+            note_missed_deadline(call, slot);
             ErrorReply::TryAgain(format!("shard {number}: the write came after its deadline").into()).into()
         }
     }

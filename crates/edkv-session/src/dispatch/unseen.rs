@@ -26,7 +26,9 @@ pub(crate) struct Unseen {
     refusals: Vec<(Slots, Option<SentBack>)>,
     /// `ASKING` has come since the last command on keys.
     is_asking: bool,
-    /// A hash of the running request, if nothing else has arrived with it.
+    /// Whether nothing else has arrived with the running request.
+    pub(super) is_alone: bool,
+    /// A hash of the running request, if it is alone and any refusal stands.
     lone_request: Option<u64>,
 }
 
@@ -67,9 +69,10 @@ impl Unseen {
     /// Call before a request of `request_bytes` runs. It is a part of `input`.
     #[inline]
     pub(crate) fn note_request(&mut self, input: &[u8], request_bytes: usize) {
+        self.is_alone = request_bytes == input.len();
         if !self.is_empty() {
             let hash = || BuildHasherDefault::<DefaultHasher>::default().hash_one(input);
-            self.lone_request = (request_bytes == input.len()).then(hash);
+            self.lone_request = self.is_alone.then(hash);
         }
     }
 
