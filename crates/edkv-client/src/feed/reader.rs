@@ -98,7 +98,7 @@ impl Reader {
         match job {
             Job::Follow(shard, cursor) => self.follow(shard, cursor).await?,
             Job::LookAfter(slots) => self.look_after(slots).await,
-            Job::AskExtent(shard) => drop(self.insist(|| self.extent_of(shard)).await),
+            Job::AskExtent(shard) => _ = self.insist(|| self.extent_of(shard)).await,
             Job::Find(shard) => {
                 self.insist(|| self.source.client.look_for(shard, Instant::now())).await;
                 self.look_after(self.source.client.slots().slots_of(shard)).await;
@@ -124,7 +124,7 @@ impl Reader {
             let need = self.claims.lock().assign(&owner, self.wants(owner.shard));
             match need {
                 Need::Nothing => return,
-                Need::ExtentOf(other) => drop(self.insist(|| self.extent_of(other)).await),
+                Need::ExtentOf(other) => _ = self.insist(|| self.extent_of(other)).await,
                 Need::Warning => return self.report_unfollowed(owner.shard).await,
                 Need::Snapshot => return self.insist(|| self.begin_with_snapshot(&owner)).await,
             }

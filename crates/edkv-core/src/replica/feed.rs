@@ -9,12 +9,11 @@ use std::collections::BTreeMap;
 use std::mem::replace;
 use std::time::Duration;
 
-use ed_raft::{Index, Refusal, Replica, Time};
+use ed_raft::{Index, Replica, Time};
 use edkv_store::{Feed, FeedKeys, FeedSetting, Transaction, Unreadable};
 use edkv_wire::{FeedId, Split};
 
 use super::gate::Gate;
-use super::{Now, Shard};
 
 /// A shard counts as followed for this long after a consumer's read.
 const FOLLOWED_FOR: Duration = Duration::from_secs(1);
@@ -71,19 +70,7 @@ pub(super) struct FeedState {
     /// While new keys get `OOM` from this leader, the size that the feed is held to.
     held_to: Option<u64>,
     /// By slot, the era that a consumer was last told to read for a key of that slot.
-    located: BTreeMap<u16, u64>,
-}
-
-impl Shard {
-    /// Like [`Self::feed_end`], for a consumer that asks through a key of `slot`.
-    pub fn locate_feed(&mut self, now: Now, slot: u16) -> Result<Result<(u64, FeedId), FeedError>, Refusal> {
-        Ok(self.feed_end(now)?.inspect(|&(era, _)| _ = self.feed.located.insert(slot, era)))
-    }
-
-    /// The era that this replica's last [`Self::locate_feed`] for `slot` gave.
-    pub fn located_era(&self, slot: u16) -> Option<u64> {
-        self.feed.located.get(&slot).copied()
-    }
+    pub(super) located: BTreeMap<u16, u64>,
 }
 
 impl FeedState {

@@ -272,6 +272,16 @@ impl Shard {
         }))
     }
 
+    /// Like [`Self::feed_end`], for a consumer that asks through a key of `slot`.
+    pub fn locate_feed(&mut self, now: Now, slot: u16) -> Result<Result<(u64, FeedId), FeedError>, Refusal> {
+        Ok(self.feed_end(now)?.inspect(|&(era, _)| _ = self.feed.located.insert(slot, era)))
+    }
+
+    /// The era that this replica's last [`Self::locate_feed`] for `slot` gave.
+    pub fn located_era(&self, slot: u16) -> Option<u64> {
+        self.feed.located.get(&slot).copied()
+    }
+
     /// The durable changes that follow `after` in `era`, for a consumer of the `wanted` keys.
     pub fn read_feed(
         &mut self,

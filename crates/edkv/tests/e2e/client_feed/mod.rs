@@ -2,7 +2,7 @@
 
 mod coverage;
 #[expect(dead_code, reason = "the example's `main` is not called")]
-#[path = "../../../edkv-client/examples/dispatch.rs"]
+#[path = "../../../../edkv-client/examples/dispatch.rs"]
 mod dispatch;
 mod frozen;
 
