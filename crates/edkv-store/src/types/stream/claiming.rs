@@ -30,13 +30,12 @@ impl<'a> Claims<'a> {
     fn new(call: &Call<'a, '_>) -> Result<Self> {
         let invalid =
             |_| Error::Reply(format!("ERR Invalid min-idle-time argument for {}", call.name.to_uppercase()).into());
-        let now = call.transaction.now_ms();
         Ok(Self {
             group: GroupNames(call.args[1]),
             consumer: call.args[2],
-            now,
+            now: call.transaction.now_ms(),
             min_idle: integer(call.args[3]).map_err(invalid)?.max(0) as u64,
-            delivered_at: now,
+            delivered_at: call.transaction.latest_ms(),
             deliveries: None,
             just_ids: false,
             edits: Edits::default(),
@@ -86,7 +85,8 @@ impl<'a> Claims<'a> {
 
     /// Reads `XCLAIM`'s options. Returns whether `FORCE` is among them, and `LASTID`.
     fn read_options(&mut self, options: &[&[u8]]) -> Result<(bool, StreamId)> {
-        let (mut options, mut is_forced, mut last_id, now) = (options.iter(), false, StreamId::ZERO, self.now as i64);
+        let (mut options, mut is_forced, mut last_id) = (options.iter(), false, StreamId::ZERO);
+        let now = self.delivered_at as i64;
         while let Some(option) = options.next() {
             let (name, has_value) = (keyword(option), options.len() > 0);
             let mut value = || options.next().copied().unwrap_or_default();

@@ -77,6 +77,7 @@ pub(super) struct Consumer {
 pub(super) struct Pending<'a> {
     #[serde(with = "serde_bytes")]
     pub consumer: &'a [u8],
+    /// The latest that the time can have been, so that the entry never seems idle too soon.
     pub delivered_at: u64,
     pub deliveries: u64,
 }

@@ -231,7 +231,7 @@ impl Delivery<'_> {
         }
         write_entries(call, stream, new.clone(), count, false)?;
         let (history, pending) = (History::of(stream), self.group.pending());
-        let delivery = Pending { consumer: self.consumer, delivered_at: call.transaction.now_ms(), deliveries: 1 };
+        let delivery = Pending { consumer: self.consumer, delivered_at: call.transaction.latest_ms(), deliveries: 1 };
         for (id, _) in stream.walk(new, false).take(count) {
             state = history.advance(state, id);
             if !self.options.no_ack {
@@ -252,7 +252,7 @@ impl Delivery<'_> {
             call.transaction.pay(2 * SEARCH_COST + 4 * name.len())?;
             write_entry(call, id, entry)?;
             if let Some(old) = entry.and(stream.get::<Pending>(&name)) {
-                let (delivered_at, deliveries) = (call.transaction.now_ms(), old.deliveries.saturating_add(1));
+                let (delivered_at, deliveries) = (call.transaction.latest_ms(), old.deliveries.saturating_add(1));
                 put(edits, &name, &Pending { delivered_at, deliveries, ..old })?;
             }
         }

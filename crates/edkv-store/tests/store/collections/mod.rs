@@ -2,6 +2,7 @@
 
 pub(crate) mod against_valkey;
 mod bounds;
+mod claims;
 mod ids;
 mod replication;
 
