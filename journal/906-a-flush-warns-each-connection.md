@@ -2,7 +2,7 @@
 
 2027-01-08
 
-Superseded in part: [a flush now warns each program](981-a-flush-warns-each-program.md).
+[A warning for each program](981-a-flush-warns-each-program.md) replaced this design, [until it was taken out](bugs/1302-a-second-process-flushed-an-old-list.md).
 
 ## The problem
 

@@ -2,6 +2,8 @@
 
 2027-01-08
 
+Superseded by [1302](bugs/1302-a-second-process-flushed-an-old-list.md).
+
 ## The problem
 
 [A former master refused each connection's first `FLUSHALL`](906-a-flush-warns-each-connection.md). Most programs that flush are test fixtures and scripts, which connect, flush once and exit.

@@ -67,7 +67,7 @@ class Operator:
             replies = [
                 user("GET", self._hidden),
                 user("EVAL", "return redis.call('GET', ARGV[1])", 1, self._own, self._hidden),
-                user("KEYS", "*own-hidden"),
+                user("KEYS", "*own-hidden", "LOCAL"),
                 # After a failover, a connection's first transaction may be aborted whatever it holds. This is that one.
                 user("MULTI"),
                 user("EVAL", "return redis.call('GET', ARGV[1])", 1, self._own, self._hidden),

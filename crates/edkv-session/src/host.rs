@@ -121,6 +121,9 @@ pub trait Node: Sized + 'static {
     fn shards_mastered(&self, now: Now) -> Vec<u32>;
     /// Those, and the shards whose master a library may still think it is. In ascending order.
     fn shards_covered(&self, now: Now) -> Vec<u32>;
+    /// The shards that this node [counts](edkv_core::covered::Covered::share) for a total over all masters, in ascending
+    /// order. `None` if the node may ever have been named as the master of another shard.
+    fn share(&self) -> Option<Vec<u32>>;
     /// The node that probably leads `shard`, unless that is this one.
     fn other_leader(&self, shard: u32, now: Now) -> Option<NodeId>;
     /// When this node learnt of that leader's present term. `None` if the leader is only a guess.
@@ -144,9 +147,9 @@ pub trait Caller {
     fn is_past_deadline(&self) -> bool {
         false
     }
-    /// Whether the client has yet to learn that a lead moved at `moved_at`. If so, the client is warned of that `now`.
-    fn take_warning(&mut self, _moved_at: Time, _now: Time) -> bool {
-        true
+    /// Whether the client has taken its list of masters from this connection, after `time`.
+    fn has_read_masters_since(&self, _time: Time) -> bool {
+        false
     }
     /// Whether the client is known to answer `CLUSTERDOWN` by reading the list of masters, and asking each of them again.
     fn reads_masters_when_refused(&self) -> bool {

@@ -13,7 +13,8 @@ from redis.cluster import PipelineStrategy, RedisCluster
 
 MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED", "ASK"}
-FOR_EVERY_MASTER = dict.fromkeys(["DBSIZE", "KEYS", "SCAN", "FLUSHALL", "FLUSHDB"], RedisCluster.PRIMARIES)
+FOR_EVERY_MASTER = dict.fromkeys(["SCAN", "FLUSHALL", "FLUSHDB"], RedisCluster.PRIMARIES)
+FOR_EVERY_SHARD = FOR_EVERY_MASTER | dict.fromkeys(["DBSIZE", "KEYS"], RedisCluster.RANDOM)
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeline is being sent.
 TAKEN = ContextVar("taken", default=None)  # What the running `durably` has popped.
@@ -35,10 +36,10 @@ def is_unserved(result):
     return isinstance(result, NO_REPLY)
 
 
-def needs_fresh_masters(args, options):
-    """A node answers these only for the shards that it leads now, and no `MOVED` would tell of a new master."""
-    names_nodes = not isinstance(options.get("target_nodes") or "", str)
-    return args[0].upper() in ("DBSIZE", "KEYS") and not names_nodes
+def of_whole_cluster(args: tuple, options: dict) -> tuple:
+    """One node answers `DBSIZE` or `KEYS` for every shard, unless the call names its nodes."""
+    is_total = (args[0].upper(), len(args)) in (("DBSIZE", 1), ("KEYS", 2))
+    return (*args, "CLUSTER") if is_total and not options.get("target_nodes") else args
 
 
 class OneAfterAnother(PipelineStrategy):
@@ -53,8 +54,8 @@ class OneAfterAnother(PipelineStrategy):
 
     def send_cluster_commands(self, stack, raise_on_error=True, allow_redirections=True):
         began = time.monotonic()
-        if any(needs_fresh_masters(command.args, command.options) for command in stack):
-            self.cluster.nodes_manager.initialize()
+        for command in stack:
+            command.args = of_whole_cluster(command.args, command.options)
         if self.cluster.has_old_slots:
             self.cluster.read_slots()
         is_served = True
@@ -79,7 +80,7 @@ class OneAfterAnother(PipelineStrategy):
         pieces, size = [], PIECE_BYTES
         for command in stack:
             more = sum(len(self.cluster.encoder.encode(arg)) + 12 for arg in command.args)
-            if command.args[0].upper() in FOR_EVERY_MASTER:
+            if command.args[0].upper() in FOR_EVERY_SHARD:
                 more += PIECE_BYTES
             if size + more > PIECE_BYTES:
                 pieces.append([])
@@ -141,7 +142,7 @@ def pin_shards(manager, shard_of):
 
 
 class Cluster(RedisCluster):
-    COMMAND_FLAGS = RedisCluster.COMMAND_FLAGS | FOR_EVERY_MASTER  # redis-py would ask one node for `DBSIZE` and `KEYS`.
+    COMMAND_FLAGS = RedisCluster.COMMAND_FLAGS | FOR_EVERY_SHARD
 
     def __init__(self, *args, **keywords):
         super().__init__(*args, **keywords)
@@ -156,9 +157,7 @@ class Cluster(RedisCluster):
     def execute_command(self, *args, **options):
         if (taken := TAKEN.get()) and taken.redis is self and args[0].upper() in POPS:
             return taken.pop(args, options)
-        if needs_fresh_masters(args, options):
-            self.nodes_manager.initialize()
-        return super().execute_command(*args, **options)
+        return super().execute_command(*of_whole_cluster(args, options), **options)
 
     def pipeline(self, *args, **keywords):
         pipeline = super().pipeline(*args, **keywords)

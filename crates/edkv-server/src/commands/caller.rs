@@ -15,7 +15,6 @@ use edkv_wire::ErrorReply;
 use super::backup::Backup;
 use super::counting::Counting;
 use super::tickets::KnownLeads;
-use super::warnings::Program;
 use super::{Context, Login, acl, client, slowlog};
 use crate::clock;
 use crate::memory::Account;
@@ -185,12 +184,9 @@ impl edkv_session::Caller for Caller {
         self.deadline.is_some_and(|deadline| clock::boot_time() >= deadline)
     }
 
-    fn take_warning(&mut self, moved_at: Time, now: Time) -> bool {
-        let library = self.client.labels.lock().library.to_string();
+    fn has_read_masters_since(&self, time: Time) -> bool {
         // As `redis-cli --cluster` does. A library may only have passed that command on, and kept its own list.
-        let has_read_the_list = library.is_empty() && self.listed_at > Some(moved_at);
-        let program = Program { host: self.client.address.ip(), user: self.login.grant.name().to_owned(), library };
-        !has_read_the_list && self.context.warnings.take(program, self.client.connected_at, moved_at, now)
+        self.client.labels.lock().library.is_empty() && self.listed_at > Some(time)
     }
 
     fn reads_masters_when_refused(&self) -> bool {

@@ -111,7 +111,7 @@ fn share<T: Copy>(
     parts.filter(|(slots, _)| !slots.is_empty()).map(|(slots, owner)| (slots.start..=slots.end - 1, owner))
 }
 
-/// The shards that `KEYS` and `DBSIZE` cover here: those whose master is this node, and those that have a replica here
+/// The shards that a `LOCAL` command covers here: those whose master is this node, and those that have a replica here
 /// and no known leader. A client may be sent here for any of them, and a reply that omitted one would look complete.
 pub(super) fn shards_mastered(host: LocalHost, now: Now) -> Vec<u32> {
     let (placement, me) = (host.cluster.placement(), host.cluster.me.number);

@@ -25,7 +25,6 @@ mod slowlog;
 mod statistics;
 mod survey;
 mod tickets;
-mod warnings;
 
 pub(crate) use self::access::Login;
 pub(crate) use self::acl::follow_users;

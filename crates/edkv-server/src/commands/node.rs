@@ -36,7 +36,6 @@ pub(crate) struct Context {
     pub(crate) run_id: u64,
     pub(crate) scripts: Scripts,
     pub(crate) surveys: Surveys,
-    pub(crate) warnings: super::warnings::Warnings,
     /// For a command's task that dials other nodes, which would delay puts on the command's own thread.
     pub(crate) main_thread: tokio::runtime::Handle,
 }
@@ -209,6 +208,13 @@ impl Node for Context {
         let mut covered = self.host.cluster.covered.shards();
         covered.extend(self.shards_mastered(now));
         Covered::with_descendants(covered, &self.host.cluster.placement()).into_iter().collect()
+    }
+
+    fn share(&self) -> Option<Vec<u32>> {
+        if self.host.replicas.is_loading() {
+            return Some(Vec::new());
+        }
+        self.host.cluster.covered.share(&self.host.cluster.placement()).map(Vec::from_iter)
     }
 
     fn other_leader(&self, shard: u32, now: Now) -> Option<NodeId> {

@@ -230,7 +230,6 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
         run_id,
         scripts,
         surveys,
-        warnings: Default::default(),
         main_thread: tokio::runtime::Handle::current(),
     });
     context.security.logins.set_users(&cluster.placement().users);

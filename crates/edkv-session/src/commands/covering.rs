@@ -5,24 +5,23 @@
 //! another node leads now. `FLUSHALL` may be meant for this node alone, so it empties only the shards that the node leads.
 //! It fails unless the sender has been told that no more is emptied (journal/906-a-flush-warns-each-connection.md).
 
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ed_raft::NodeId;
-use edkv_core::errand::{Answer, Errand, Page, unsettled_for};
-use edkv_store::{CURSOR_BITS, POSITION_BITS, Scan, TooMuchWork, Work};
+use edkv_core::errand::unsettled_for;
+use edkv_store::{CURSOR_BITS, POSITION_BITS};
 use edkv_wire::ErrorReply;
 
 use super::keyspace::{Found, cursor_and_options};
+use super::pages::{self, Step, follow_leader};
 use super::withheld::{conclude_on_shards, note_unsettled};
 use super::{Progress, replica, splits};
 use crate::dispatch::route;
-use crate::{Args, Audited, Call, Caller, Command, Flags, Node, Result, Stop, Suspended, bad_input};
+use crate::{Args, Audited, Call, Caller, Command, Flags, Node, Result, Stop, bad_input};
 
 /// The time that a library is given to read the list of masters, and to flush them all.
 const FLUSH_OF_ALL_MASTERS: Duration = Duration::from_secs(5);
 const OLD_LIST: &str = "an old list of masters could miss a shard that this node no longer leads, so this node has \
-    emptied none; read the list, and flush each master again, or use FLUSHALL LOCAL";
+    emptied none; read the list, and send each master FLUSHALL LOCAL, which is what FLUSHALL now means on this connection";
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let flushes = Flags::ADMIN | Flags::WRITE | Flags::NO_MULTI | Flags::SLOW;
@@ -34,19 +33,14 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     rows.map(|row| row.family("keyspace")).into()
 }
 
-/// The errand that the suspended command has sent.
-pub(crate) struct SentErrand {
-    shard: u32,
-    answer: Arc<OnceLock<Answer>>,
-}
-
 /// `SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]`
 ///
 /// The cursor is the store's, whose high bits are a slot and so name the shard. The scan fails if this node's list of
 /// shards changes, since a shard could then be missed. To tell, a hash of the list is mixed into the name of the shard's
 /// order. It gets no bits of its own, because some libraries keep a cursor in a double.
 fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    let ((cursor, scan), mut answer) = (cursor_and_options(&args[1..])?, take_answer(call)?);
+    let (cursor, scan) = cursor_and_options(&args[1..])?;
+    let mut sent = if let Some(Progress::Errand(sent)) = call.progress.take() { Some(sent) } else { None };
     let map = call.routing.listed_by.insert(call.node.slots()).clone();
     let shards = if call.is_on_replica() { replica::shards_to_scan(call)? } else { call.node.shards_covered(call.now) };
     let bytes: Vec<u8> = shards.iter().flat_map(|shard| shard.to_le_bytes()).collect();
@@ -71,21 +65,13 @@ fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     // errand, since a suspended step begins again.
     let (mut place, mut looked_at, mut work) = (first, 0, call.work());
     while let Some(&shard) = shards.get(place) {
-        let page = match (answer.take().filter(|answer| answer.0 == shard), call.node.other_leader(shard, call.now)) {
-            (Some((_, Answer::Page(page, keys))), _) => {
-                keys.iter().for_each(|key| found.add(key));
-                page.next.ok_or(TooMuchWork)?;
-                page
-            }
-            (_, None) => read_page(call, shard, within, &scan, &mut work, &mut found)?,
-            (_, Some(_)) if place > first => break,
-            (failed, Some(leader)) => {
-                failed.map_or(Ok(()), |_| may_try_again(call, shard))?;
-                return Err(send(call, leader, shard, Errand::scan(within, &scan, call.user.grant.actor().name)));
-            }
-        };
-        let is_split = !map.shards().contains(&shard) || page.last_slot < *map.slots_of(shard).end();
-        if (within != 0 && !page.has_resumed) || is_split {
+        if place > first && node.other_leader(shard, call.now).is_some() {
+            break;
+        }
+        let page = Step { shard, cursor: within, scan: &scan }.take(call, &mut sent, &mut work, |key| found.add(key));
+        *call.progress = sent.take().map(Progress::Errand);
+        let page = page?;
+        if (within != 0 && !page.has_resumed) || pages::is_split(&map, shard, &page) {
             return Err(changed());
         }
         let Some(next) = page.next else { return conclude_on_shards(call, |call| Err(call.out_of_work())) };
@@ -109,22 +95,6 @@ fn place_of(node: &impl Node, shards: &[u32], cursor: u64) -> Option<(usize, u64
     let shard = node.shard_of(u16::try_from(cursor >> CURSOR_BITS).ok().filter(|&slot| slot < edkv_wire::SLOTS)?);
     let place = shards.iter().position(|&it| it == shard)?;
     Some((place, if cursor == start_of(node, shard) { 0 } else { cursor }))
-}
-
-fn read_page<N: Node>(
-    call: &mut Call<N>,
-    number: u32,
-    cursor: u64,
-    scan: &Scan,
-    work: &mut Work,
-    found: &mut Found,
-) -> Result<Page> {
-    let (slot, refusals) = (call.node.first_slot(number), call.routing.batch.refusals());
-    let (grant, add) = (call.user.grant.clone(), |key: &[u8]| found.add(key));
-    let page = route::read(call, slot, |shard, now| Page::read(shard, now, cursor, scan, grant.actor(), work, add));
-    let page = page.map_err(|stop| follow_leader(call, number, refusals, stop))?;
-    note_unsettled(call, page.unsettled);
-    Ok(page)
 }
 
 /// `FLUSHALL [ASYNC | SYNC | LOCAL]`, or `FLUSHDB`: a speculative write to each shard that this node leads. `LOCAL` says
@@ -176,7 +146,7 @@ fn check_that_no_more_is_meant<N: Node>(call: &mut Call<N>, led: &[u32]) -> Resu
             "a shard has changed leaders, so this node has emptied none; in 5 s, read the list of masters and flush each again",
         );
     }
-    if call.routing.warned_at >= Some(moved_at) || !call.caller.take_warning(moved_at, now.time) {
+    if call.routing.warned_at >= Some(moved_at) || call.caller.has_read_masters_since(moved_at) {
         return Ok(());
     }
     // Some libraries repeat a refused command on the same list, and their programs would never see the warning.
@@ -197,40 +167,4 @@ fn check_writable<N: Node>(call: &mut Call<N>, number: u32) -> Result {
 fn partly_emptied(shard: u32) -> Stop {
     ErrorReply::Unknown(format!("shard {shard} stopped taking writes; only some shards have been emptied").into())
         .into()
-}
-
-/// `MOVED` would send the whole command to another node. So the command is tried again here.
-fn follow_leader<N: Node>(call: &mut Call<N>, shard: u32, refusals: usize, stop: Stop) -> Stop {
-    if !matches!(&stop, Stop::Error(error) if matches!(**error, ErrorReply::Moved { .. })) {
-        return stop;
-    }
-    if call.node.other_leader(shard, call.now).is_none() {
-        return unreachable_leader(call, shard);
-    }
-    call.routing.batch.forget_refusals_after(refusals);
-    may_try_again(call, shard).err().unwrap_or(Stop::Suspend(Suspended::Yielding))
-}
-
-/// Refuses the command, if it has been held for long enough.
-fn may_try_again<N: Node>(call: &Call<N>, shard: u32) -> Result {
-    if call.now.time < route::held_until(call) { Ok(()) } else { Err(unreachable_leader(call, shard)) }
-}
-
-fn unreachable_leader<N: Node>(call: &Call<N>, shard: u32) -> Stop {
-    call.routing.dialect.not_now(format!("shard {shard} has another leader, which did not serve this node")).into()
-}
-
-/// Suspends the running command until `errand` has its answer.
-fn send<N: Node>(call: &mut Call<N>, to: NodeId, shard: u32, errand: Errand) -> Stop {
-    let answer = call.node.send_errand(to, shard, errand, call.wakeups.for_suspended());
-    *call.progress = Some(Progress::Errand(SentErrand { shard, answer }));
-    Stop::Suspend(Suspended::OnErrands)
-}
-
-/// The shard and the answer of the errand that the command's last try has sent, if any.
-fn take_answer<N: Node>(call: &mut Call<N>) -> Result<Option<(u32, Answer)>> {
-    let Some(Progress::Errand(SentErrand { shard, answer })) = call.progress else { return Ok(None) };
-    let taken = (*shard, answer.get().ok_or(Stop::Suspend(Suspended::OnErrands))?.clone());
-    *call.progress = None;
-    Ok(Some(taken))
 }

@@ -1,8 +1,8 @@
-//! `KEYS`, `DBSIZE`, `RANDOMKEY` and `ED.SCAN`. `SCAN` and `FLUSHALL` are in `covering.rs`.
+//! `ED.SCAN` and `RANDOMKEY`, and what the commands on whole shards have in common. `SCAN` and `FLUSHALL` are in
+//! `covering.rs`, and `KEYS` and `DBSIZE` in `totals.rs`.
 //!
-//! As in Redis Cluster, a command without a key covers one node: the shards of [`Node::shards_mastered`]. If one of
-//! those shards cannot serve, the reply is an error and never a partial result. Each access to a shard checks its
-//! lease, and reads a bounded number of keys.
+//! If one of a command's shards cannot serve, the reply is an error and never a partial result. Each access to a shard
+//! checks its lease, and reads a bounded number of keys.
 
 use ed_raft::Refusal;
 use edkv_core::errand::unsettled_for;
@@ -12,10 +12,10 @@ use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, slot};
 
 use super::withheld::{conclude_on_shards, note_unsettled};
-use super::{Progress, feed, replica, splits};
+use super::{feed, replica, splits};
 use crate::acl::KeyFilter;
 use crate::dispatch::{Keys, route};
-use crate::{Args, Call, Command, Flags, Node, Result, Stop, Suspended, bad_input, number};
+use crate::{Args, Call, Command, Flags, Node, Result, Stop, bad_input, number};
 
 /// How many keys `KEYS` reads before it releases the shard lock and yields to other clients.
 pub(super) const KEYS_AT_ONCE: usize = 100;
@@ -24,8 +24,6 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let reads = Flags::DATA | Flags::NO_MULTI;
     let rows = [
         Command::new("ed.scan", -3, reads | Flags::SLOW, scan_shard).keys(Keys::First),
-        Command::new("keys", 2, reads | Flags::SLOW, keys),
-        Command::new("dbsize", 1, reads, count_keys),
         Command::new("randomkey", 1, reads | Flags::SLOW, random_key),
     ];
     rows.map(|row| row.family("keyspace")).into()
@@ -36,22 +34,6 @@ pub(super) struct Found {
     count: usize,
     keys: Writer,
     filter: KeyFilter,
-}
-
-/// The progress of a `KEYS` command between its steps.
-pub(crate) struct KeysProgress {
-    /// The shards that remain. The last is being read.
-    shards: Vec<u32>,
-    cursor: u64,
-    /// The epoch in which that shard's scan began. Keys read in two epochs could mix lost writes with later ones.
-    epoch: Option<u64>,
-    found: Found,
-}
-
-impl KeysProgress {
-    pub(super) fn memory(&self) -> usize {
-        self.found.memory()
-    }
 }
 
 impl Found {
@@ -138,63 +120,6 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     found.reply(call, Some(next))
 }
 
-/// `KEYS pattern`. Each try takes one step and yields, so the session runs the command again until it is done.
-fn keys<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    replica::refuse_whole_node(call)?;
-    let mut keys_progress = match call.progress.take() {
-        Some(Progress::Keys(keys_progress)) => keys_progress,
-        _ => {
-            let (shards, found) = (splits::list_mastered(call), Found::for_reply_to(call, args));
-            Box::new(KeysProgress { shards, cursor: 0, epoch: None, found })
-        }
-    };
-    let Some(&shard) = keys_progress.shards.last().filter(|_| !keys_progress.found.has_overflowed()) else {
-        return keys_progress.found.reply(call, None);
-    };
-    if splits::is_list_outdated(call) {
-        return Err(moved_away(call, shard));
-    }
-    let suspended = match list_more(call, shard, args[1], &mut keys_progress) {
-        Ok(()) => Suspended::Yielding,
-        Err(Stop::Suspend(suspended)) => suspended,
-        Err(error) => return conclude_on_shards(call, |_| Err(error)),
-    };
-    *call.progress = Some(Progress::Keys(keys_progress));
-    Err(Stop::Suspend(suspended))
-}
-
-fn list_more<N: Node>(call: &mut Call<N>, shard: u32, pattern: &[u8], keys_progress: &mut KeysProgress) -> Result {
-    let scan = Scan { count: KEYS_AT_ONCE, ..options(&[b"match", pattern])? };
-    let (mut work, count, len) = (call.work(), keys_progress.found.count, keys_progress.found.keys.len());
-    let step = |shard: &mut Shard, now| {
-        shard.scan(now, keys_progress.cursor, &scan, &mut work, |key| keys_progress.found.add(key))
-    };
-    let (cursor, receipt) = read_mastered(call, shard, step)?;
-    let Ok(cursor) = cursor else {
-        keys_progress.found.count = count;
-        keys_progress.found.keys.truncate(len);
-        return Err(call.out_of_work());
-    };
-    if *keys_progress.epoch.get_or_insert(receipt.epoch) != receipt.epoch {
-        return Err(moved_away(call, shard));
-    }
-    keys_progress.cursor = cursor;
-    if cursor == 0 {
-        keys_progress.epoch = None;
-        keys_progress.shards.pop();
-    }
-    Ok(())
-}
-
-/// `DBSIZE`
-fn count_keys<N: Node>(call: &mut Call<N>, _: Args) -> Result {
-    replica::refuse_whole_node(call)?;
-    let shards = splits::list_mastered(call);
-    let count = |shard| read_mastered(call, shard, |shard, now| shard.count(now));
-    let total: usize = shards.into_iter().map(count).sum::<Result<_>>()?;
-    conclude_on_shards(call, |call| call.write_long_reply(|out| out.int(total as i64)))
-}
-
 /// Like [`route::read`], for a read of all the shard's keys. The command must end with [`conclude_on_shards`].
 pub(super) fn read_whole<N: Node, T>(
     call: &mut Call<N>,
@@ -254,6 +179,6 @@ pub(super) fn cursor_and_options<'a>(args: Args<'a>) -> Result<(u64, Scan<'a>)> 
     Ok((cursor, options(&args[1..])?))
 }
 
-fn options<'a>(words: &[&'a [u8]]) -> Result<Scan<'a>> {
+pub(super) fn options<'a>(words: &[&'a [u8]]) -> Result<Scan<'a>> {
     Scan::parse(words).map_err(|reply| ErrorReply::parse(reply.as_bytes()).into())
 }

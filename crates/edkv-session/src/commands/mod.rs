@@ -11,19 +11,20 @@ mod durability;
 pub(crate) mod feed;
 mod keyspace;
 pub(crate) mod marks;
+mod pages;
 pub(crate) mod replica;
 pub(crate) mod scripts;
 pub(crate) mod slots;
 pub(crate) mod splits;
+mod totals;
 pub(crate) mod transaction;
 pub(crate) mod withheld;
 
 use ed_raft::Time;
 
 use self::blocking::BlockedCommand;
-use self::covering::SentErrand;
 use self::feed::BlockedRead;
-use self::keyspace::KeysProgress;
+use self::pages::SentErrand;
 pub(crate) use self::transaction::Transaction;
 use self::withheld::WithheldRead;
 use crate::call::Verdict;
@@ -39,6 +40,7 @@ pub(crate) fn rows<N: Node>() -> impl Iterator<Item = Command<N>> {
         scripts::rows(),
         crate::push::subscribing::rows(),
         keyspace::rows(),
+        totals::rows(),
         covering::rows(),
         replica::rows(),
         splits::rows(),
@@ -51,7 +53,7 @@ pub(crate) fn rows<N: Node>() -> impl Iterator<Item = Command<N>> {
 
 /// What a suspended command keeps for its next try.
 pub(crate) enum Progress {
-    Keys(Box<KeysProgress>),
+    Total(Box<totals::Total>),
     Counted(Box<slots::Counted>),
     Listed(Box<slots::Listed>),
     Feed(Box<BlockedRead>),
@@ -73,7 +75,7 @@ impl Progress {
     /// Makes a wait for data end at the next try. Returns whether that has changed anything.
     pub(crate) fn time_out(&mut self) -> bool {
         match self {
-            Self::Keys(_)
+            Self::Total(_)
             | Self::Counted(_)
             | Self::Listed(_)
             | Self::Errand(_)
@@ -87,7 +89,7 @@ impl Progress {
 
     pub(crate) fn memory(&self) -> usize {
         match self {
-            Self::Keys(keys) => keys.memory(),
+            Self::Total(total) => total.memory(),
             Self::Counted(counted) => counted.memory(),
             Self::Listed(listed) => listed.memory(),
             Self::Feed(read) => read.memory,

@@ -185,6 +185,10 @@ impl Node for LoneNode {
         self.shards_mastered(now)
     }
 
+    fn share(&self) -> Option<Vec<u32>> {
+        Some(self.slots().shards().collect())
+    }
+
     fn other_leader(&self, _: u32, _: Now) -> Option<NodeId> {
         None
     }

@@ -43,7 +43,12 @@ impl Led {
                 marks.push(Receipt::parse(mark.as_bytes().unwrap_or_default())?);
             }
         }
-        let keys = ask(connection, &["DBSIZE"]).await?.as_int().context("DBSIZE got a malformed reply")?;
+        let size = match ask(connection, &["DBSIZE", "LOCAL"]).await {
+            // Earlier builds lack the word, and always count the shards that they lead.
+            Err(error) if format!("{error:#}").contains("wrong number") => ask(connection, &["DBSIZE"]).await?,
+            size => size?,
+        };
+        let keys = size.as_int().context("DBSIZE got a malformed reply")?;
         Ok(Self { marks, shard_keys, keys })
     }
 

@@ -12,7 +12,7 @@ use crate::support::{
     Records, Router, is_refusal, losing, ok, ready_to_lose, receipt, single, small, start, unhurried, wait_until,
 };
 
-fn names(reply: &Reply) -> Result<Vec<String>> {
+pub(crate) fn names(reply: &Reply) -> Result<Vec<String>> {
     let names = reply.as_array().and_then(|keys| keys.iter().map(|key| Some(key.as_str()?.to_owned())).collect());
     names.with_context(|| format!("{reply:?} is no list of keys"))
 }
@@ -200,7 +200,6 @@ fn a_scan_of_the_masters_finds_every_key_or_fails() {
 
 /// Unlike `SCAN`, these may not overlap, and a node gets the same request whether or not the next leader has been asked.
 #[test]
-#[should_panic(expected = "known issue: a count over all nodes misses a shard")]
 fn a_count_over_all_nodes_has_every_key_or_fails() {
     let count_through_a_handover = || {
         let cluster = start(Options { shards: 1, ..losing() })?;
@@ -210,7 +209,7 @@ fn a_count_over_all_nodes_has_every_key_or_fails() {
         crate::libraries::move_lead(&cluster, "b")?;
         anyhow::Ok(first + count("a0")? + count("c0")?)
     };
-    assert!(count_through_a_handover().unwrap() == 1, "known issue: a count over all nodes misses a shard");
+    assert!(count_through_a_handover().unwrap() == 1, "a count over all nodes misses a shard");
 }
 
 /// The lead moves to a node that has had its `FLUSHALL`, before the others get theirs.
@@ -261,7 +260,10 @@ fn check_a_former_master(is_drained: bool) -> Result<()> {
     assert_eq!(BTreeSet::from_iter(scan(|cursor| connection.call(&["SCAN", cursor]))?), own);
     let reply = connection.call(&["FLUSHALL"])?;
     assert!(is_refusal(&reply), "{reply:?}");
-    assert_eq!(BTreeSet::from_iter(gather(&cluster, |node| names(&node.call(&["KEYS", "*"])?))?), keys_of(&records));
+    assert_eq!(
+        BTreeSet::from_iter(gather(&cluster, |node| names(&node.call(&["KEYS", "*", "LOCAL"])?))?),
+        keys_of(&records)
+    );
 
     cluster.change_network(|network| network.isolate(&[former.id()]));
     for command in [&["SCAN", "0"][..], &["FLUSHALL"]] {

@@ -80,7 +80,12 @@ fn described(reply: &Reply) -> Option<BTreeMap<&str, Description<'_>>> {
 fn every_command_is_described_as_in_valkey() -> Result<()> {
     let (cluster, valkey) = start_both()?;
     let (ours, theirs) = (cluster.node("a0").connect()?.call(&["COMMAND"])?, valkey.call(&["COMMAND"])?);
-    let (ours, theirs) = described(&ours).zip(described(&theirs)).context("a row is malformed")?;
+    let (ours, mut theirs) = described(&ours).zip(described(&theirs)).context("a row is malformed")?;
+    // These take one more word, `CLUSTER` or `LOCAL`.
+    let arities = [("dbsize", Reply::Int(-1)), ("keys", Reply::Int(-2))];
+    for (name, arity) in &arities {
+        theirs.get_mut(name).context("Valkey lacks a command")?.0[0] = arity;
+    }
     let is_compared = |name: &str| !name.starts_with("ed.") && !DESCRIBED_OTHERWISE.contains(&name);
     let wrong: Vec<_> = ours.iter().filter(|(name, it)| is_compared(name) && theirs.get(*name) != Some(it)).collect();
     assert!(ours.len() > 150 && wrong.is_empty(), "{wrong:?}");

@@ -1,4 +1,5 @@
 //! A library may keep a list of masters for ever. `SCAN` over any such list covers every shard, or fails.
+//! `KEYS` and `DBSIZE` count each key once, or fail.
 //! `FLUSHALL` fails at a former master, and empties no shard that another node leads.
 
 use std::collections::BTreeSet;
@@ -9,7 +10,7 @@ use edkv_cluster::{AdminOp, NodeEntry};
 use edkv_lab::{Cluster, Connection, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 
-use crate::keyspace::scan;
+use crate::keyspace::{names, scan};
 use crate::settings::{at_addresses_of, restart_with};
 use crate::support::{Records, Router, is_refusal, led_by_a0, ok, small, start, unhurried, wait_until};
 
@@ -61,10 +62,31 @@ pub(crate) fn takes_a_flush(node: &Node) -> Result<bool> {
     })
 }
 
+/// Each total over `masters` has every key once, or gets an error that names a command which has.
+fn check_totals(cluster: &Cluster, masters: &[String]) -> Result<()> {
+    let count = |reply: &Reply| reply.as_int().map_or_else(|| names(reply).map(|keys| keys.len()), Ok);
+    for command in [&["DBSIZE"][..], &["KEYS", "*"]] {
+        let mut replies = Vec::new();
+        for id in masters {
+            let mut node = cluster.node(id).connect()?;
+            replies.push(lasting_answer(&mut node, command)?);
+        }
+        if !replies.iter().any(|reply| matches!(reply, Reply::Error(it) if it.to_string().contains("DBSIZE CLUSTER"))) {
+            assert_eq!(replies.iter().map(count).sum::<Result<usize>>()?, KEYS, "{command:?} over {masters:?}");
+        }
+        for id in masters {
+            let whole = lasting_answer(&mut cluster.node(id).connect()?, &[command, &["CLUSTER"]].concat())?;
+            assert_eq!(count(&whole)?, KEYS, "{command:?} on {id}");
+        }
+    }
+    Ok(())
+}
+
 /// `a0` leads every shard. The first scan that gets no error must be whole. A flush of any other node must delete nothing,
 /// and a flush of a list without `a0` must fail.
 fn check_covers(cluster: &Cluster, masters: &[String]) -> Result<()> {
     assert_eq!(wait_for("a scan", || count_by_scans(cluster, masters))?, KEYS, "{masters:?}");
+    check_totals(cluster, masters)?;
     let former = masters.iter().filter(|id| *id != "a0").map(|id| takes_a_flush(cluster.node(id)));
     let (taken, mut router) = (former.collect::<Result<Vec<_>>>()?, Router::new(cluster));
     router.check(&Records::small(0..500))?;
@@ -126,6 +148,21 @@ fn a_list_of_masters_outlasts_damage_to_the_record_of_leads() -> Result<()> {
         node.stop()?;
         Ok(fs::write(node.data_dir().join("covered"), "damaged")?)
     })
+}
+
+#[test]
+fn a_list_of_masters_outlasts_an_upgrade_from_a_build_that_kept_no_record() -> Result<()> {
+    let cluster = Cluster::start_uninitialized(unhurried(led_by_a0()))?;
+    cluster.init(&["--cluster-version=1"])?;
+    cluster.wait_ready()?;
+    Router::new(&cluster).save(&Records::small(0..500))?;
+    move_every_lead(&cluster, "b0")?;
+    let (masters, b0) = (masters_named_by(&cluster, "b0")?, cluster.node("b0"));
+    move_every_lead(&cluster, "a0")?;
+    b0.stop()?;
+    fs::remove_file(b0.data_dir().join("covered"))?;
+    b0.start().and_then(|()| cluster.wait_ready())?;
+    check_covers(&cluster, &masters)
 }
 
 #[test]
@@ -248,8 +285,31 @@ fn with_a_lead_given_back() -> Result<(Cluster, Connection)> {
     Ok((cluster, connection))
 }
 
+#[test]
+fn a_total_over_an_old_list_or_the_present_one_has_each_key_once_or_fails() -> Result<()> {
+    let (cluster, _) = with_a_lead_given_back()?;
+    let masters = ["a0", "b0"].map(String::from);
+    [&masters[..1], &masters[1..], &masters].into_iter().try_for_each(|list| check_totals(&cluster, list))
+}
+
+#[test]
+fn a_shard_that_has_been_counted_is_not_counted_again_by_its_next_leader() -> Result<()> {
+    let cluster = filled(led_by_a0())?;
+    let size = |id| lasting_answer(&mut cluster.node(id).connect()?, &["DBSIZE"]);
+    assert_eq!(size("a0")?.as_int(), Some(KEYS));
+    move_every_lead(&cluster, "b0")?;
+    assert_eq!(size("b0")?.as_int().unwrap_or(0), 0);
+    // The node now starts as the home of every shard.
+    cluster.node("b0").restart().and_then(|()| move_every_lead(&cluster, "b0"))?;
+    assert_eq!(size("b0")?.as_int().unwrap_or(0), 0);
+
+    let listed = names(&lasting_answer(&mut cluster.node("a0").connect()?, &["KEYS", "*"])?)?;
+    assert_eq!((listed.len(), BTreeSet::from_iter(&listed).len()), (KEYS, KEYS));
+    Ok(())
+}
+
 fn keys_on(node: &Node) -> Result<usize> {
-    wait_for("a count", || node.connect()?.call(&["DBSIZE"])?.as_int().context("it is refused"))
+    wait_for("a count", || node.connect()?.call(&["DBSIZE", "LOCAL"])?.as_int().context("it is refused"))
 }
 
 #[test]
@@ -318,18 +378,18 @@ fn a_program_that_connects_for_each_flush_is_not_refused_for_ever() -> Result<()
         connection.call(&["CLUSTER", "NODES"])?;
         Ok(flush(connection)? == ok())
     })?;
-    // Only another change of leader would call for a third try.
-    wait_until("a flush on a new connection", || Ok(flush(b0.connect()?)? == ok()))?;
+    assert_eq!(keys_on(b0)?, 0);
+    Router::new(&cluster).save(&Records::small(0..500))?;
+    assert_eq!(lasting_answer(&mut b0.connect()?, &["FLUSHALL", "LOCAL"])?, ok());
     assert_eq!(keys_on(b0)?, 0);
     Ok(())
 }
 
 /// The second process sends the same bytes as the first would, if it were run again with a true list.
 #[test]
-#[should_panic(expected = "known issue: a flush of an old list misses a shard")]
 fn a_flush_of_an_old_list_fails_although_a_process_like_it_has_been_warned() {
     let (cluster, _) = with_a_lead_given_back().unwrap();
     let flush = || lasting_answer(&mut cluster.node("b0").connect().unwrap(), &["FLUSHALL"]).unwrap();
     assert!(is_warning(&flush()));
-    assert!((0..3).all(|_| is_warning(&flush())), "known issue: a flush of an old list misses a shard");
+    assert!((0..3).all(|_| is_warning(&flush())), "a flush of an old list misses a shard");
 }

@@ -158,7 +158,7 @@ impl Target<'_> {
         let pattern = format!("*{}b", "a".repeat(1000));
         vec![
             request(&["ED.SCAN", &self.key(""), "0", "COUNT", "1000000", "MATCH", &pattern]),
-            request(&["KEYS", &pattern]),
+            request(&["KEYS", &pattern, "LOCAL"]),
             request(&["HSCAN", &self.key("hash"), "0", "COUNT", "1000000", "MATCH", "*?*?*?*?*?*?x"]),
         ]
     }

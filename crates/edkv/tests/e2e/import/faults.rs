@@ -13,7 +13,7 @@ use super::{Import, key_count};
 use crate::support::{Router, bulk, losing, ok, ready_to_lose, single, small, start};
 
 fn keys_on(cluster: &Cluster, node: &str, pattern: &str) -> Result<usize> {
-    Ok(cluster.node(node).connect()?.call(&["KEYS", pattern])?.as_array().context("KEYS was refused")?.len())
+    Ok(cluster.node(node).connect()?.call(&["KEYS", pattern, "LOCAL"])?.as_array().context("KEYS was refused")?.len())
 }
 
 /// Every write succeeds and reads back, so only a sync can tell the import that nothing has been replicated.
@@ -45,7 +45,7 @@ fn a_killed_import_leaves_no_partial_key_and_the_next_run_finishes() -> Result<(
     // The expiry is the last write before the sync, which cannot succeed.
     let mut a0 = cluster.node("a0").connect()?;
     wait_until("a temporary key with an expiry", || {
-        let keys = a0.call(&["KEYS", "*edkv-import-in-progress:*"])?;
+        let keys = a0.call(&["KEYS", "*edkv-import-in-progress:*", "LOCAL"])?;
         let key = keys.as_array().and_then(<[_]>::first).and_then(Reply::as_str).context("there is none")?;
         Ok(a0.call(&["TTL", key])?.as_int::<u64>().is_some())
     })?;

@@ -90,7 +90,8 @@ impl Ended {
 
 /// How many keys edkv holds, temporary ones included.
 fn key_count(cluster: &Cluster) -> Result<usize> {
-    let count = |node: &edkv_lab::Node| node.connect()?.call(&["DBSIZE"])?.as_int::<usize>().context("no DBSIZE");
+    let count =
+        |node: &edkv_lab::Node| node.connect()?.call(&["DBSIZE", "LOCAL"])?.as_int::<usize>().context("no DBSIZE");
     edkv_lab::wait_for("the number of keys", || cluster.nodes().iter().map(count).sum())
 }
 
