@@ -10,7 +10,7 @@ use edkv_wire::resp::Reply;
 
 use super::{await_blocked_clients, while_stopping, with_a_full_window};
 use crate::libraries::move_lead;
-use crate::support::{address, bulk, is_refusal, losing, ok, single, start, wait_until};
+use crate::support::{Router, address, bulk, is_refusal, losing, ok, single, start, wait_until};
 
 /// Moves shard 0 to `zone`, and waits until it serves there and every node knows that.
 pub(crate) fn settle_lead(cluster: &Cluster, zone: &str) -> Result<()> {
@@ -170,4 +170,34 @@ fn a_wait_for_data_is_refused_at_a_stop_and_gets_no_nil() -> Result<()> {
         }
         stopping.join().expect("it returns its errors")
     })
+}
+
+/// The two writes stand for the rest of a pipeline, on a link that delivers each by itself.
+#[test]
+#[should_panic(expected = "known issue: the write overtakes the refused one")]
+fn a_write_that_an_unnamed_client_pipelines_twice_overtakes_no_refused_write() {
+    let (_cluster, mut client) = after_a_refusal(|cluster| cluster.node("a0").connect()).unwrap();
+    let replies = [(); 2].map(|()| client.call(&["RPUSH", "b", "later"]).unwrap());
+    assert!(replies.iter().all(is_refusal), "known issue: the write overtakes the refused one");
+}
+
+/// The pop keeps the pipeline open until the lead has moved.
+#[test]
+#[should_panic(expected = "known issue: the increment is applied twice")]
+fn redis_rs_applies_a_pipeline_once_without_its_recipe() {
+    let count = || -> Result<u64> {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let client = redis::cluster::ClusterClient::new([format!("redis://{}", address(&cluster, "a0"))])?;
+        let library = thread::spawn(move || {
+            let mut redis = runtime.block_on(client.get_async_connection())?;
+            runtime.block_on(redis::pipe().incr("{b}trips", 1).blpop("{b}jobs", 0.0).ignore().query_async(&mut redis))
+        });
+        await_blocked_clients(&cluster, 1.0)?;
+        settle_lead(&cluster, "b")?;
+        Router::new(&cluster).call(&["RPUSH", "{b}jobs", "trip:1"])?;
+        let (count,) = library.join().expect("it returns its errors")?;
+        Ok(count)
+    };
+    assert!(count().unwrap() == 1, "known issue: the increment is applied twice");
 }
