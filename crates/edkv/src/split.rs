@@ -145,13 +145,7 @@ fn report(goal: Goal, before: u32, slots: &SlotMap) -> Report {
         json["shard"] = slots.shard_of(slot).into();
         text = format!("Slot {slot} is alone in shard {}. {text}", slots.shard_of(slot));
     }
-    let advice = "Take a new backup: `edkv recover --from` cannot use one from before a split.";
-    Report {
-        exit: Exit::Done,
-        text: line(text),
-        advice: if count > before { advice.into() } else { String::new() },
-        json,
-    }
+    Report { exit: Exit::Done, text: line(text), advice: String::new(), json }
 }
 
 #[cfg(test)]
