@@ -12,14 +12,15 @@
 
 - `edkv init` draws the seed, apart from the cluster's id.
 - A follower redirects a cursor that was never of its own order, and only the leader begins that scan again. That mends the clusters whose replicas still have no common seed.
-- A run that finishes another's init cannot learn the seed. It tells the nodes that it claims that the seed is unknown, so no cluster ever has two.
+- A run that finishes another's init cannot learn the seed. So it goes on with that init only if every node has been claimed, and otherwise begins with a new id.
 
-**A failed attempt.** `a39df4dc` let each run give its own seed, and put a digest of the seed in every cursor. `a_cursor_names_its_epoch_and_so_fits_no_other_leader`
-rightly failed: two leaders' names could then collide.
+**Failed attempts.** `a39df4dc` let each run give its own seed, and put a digest of the seed in every cursor. `a_cursor_names_its_epoch_and_so_fits_no_other_leader`
+rightly failed: two leaders' names could then collide. `f013b4ae` had a rerun tell its nodes that the seed was unknown. The simulator then found two placements of version 0
+(`replica-reads`, seed 18).
 
 A follower without the common seed also took each of its own cursors for one from before a split, since two places computed the name. Now one does.
 
 **Tests.** `a_scan_that_goes_round_the_replicas_of_a_new_cluster_gives_each_member_once`, and
 `only_the_leader_begins_again_a_scan_that_comes_from_a_replica_with_another_order`.
 
-**Cost.** Without a common seed, a scan that leaves its replica goes on at the leader, with redirections. A cluster whose nodes two runs have claimed may stay so.
+**Cost.** Without a common seed, a scan that leaves its replica goes on at the leader, with redirections.

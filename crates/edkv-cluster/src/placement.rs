@@ -52,7 +52,6 @@ pub struct Placement {
     pub foundings: Vec<Founding>,
     /// The secret by which replicas hash keys, so that every history of a shard scans in one order. `edkv init` draws it.
     /// A cluster from an earlier build gets it when the meta group first stores a placement, which is before any recovery.
-    /// Read it with [`Self::common_seed`].
     pub hash_seed: Option<u64>,
     /// The number of nodes at `edkv init`. Those nodes have the lowest numbers.
     pub initial_nodes: u32,
@@ -260,14 +259,6 @@ impl ShardPlacement {
 }
 
 impl Placement {
-    /// Stands in for a [hash seed](Self::hash_seed) that other nodes may have, so that no second one is drawn.
-    pub const UNKNOWN_SEED: u64 = 0;
-
-    /// The hash seed, if it is known. All replicas that have one have the same.
-    pub fn common_seed(&self) -> Option<u64> {
-        self.hash_seed.filter(|&seed| seed != Self::UNKNOWN_SEED)
-    }
-
     /// The placement of a new cluster, without its cluster id, and at the first cluster version. The order of the nodes in `file` does not matter.
     ///
     /// # Panics

@@ -27,6 +27,8 @@ pub struct Init {
     versions: Versions,
     /// For a cluster whose id this run chooses.
     hash_seed: Option<u64>,
+    /// The last id that this run has drawn.
+    chosen_id: Option<ClusterId>,
     is_cancel: bool,
     rng: fastrand::Rng,
     phase: Phase,
@@ -95,6 +97,7 @@ impl Init {
             versions: Versions::since(placement.settings.version()),
             placement: Arc::new(placement),
             hash_seed: None,
+            chosen_id: None,
             is_cancel: false,
             rng: fastrand::Rng::with_seed(entropy),
             phase: Phase::Start,
@@ -225,16 +228,17 @@ impl Init {
             return Step::Done(Outcome::TooOld(oldest_node.clone(), self.versions.oldest));
         }
 
-        let adopted = self.stage(&self.placement.nodes[0].id).and_then(Stage::claim);
+        // Only the run that chose an id knows its hash seed, so no other run may claim a node with that id.
+        let adopted = self.stage(&self.placement.nodes[0].id).and_then(Stage::claim).filter(|&claim| {
+            Some(claim.id) == self.chosen_id || self.stages.values().all(|stage| stage.claim() == Some(claim))
+        });
         let version = common.min(self.versions.newest);
-        let hash_seed = match adopted {
-            None => self.hash_seed,
-            Some(claim) if self.has_claimed && claim.id == self.claim.id => self.placement.hash_seed,
-            Some(_) => Some(Placement::UNKNOWN_SEED),
-        };
         self.claim = adopted.unwrap_or_else(|| Claim { id: self.draw_id(), version, ..self.claim });
-        let placement =
-            Placement { cluster_version: self.claim.version, hash_seed, ..Placement::clone(&self.placement) };
+        let placement = Placement {
+            cluster_version: self.claim.version,
+            hash_seed: self.hash_seed,
+            ..Placement::clone(&self.placement)
+        };
         self.placement = Arc::new(placement.with_id(self.claim.id));
         (self.phase, self.has_claimed) = (Phase::ClaimFirst, true);
         Step::Send(self.claims(0..1))
@@ -242,7 +246,7 @@ impl Init {
 
     /// A run never draws the same id twice.
     fn draw_id(&mut self) -> ClusterId {
-        ClusterId(self.rng.u64(1..))
+        *self.chosen_id.insert(ClusterId(self.rng.u64(1..)))
     }
 
     /// Releases the first node, or, once that node is free, the others. Skips claims of a cluster that has a sealed

@@ -83,7 +83,7 @@ impl Preload for Preloader<'_> {
             return None;
         }
         let config = protocol_config(self.placement, group, Duration::ZERO);
-        preload(self.placement.common_seed().unwrap_or(self.entropy), &config, chunks)
+        preload(self.placement.hash_seed.unwrap_or(self.entropy), &config, chunks)
     }
 }
 
@@ -98,7 +98,7 @@ pub fn start_replica(
     let start = Start {
         shard: group,
         node: host.id(),
-        hash_seed: placement.common_seed(),
+        hash_seed: placement.hash_seed,
         config: protocol_config(placement, group, Duration::ZERO),
         boot: Boot { seed: host.entropy(), ..boot },
     };
@@ -125,10 +125,10 @@ pub(crate) fn restart_replica(
             mandate,
             &config,
             checkpoints,
-            placement.common_seed(),
+            placement.hash_seed,
             host.entropy(),
         )?,
-        None => Seedling::empty(mandate, placement.common_seed(), host.entropy()),
+        None => Seedling::empty(mandate, placement.hash_seed, host.entropy()),
     };
     host.with_shard(group, |shard| {
         shard.start_anew(host.now(), boot, seedling);

@@ -83,8 +83,8 @@ fn a_rerun_gives_no_node_another_hash_seed_than_the_first_nodes() {
         let mut machines = machines(&three());
         run(1).advance_by(steps, &mut machines);
         run(2).finish(&mut machines).unwrap();
-        let first = machines["a0"].placement().common_seed().unwrap();
-        assert!(machines.values().filter_map(|it| it.placement().common_seed()).all(|seed| seed == first));
+        let first = machines["a0"].placement().hash_seed.unwrap();
+        assert!(machines.values().all(|it| it.placement().hash_seed == Some(first)));
     }
 }
 

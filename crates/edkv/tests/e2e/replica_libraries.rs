@@ -1,12 +1,12 @@
 //! What Redis libraries do with `replica` addresses, whether or not they were told to read replicas.
 
 use std::collections::BTreeSet;
+use std::fs;
 
 use anyhow::{Context, Result, bail};
 use edkv_lab::{Cluster, Connection, Options};
 use edkv_wire::resp::Reply;
 
-use crate::backups::edkv;
 use crate::replica_reads::{await_reply, call, is_moved_to, open_replica, start_with_addresses};
 use crate::support::{Router, bulk, is_refusal, losing, ok, wait_until};
 
@@ -43,8 +43,13 @@ fn without_readonly_a_replica_address_shows_every_acknowledged_write() -> Result
 
 #[test]
 fn a_replica_that_is_cut_off_shows_an_old_value_only_while_readonly_holds() -> Result<()> {
-    let cluster = start_with_old_key()?;
-    edkv(&cluster, &["config", "set", "replica_max_age", "60s"], "", 0)?;
+    let cluster = Cluster::start_uninitialized(Options { shards: 1, has_replica_addresses: true, ..losing() })?;
+    let file = fs::read_to_string(cluster.file_path())?;
+    let others = Vec::from_iter(file.lines().filter(|line| !line.starts_with("replica_max_age")));
+    fs::write(cluster.file_path(), format!("replica_max_age = \"60s\"\n{}", others.join("\n")))?;
+    cluster.init(&[])?;
+    cluster.wait_ready()?;
+    Router::new(&cluster).call(&["ED.SET", "k", "old", "DURABLE"])?;
     let mut reader = reader(&cluster, "b0")?;
     cluster.change_network(|network| network.isolate(&["b0"]));
     Router::new(&cluster).call(&["ED.SET", "k", "new", "DURABLE"])?;
