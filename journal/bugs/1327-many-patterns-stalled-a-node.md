@@ -10,11 +10,11 @@ An `MGET` of a user with 6,000 key patterns delayed other shards' puts by 3 to 5
 
 ## The cause
 
-Each key was compared with every pattern, and a comparison of prefixes counted as no work. Each rule was compared with all earlier ones, whenever a placement was decoded. Rules for channels and commands had the same flaw.
+Each key was compared with every pattern, and a comparison of prefixes counted as no work. Each rule was compared with all earlier ones, whenever a placement was decoded. Rules for channels, commands and passwords had the same flaw.
 
 ## The fix
 
-A selector sorts its patterns once, after its last rule, and merges repeated rules then. A name meets only the patterns whose plain beginning it has, and each step is paid for. A script looks at its clock after each check of its user.
+A selector sorts its patterns once, after its last rule, and merges repeated rules then. A name meets only the patterns whose plain beginning it has, and each step is paid for. Too many passwords are refused as they are read. A script looks at its clock after each check of its user.
 
 ## The tests
 

@@ -7,6 +7,8 @@ use crate::{AnyCommand, BadRule, Catalog, PasswordHash, Problem, Selector};
 /// The limits on one user's rules, and on those of one command. Each request of the user may be tried against them all.
 const MAX_BYTES: usize = 64 << 10;
 const MAX_SELECTORS: usize = 64;
+/// The hashes of so many passwords would not fit anyway.
+const MAX_PASSWORDS: usize = MAX_BYTES / 64;
 
 /// A user's flags, passwords and permissions. The default is off, and may do nothing. A user is stored as its rules.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +64,7 @@ impl User {
             (b"resetpass", _) => (self.is_open, self.passwords) = (false, Vec::new()),
             (b"clearselectors", _) => self.selectors.truncate(1),
             (b"reset", _) => *self = Self::default(),
+            (_, [b'>' | b'#', ..]) if self.passwords.len() >= MAX_PASSWORDS => return Err("Too many passwords"),
             (_, [b'>', password @ ..]) => self.add_password(PasswordHash::of(password)),
             (_, [b'#', hex @ ..]) => self.add_password(PasswordHash::parse(hex)?),
             (_, [b'<', password @ ..]) => self.remove_password(PasswordHash::of(password))?,

@@ -38,6 +38,9 @@ fn users_with_thousands_of_rules_are_cheap_to_change() -> Result<()> {
             let rules = (0..count).map(|number| format!("{start}{number:x}"));
             assert_eq!(admin.call(&command(&["ACL", "SETUSER", &format!("team{team}")], rules))?, ok());
         }
+        let passwords = (0..11_000).map(|number| format!(">{number:x}"));
+        let refusal = admin.call(&command(&["ACL", "SETUSER", "crowd"], passwords))?;
+        assert!(format!("{refusal:?}").contains("Too many passwords"), "{refusal:?}");
         Ok(())
     })
 }
