@@ -3,8 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use edkv_lab::{Connection, Node, Options};
+use anyhow::{Result, bail, ensure};
+use edkv_lab::{Connection, Node, Options, Threads, wait_for};
 use edkv_wire::resp::Reply;
 
 use super::{MIB, check_peaks, command};
@@ -94,4 +94,23 @@ fn publishers_that_connect_for_each_message_wait_for_a_paused_peer() -> Result<(
         check_peaks(&cluster)?;
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the subscription kept its thread from the first channel to the last")]
+fn a_subscription_to_very_many_channels_lets_its_thread_serve_others() {
+    let is_seen_midway = || {
+        let cluster = start(Options { threads: Threads::Each(1), ..single() })?;
+        let (mut reader, mut observer) = (cluster.node("a0").connect()?, cluster.node("a0").connect()?);
+        reader.send(&command(&["SUBSCRIBE"], (0..200_000).map(|number| format!("c{number}"))))?;
+        wait_for("the first channel", || {
+            let reply = observer.call(&["PUBSUB", "NUMSUB", "c0", "c199999"])?;
+            let Some([_, Reply::Int(1), _, last]) = reply.as_array() else { bail!("{reply:?}") };
+            Ok(*last == Reply::Int(0))
+        })
+    };
+    assert!(
+        is_seen_midway().unwrap(),
+        "known issue: the subscription kept its thread from the first channel to the last"
+    );
 }
