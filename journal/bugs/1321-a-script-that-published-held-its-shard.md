@@ -18,11 +18,14 @@ All patterns of one message share one `Work`. A script pays for that work, and i
 Batches release the lock by work done, and a session yields after a heavy message.
 A limit alone would have refused one plain message to those 60,000 patterns. So a pattern is first ruled out by its prefix and its longest run of plain letters.
 
+That first fix (`3f72d5e3`) was not enough. Beside three plain publishers, a script waited for the broker's lock once for each message, which no clock of processor time sees. The shard stood for 4.9 s, and lost 24 puts.
+The subscriptions now have a read lock of their own, so a count waits for no delivery. A session that has waited long to send one message yields its thread before the next.
+
 ## The tests
 
-`matching_patterns_counts_as_work` and `the_shortcuts_change_no_answer`.
+`matching_patterns_counts_as_work`, `a_count_of_receivers_waits_for_no_delivery` and `the_shortcuts_change_no_answer`.
 
 ## The cost
 
 A plain `PUBLISH` matches the patterns twice, so that a refusal sends nothing. A message from a peer, or an event, cannot be refused: past the limit, the subscribers of the undecided patterns are closed.
-A script's wait for the broker's lock is still not counted. Each such wait is now bounded, but a script can wait once for each of its messages.
+A peer whose patterns take over half a millisecond to match gets every message.

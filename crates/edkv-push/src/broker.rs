@@ -7,10 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use edkv_store::{SlotSet, TooMuchWork, Work};
 use edkv_wire::slot;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 
 use crate::channels::{Channels, WORK_AT_ONCE};
@@ -19,10 +20,15 @@ use crate::outlet::Outlet;
 use crate::record::{self, BadBatch, FromInlet, FromOutlet};
 use crate::{Holds, Inbox, Kind, Message};
 
+/// A publisher that has waited this long for the lock yields, as after a heavy message of its own.
+const LONG_WAIT: Duration = Duration::from_millis(1);
+
 /// A node's subscriptions, and its connections for messages.
 #[derive(Default)]
 pub struct Broker {
     state: Mutex<State>,
+    /// Changed, and delivered to, only under the lock of `state`. So a mere count waits for no delivery.
+    channels: RwLock<Channels>,
     wants_events: AtomicBool,
 }
 
@@ -32,7 +38,6 @@ pub struct InletId(u64);
 
 #[derive(Default)]
 struct State {
-    channels: Channels,
     /// The slots of the shards that this node holds.
     slots: SlotSet,
     outlets: BTreeMap<u32, Outlet>,
@@ -54,8 +59,8 @@ impl Broker {
         if kind == Kind::Sharded && !state.slots.contains(slot(name)) {
             return false;
         }
-        let is_new = state.channels.add(kind, name, inbox);
-        self.wants_events.store(state.channels.wants_events(), SeqCst);
+        let is_new = self.channels.write().add(kind, name, inbox);
+        self.wants_events.store(self.channels.read().wants_events(), SeqCst);
         for inlet in state.concerned(kind, name) {
             if is_new {
                 inlet.queue(&FromInlet::Add(kind, name));
@@ -72,8 +77,8 @@ impl Broker {
     /// Ends a subscription. Nothing more is posted for it afterwards.
     pub fn unsubscribe(&self, kind: Kind, name: &[u8], inbox: &Inbox) {
         let state = &mut *self.state.lock();
-        if state.channels.remove(kind, name, inbox) {
-            self.wants_events.store(state.channels.wants_events(), SeqCst);
+        if self.channels.write().remove(kind, name, inbox) {
+            self.wants_events.store(self.channels.read().wants_events(), SeqCst);
             state.concerned(kind, name).for_each(|inlet| inlet.queue(&FromInlet::Remove(kind, name)));
         }
     }
@@ -82,8 +87,10 @@ impl Broker {
     /// each queue that is crowded or full. The caller must then send no more until they have all been dropped.
     #[must_use]
     pub fn publish(&self, message: Message, holds: &mut Holds) -> bool {
-        let (slot, mut work) = (message.is_sharded.then(|| slot(message.channel)), Work::LIMIT);
-        let State { outlets, channels, .. } = &mut *self.state.lock();
+        let (slot, mut work) = (message.is_sharded.then(|| slot(message.channel)), Work::LIGHT);
+        let state = self.state.try_lock_for(LONG_WAIT);
+        let (has_waited, outlets) = (state.is_none(), &mut state.unwrap_or_else(|| self.state.lock()).outlets);
+        // A peer whose patterns need more work gets the message anyway, and matches them itself.
         let mut wanting: SmallVec<[_; 8]> =
             outlets.values_mut().filter(|it| it.wants(message, slot, &mut work)).collect();
         if let Some(full) = wanting.iter_mut().find(|outlet| outlet.is_full()) {
@@ -91,16 +98,19 @@ impl Broker {
             return false;
         }
         wanting.into_iter().for_each(|outlet| outlet.queue(message, holds));
-        if channels.deliver(message, None, holds) + Work::LIMIT.left() - work.left() >= WORK_AT_ONCE {
+        if self.channels.read().deliver(message, None, holds) + Work::LIGHT.left() - work.left() >= WORK_AT_ONCE
+            || has_waited
+        {
             // The caller's next message then waits for a new turn, so the thread does its other work first.
             drop(holds());
         }
         true
     }
 
-    /// How many subscriptions on this node match `message`.
+    /// How many subscriptions on this node match `message`. A script asks under its shard's lock, so this overtakes
+    /// a change that is itself waiting for another count.
     pub fn count_receivers(&self, message: Message, work: &mut Work) -> Result<usize, TooMuchWork> {
-        self.state.lock().channels.count_receivers(message, work)
+        self.channels.read_recursive().count_receivers(message, work)
     }
 
     /// Whether this node has a replica of the shard of `slot`.
@@ -110,17 +120,17 @@ impl Broker {
 
     /// The first `count` names after `last` that have a subscriber on this node.
     pub fn names_after(&self, kind: Kind, last: Option<&[u8]>, count: usize) -> Vec<Arc<[u8]>> {
-        self.state.lock().channels.names_after(kind, last).take(count).cloned().collect()
+        self.channels.read().names_after(kind, last).take(count).cloned().collect()
     }
 
     /// How many names have a subscriber on this node.
     pub fn count_names(&self, kind: Kind) -> usize {
-        self.state.lock().channels.count_names(kind)
+        self.channels.read().count_names(kind)
     }
 
     /// How many of this node's connections subscribe to `name`.
     pub fn count_subscribers(&self, kind: Kind, name: &[u8]) -> usize {
-        self.state.lock().channels.count_subscribers(kind, name)
+        self.channels.read().count_subscribers(kind, name)
     }
 
     /// Whether any subscription here may match a keyspace event. Takes no lock.
@@ -129,7 +139,8 @@ impl Broker {
     }
 
     pub(crate) fn with_channels<T>(&self, look: impl FnOnce(&Channels) -> T) -> T {
-        look(&self.state.lock().channels)
+        let _state = self.state.lock();
+        look(&self.channels.read())
     }
 }
 
@@ -142,7 +153,8 @@ impl Broker {
         state.outlets.retain(|peer, _| peers.contains_key(peer));
         peers.into_iter().for_each(|(peer, shared)| state.outlets.entry(peer).or_default().set_shared(shared));
         if state.slots != slots {
-            for name in state.channels.keep_only(&slots) {
+            let ended = self.channels.write().keep_only(&slots);
+            for name in ended {
                 let removal = FromInlet::Remove(Kind::Sharded, &name);
                 state.concerned(Kind::Sharded, &name).for_each(|inlet| inlet.queue(&removal));
             }
@@ -210,7 +222,7 @@ impl Broker {
 
     /// The next batch for the peer's [`Self::receive_at_outlet`]. The peer answers each.
     pub fn poll_inlet(&self, id: InletId, cx: &Context) -> Poll<Vec<u8>> {
-        let State { inlets, channels, .. } = &mut *self.state.lock();
+        let (inlets, channels) = (&mut self.state.lock().inlets, &*self.channels.read());
         inlets.get_mut(&id).map_or(Poll::Pending, |(_, inlet)| inlet.poll_batch(cx, channels))
     }
 
@@ -221,7 +233,7 @@ impl Broker {
 
     /// Consumes the first part of a batch from the peer's [`Self::poll_outlet`]. Takes holds as [`Self::publish`] does.
     pub fn receive_at_inlet(&self, id: InletId, batch: &mut &[u8], holds: &mut Holds) -> Result<(), BadBatch> {
-        let State { inlets, channels, .. } = &mut *self.state.lock();
+        let (inlets, channels) = (&mut self.state.lock().inlets, &*self.channels.read());
         let ((_, inlet), mut work) = (inlets.get_mut(&id).ok_or(BadBatch)?, 0);
         while !batch.is_empty() && work < WORK_AT_ONCE {
             match record::take(batch)? {
@@ -242,5 +254,24 @@ impl Broker {
 impl State {
     fn concerned(&mut self, kind: Kind, name: &[u8]) -> impl Iterator<Item = &mut Inlet> {
         self.inlets.values_mut().map(|(_, inlet)| inlet).filter(move |inlet| inlet.is_concerned(kind, name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[test]
+    fn a_count_of_receivers_waits_for_no_delivery() {
+        let (broker, (report, reported)) = (Broker::default(), channel());
+        let message = Message { is_sharded: false, channel: b"news", payload: b"" };
+        std::thread::scope(|scope| {
+            broker.with_channels(|_| {
+                scope.spawn(|| report.send(broker.count_receivers(message, &mut Work::default())));
+                assert_eq!(reported.recv_timeout(Duration::from_secs(30)), Ok(Ok(0)));
+            })
+        });
     }
 }

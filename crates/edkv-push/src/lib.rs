@@ -9,7 +9,7 @@
 //! ```
 //!
 //! Whoever must wait leaves a *hold* with each part that it waits for. A hold is the clone of a waker that wakes when its
-//! last clone is dropped. A shard never waits for a hold, and all work under a lock here is [metered](edkv_store::Work).
+//! last clone is dropped. A shard never waits for a hold or a delivery, and all work under a lock here is [metered](edkv_store::Work).
 
 mod broker;
 mod channels;

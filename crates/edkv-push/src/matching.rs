@@ -20,7 +20,7 @@ pub(crate) fn matches(pattern: &[u8], channel: &[u8], work: &mut Work) -> Result
         [] => return Ok(channel.is_empty()),
         b"*" => return Ok(true),
         [first, ..] if !is_special(first) => return Ok(false),
-        _ => paid.and_then(|()| work.pay(VISIT + BYTE * pattern.len() + channel.len()))?,
+        _ => paid.and_then(|()| work.pay(VISIT + BYTE * pattern.len() + 2 * channel.len()))?,
     }
     let without_classes = pattern.split(|byte| matches!(byte, b'[' | b'\\')).next().unwrap_or_default();
     let letters = without_classes.split(is_special).max_by_key(|it| it.len()).unwrap_or_default();

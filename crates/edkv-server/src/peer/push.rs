@@ -209,5 +209,7 @@ async fn with_holds<T>(deliver: impl FnOnce(&mut Holds) -> T) -> T {
     let hold = Waker::from(Arc::new(Hold(sender)));
     let outcome = deliver(&mut move || hold.clone());
     _ = released.await;
+    // Otherwise a run of costly messages would keep the pings back, and peers would give up their connections.
+    tokio::task::yield_now().await;
     outcome
 }
