@@ -18,7 +18,7 @@ Only the last option was built, and nothing was measured.
 | Refuse a mark on a split shard | A split would end every program that marks, reads and syncs. |
 | **Fold the family and the count into the history** | Chosen. Receipts of two histories were never comparable, so careful code already keeps them apart. |
 
-The count has 28 bits. A receipt of another history passes for one of a shard's families with a chance of 2^-36 for each family. A recovery adds its random id to the count, and goes unnoticed by a mark's sync with a chance of 2^-28.
+The count has 28 bits. A receipt of another history passes for one of a shard's families with a chance of 2^-35 for each family. A recovery adds its random id to the count, and goes unnoticed by a mark's sync with a chance of 2^-28.
 
 ## What a mark covers
 
@@ -26,7 +26,11 @@ A mark needs its relatives' counts. A census for each mark would hold a pipeline
 
 A put's receipt, and a mark in a `MULTI`, cannot wait, and cover only their own shard.
 
-## A wrong guess
+## Wrong guesses
+
+The first form took a shard's relatives from the placement alone. The simulator's `split-syncs` found a mark that a parent gave before its child was listed.
+
+It also named the exact epoch in `LOST` whenever the cut was in the receipt's own shard. Torture then caught a scope whose marked key had gone to the child, and which was told of the parent's epoch. So one bit says that a receipt has crossed a split, and its `LOST` has epoch 0.
 
 We took the history to be opaque to released clients, apart from their scopes. In fact both take a shard's second history for a recovery, and then refuse all of its ordinary answers. The new tests showed that at once.
 Our clients now learn of no recovery from a mark or a sync, and say so with `ED.FAMILIES`. A released client is shown only the shard's own history: its marks cover one shard, and its sync across a split returns the split's place.

@@ -6,7 +6,7 @@ A mark or a sync that covers a family of shards adds a small tag, times a fixed 
 from collections.abc import Iterable
 from typing import Any
 
-FACTOR, TAGS, MODULUS = 0xBF58476D1CE4E5B9, 1 << 44, 1 << 64
+FACTOR, TAGS, MODULUS = 0xBF58476D1CE4E5B9, 1 << 45, 1 << 64
 
 
 class Histories:

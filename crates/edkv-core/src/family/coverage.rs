@@ -10,7 +10,7 @@ use super::tally::own_cuts;
 use super::{Counts, Family};
 use crate::replica::Shard;
 
-/// A receipt keeps this many bits of the number of cuts. The other 36 must name one of the shard's families, which
+/// A receipt keeps this many bits of the number of cuts. Another 35 must name one of the shard's families, which
 /// tells the receipt from one of another history.
 const CUT_BITS: u32 = 28;
 /// An odd factor, which spreads a tag over all 64 bits, so that a mistyped history is no tag.
@@ -24,11 +24,18 @@ const _: () = assert!(SPREAD.wrapping_mul(GATHER) == 1);
 pub struct Coverage {
     pub(super) family: Family,
     pub(super) cuts: u64,
+    /// Whether the receipt has come from a sync across a split. The client's keys may then be in either half, so the
+    /// epochs of the receipt's shard would mislead it.
+    pub(super) has_crossed: bool,
 }
 
 impl Coverage {
     pub(super) fn new(family: Family, cuts: u64) -> Self {
-        Self { family, cuts: cuts % (1 << CUT_BITS) }
+        Self { family, cuts: cuts % (1 << CUT_BITS), has_crossed: false }
+    }
+
+    pub(super) fn with_cuts(self, cuts: u64) -> Self {
+        Self { has_crossed: self.has_crossed, ..Self::new(self.family, cuts) }
     }
 
     /// The coverage of a mark that `shard` gives now. If `counts` are out of date, a sync from the mark fails.
@@ -38,7 +45,7 @@ impl Coverage {
 
     /// The receipt that is at `place`, and has this coverage.
     pub fn at(self, place: Receipt) -> Receipt {
-        let tag = name_of(self.family) << CUT_BITS | self.cuts;
+        let tag = (name_of(self.family) << 1 | u64::from(self.has_crossed)) << CUT_BITS | self.cuts;
         Receipt { history: place.history.wrapping_add(tag.wrapping_mul(SPREAD)), ..place }
     }
 
@@ -51,8 +58,8 @@ impl Coverage {
         let history = shard.replica().committed_meta().history().map(|id| id.0).filter(|&id| id != receipt.history)?;
         let tag = receipt.history.wrapping_sub(history).wrapping_mul(GATHER);
         let halves = shard.splits().iter().map(|split| Family::Halves(place_of(split, history), split.child));
-        let family = halves.chain(kin()).chain([Family::Cluster]).find(|&it| name_of(it) == tag >> CUT_BITS)?;
-        Some((Receipt { history, ..receipt }, Self::new(family, tag)))
+        let family = halves.chain(kin()).chain([Family::Cluster]).find(|&it| name_of(it) == tag >> (CUT_BITS + 1))?;
+        Some((Receipt { history, ..receipt }, Self { has_crossed: tag >> CUT_BITS & 1 == 1, ..Self::new(family, tag) }))
     }
 }
 

@@ -121,12 +121,14 @@ impl Query {
         // `LOST` names an epoch of the receipt's own shard, which has had all of the receipt's slots.
         if let DurabilityResult::Lost(loss) = result
             && unproven.is_none()
+            && !known.has_crossed
             && crossed.is_none_or(|(_, split)| loss.epoch < split.epoch)
             && !ends_with_split(shard, loss.epoch)
         {
             return self.lost(issuer_of(shard, loss.resume.epoch), loss);
         }
         let end = Receipt { history: end.history.0, shard: shard.number(), epoch: end.epoch.0, index: end.index.0 };
+        let known = Coverage { has_crossed: known.has_crossed || crossed.is_some(), ..known };
         let sync = FamilySync { known, reached: (end, own_cuts(shard, known.family)), unproven, surplus };
         let uncounted = match known.family {
             Family::Halves(split, _) => split,
@@ -138,7 +140,7 @@ impl Query {
     /// Reports a cut in the log of `issuer`. The receipt to resume from covers the same slots, and skips that one cut.
     fn lost(self, issuer: u32, loss: Loss) -> Step {
         let place = Receipt { shard: issuer, ..loss.resume };
-        let resume = self.coverage.map_or(place, |it| Coverage::new(it.family, it.cuts + 1).at(place));
+        let resume = self.coverage.map_or(place, |it| it.with_cuts(it.cuts + 1).at(place));
         Step::Done(DurabilityResult::Lost(Loss { resume, ..loss }))
     }
 }
@@ -151,7 +153,7 @@ impl Judging {
             Question::Owned(result) => return Step::Done(result),
             Question::Cuts(ref sync) => *sync,
         };
-        let found = Coverage::new(self.family, counts.total_with(end.shard, own_cuts));
+        let found = known.with_cuts(counts.total_with(end.shard, own_cuts));
         let (next, synced) = (found.at(end), DurabilityResult::Durable(found.at(end)));
         match unproven {
             _ if surplus > found.cuts => Step::Done(DurabilityResult::NeverIssued),

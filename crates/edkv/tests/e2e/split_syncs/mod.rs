@@ -67,6 +67,7 @@ async fn a_scope_reports_its_lost_put_although_it_adopts_a_receipt_from_past_the
     crash(&cluster, 0)?;
 
     let Err(Error::Lost(lost)) = client.sync(latest).await else { bail!("the sync has missed the loss") };
+    assert_eq!(lost.losses[0].epoch, 0, "the epoch could be taken for the other half's");
     scope.adopt(client.sync(lost.losses[0].resume).await?.receipt);
     assert!(matches!(scope.sync().await, Err(Error::Lost(_))));
     Ok(())
