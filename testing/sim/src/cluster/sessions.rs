@@ -181,6 +181,10 @@ impl edkv_session::Node for Node {
         unreachable!("no simulated client sends a command without a key")
     }
 
+    fn share(&self) -> Option<Vec<u32>> {
+        None
+    }
+
     fn shards_covered(&self, now: Now) -> Vec<u32> {
         self.shards_mastered(now)
     }
