@@ -192,8 +192,8 @@ fn a_recovery_keeps_the_changes_that_only_the_last_nodes_log_holds() -> Result<(
     cluster.nodes().iter().try_for_each(|node| await_users(node, "[billing default]"))
 }
 
-#[test]
-fn a_node_that_missed_a_recovery_gives_up_no_later_rule_in_silence() -> Result<()> {
+/// Recovers without `c0`, which alone knows the tighter rules, and then brings `c0` in. Returns what that printed too.
+fn adopt_a_node_with_later_rules() -> Result<(Cluster, String)> {
     let cluster = with_two_users()?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
     a0.stop()?;
@@ -209,6 +209,20 @@ fn a_node_that_missed_a_recovery_gives_up_no_later_rule_in_silence() -> Result<(
     start_listening(&[c0])?;
     let id = format!("--cluster-id={}", a0.placement()?.latest_id());
     let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", &id], 0)?;
+    Ok((cluster, printed))
+}
+
+#[test]
+#[should_panic(expected = "known issue: the revocation stays undone")]
+fn a_revocation_returns_with_the_node_that_knew_of_it() {
+    let (cluster, _) = adopt_a_node_with_later_rules().unwrap();
+    let users = cluster.node("a0").placement().unwrap().users;
+    assert!(users.get("eve").is_none(), "known issue: the revocation stays undone");
+}
+
+#[test]
+fn a_node_that_missed_a_recovery_gives_up_no_later_rule_in_silence() -> Result<()> {
+    let (_cluster, printed) = adopt_a_node_with_later_rules()?;
     assert!(printed.contains("durable_keys = \"trip:*\", the user billing, the user eve."), "{printed}");
     Ok(())
 }
