@@ -10,6 +10,7 @@ use std::{fs, iter};
 use data_directory::{Edits, edit, forge_file_header};
 use edkv_cluster::Placement;
 use edkv_core::bootstrap::{load_placement, open_migrated, owner};
+use edkv_core::replica::RecoveryError;
 use edkv_log::{FreshnessMarker, MemDisk, Options, Recovered, Result};
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates/edkv/tests/samples");
@@ -36,7 +37,7 @@ impl Machine {
         Self { placement: load_placement(&disk).unwrap().unwrap(), disk, tmpfs }
     }
 
-    fn start(&self, entropy: u64) -> Result<Recovered> {
+    fn start(&self, entropy: u64) -> Result<Recovered, RecoveryError> {
         let (disk, owner) = (Arc::new(self.disk.clone()), owner(&self.placement, 0));
         let open =
             || edkv_log::open(disk.clone(), FreshnessMarker::on(&self.tmpfs), &owner, Options::default(), entropy);
