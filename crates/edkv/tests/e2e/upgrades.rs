@@ -294,6 +294,9 @@ fn check_previous_build_stops_after(use_feature: fn(&Cluster) -> Result<()>, in_
     assert!(files(c0)? == before);
     // As if the entry had reached c0 before the placement did.
     fs::write(&cluster_meta, &before_finalizing[&cluster_meta])?;
+    // These are saved with the placement's version, and would stop the node before it had read its log.
+    let hints = ["covered", "sightings", "watchwords"].map(|name| c0.data_dir().join(name));
+    hints.iter().filter(|&path| before.contains_key(path)).try_for_each(fs::remove_file)?;
     c0.start().and_then(|()| check_it_stops(c0, in_log))?;
     let said = complaint(old_tool().arg("inspect").arg(c0.data_dir()))?;
     assert!(said.contains(in_log) && said.contains("Nothing is damaged"), "{said}");
