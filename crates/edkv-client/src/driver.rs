@@ -3,6 +3,7 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use edkv_secure::names;
@@ -32,6 +33,18 @@ struct Driver(Arc<Mutex<Router>>);
 impl Drop for Driver {
     fn drop(&mut self) {
         self.0.lock().shut_down();
+        // An unanswered write may land until its deadline, and the runtime's timers have gone.
+        if self.0.lock().report_given_up(Instant::now()) {
+            let router = self.0.clone();
+            let report_the_rest = move || {
+                while router.lock().report_given_up(Instant::now()) {
+                    thread::sleep(RETRY);
+                }
+            };
+            if thread::Builder::new().spawn(report_the_rest.clone()).is_err() {
+                report_the_rest();
+            }
+        }
     }
 }
 

@@ -52,3 +52,20 @@ fn no_deadline_cuts_short_the_reads_of_a_link_that_has_not_written() {
     let (packet, _) = send(&mut behind_a_get(start), scan, start + Duration::from_secs(1));
     assert!(packet.contains("HSCAN") && !packet.contains("ED.DEADLINE"), "{packet}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the put is still waiting")]
+fn a_put_ends_in_its_own_time_behind_replies_that_keep_coming() {
+    let start = Instant::now();
+    let mut client = behind_a_get(start);
+    for _ in 0..20 {
+        send(&mut client, Request::new(&[b"ED.GET", b"key"], Shape::Pair, Access::Read), start);
+    }
+    let ((_, mut outcome), (mut router, link)) = (send(&mut client, put(), start), client);
+    for second in 1..=(router.options.timeout + router.options.reply_timeout).as_secs() + 1 {
+        let now = start + Duration::from_secs(second);
+        router.receive(link, b"-WRONGTYPE that is no string\r\n", now).unwrap();
+        router.tick(now);
+    }
+    assert!(outcome.try_recv().is_ok(), "known issue: the put is still waiting");
+}

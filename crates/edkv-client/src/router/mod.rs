@@ -157,6 +157,7 @@ impl Router {
         }
     }
 
+    /// Fails every call, but leaves the unanswered writes to [`Self::report_given_up`].
     pub(crate) fn shut_down(&mut self) {
         self.life = Life::Closed;
         for link in self.links.ids() {
@@ -164,8 +165,16 @@ impl Router {
         }
         for queue in &mut self.queues {
             queue.fail_queued(|_| true, Some(Cause::Closed));
-            queue.report_given_up(|_| true);
         }
+    }
+
+    /// Fails as unknown the writes that were given up, and can no longer land. Returns whether any others are left.
+    pub(crate) fn report_given_up(&mut self, now: Instant) -> bool {
+        let mut has_more = false;
+        for queue in &mut self.queues {
+            has_more |= queue.report_given_up(now);
+        }
+        has_more
     }
 
     /// Starts a call. Returns its id if it is a write that has joined a queue.

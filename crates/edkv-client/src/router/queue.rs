@@ -342,13 +342,14 @@ impl ShardQueue {
         self.after_reply();
     }
 
-    /// Fails as unknown the writes that were given up, and whose time `is_over`.
-    pub(super) fn report_given_up(&mut self, is_over: impl Fn(Instant) -> bool) {
-        let over: Vec<_> = self.given_up.extract_if(.., |&mut (until, ..)| is_over(until)).collect();
+    /// Fails as unknown the writes that were given up, and can no longer land. Returns whether any others are left.
+    pub(super) fn report_given_up(&mut self, now: Instant) -> bool {
+        let over: Vec<_> = self.given_up.extract_if(.., |&mut (until, ..)| until <= now).collect();
         for (_, call, cause) in over {
             let unknown = Error::Unknown { shard: call.shard, cause };
             self.finish(call, Err(unknown));
         }
+        !self.given_up.is_empty()
     }
 
     fn fail_overtaken_by(&mut self, write: &Call) {

@@ -54,7 +54,7 @@ impl Router {
             }
             let queue = &mut self.queues[id];
             queue.wake(self.map.trusted_leader(id.shard()), now);
-            queue.report_given_up(|until| until <= now);
+            queue.report_given_up(now);
             if queue.first_deadline().is_some_and(|deadline| deadline <= now) {
                 queue.fail_expired(now, self.map.unreached_leader(id.shard()));
             }

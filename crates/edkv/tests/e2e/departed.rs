@@ -159,6 +159,21 @@ fn a_delayed_put_does_not_land_after_a_later_one_of_another_client() -> Result<(
 }
 
 #[test]
+fn a_put_whose_runtime_has_shut_down_does_not_land_after_a_later_one() -> Result<()> {
+    let (cluster, runtime) = (start(single())?, tokio::runtime::Runtime::new()?);
+    let (way, held) = delaying(address(&cluster, "a0"), b"booked")?;
+    let options = Options { timeout: PATIENCE, dial: Arc::new(move |_: &str| way.clone()), ..Options::default() };
+    let client = runtime.block_on(Client::connect_with([address(&cluster, "a0")], options))?;
+    runtime.block_on(client.put("trip", "new"))?;
+    let (put, packet) = (client.put("trip", "booked"), held.recv()?);
+    drop(runtime);
+    ensure!(matches!(tokio::runtime::Runtime::new()?.block_on(put), Err(Error::Unknown { .. })));
+    Router::new(&cluster).call(&["SET", "trip", "paid"])?;
+    assert_eq!(trip_after(&cluster, packet)?, bulk("paid"));
+    Ok(())
+}
+
+#[test]
 #[ignore = "cargo xtask compat"]
 fn a_delayed_put_of_the_python_clients_does_not_land_after_another_clients() -> Result<()> {
     for (client, ending) in ["blocking", "asyncio"].into_iter().flat_map(|client| ENDINGS.map(|it| (client, it))) {
