@@ -48,6 +48,8 @@ struct State {
     /// Whether peers can connect yet, and (below) the holds of those who have subscribed before that.
     is_reachable: bool,
     early_holds: Vec<Waker>,
+    /// While the node may not know all its peers, the holds of those who have tried to publish.
+    paused: Option<Vec<Waker>>,
 }
 
 /// For sessions.
@@ -83,13 +85,19 @@ impl Broker {
         }
     }
 
-    /// Sends `message`, unless the queue of a peer that may want it is full. Returns whether it was sent. Takes a hold for
-    /// each queue that is crowded or full. The caller must then send no more until they have all been dropped.
+    /// Sends `message`, unless publishing is paused, or the queue of a peer that may want it is full. Returns whether it was
+    /// sent. Takes a hold for a pause, and for each queue that is crowded or full. The caller must then send no more until
+    /// they have all been dropped.
     #[must_use]
     pub fn publish(&self, message: Message, holds: &mut Holds) -> bool {
         let (slot, mut work) = (message.is_sharded.then(|| slot(message.channel)), Work::LIGHT);
         let state = self.state.try_lock_for(LONG_WAIT);
-        let (has_waited, outlets) = (state.is_none(), &mut state.unwrap_or_else(|| self.state.lock()).outlets);
+        let has_waited = state.is_none();
+        let State { outlets, paused, .. } = &mut *state.unwrap_or_else(|| self.state.lock());
+        if let Some(paused) = paused {
+            paused.push(holds());
+            return false;
+        }
         // A peer whose patterns need more work gets the message anyway, and matches them itself.
         let mut wanting: SmallVec<[_; 8]> =
             outlets.values_mut().filter(|it| it.wants(message, slot, &mut work)).collect();
@@ -165,6 +173,16 @@ impl Broker {
     /// Limits the memory for the peers' subscriptions. A peer that has more than its part gets every message.
     pub fn limit_memory(&self, bytes: usize) {
         self.state.lock().max_bytes = bytes;
+    }
+
+    /// Makes publishers wait until [`Self::resume_publishing`].
+    pub fn pause_publishing(&self) {
+        self.state.lock().paused.get_or_insert_default();
+    }
+
+    /// Call once [`Self::set_peers`] has had every peer.
+    pub fn resume_publishing(&self) {
+        self.state.lock().paused = None;
     }
 
     /// Call once the node's peers know of it, and it accepts their connections. No subscription is confirmed before.

@@ -206,6 +206,7 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
     let replicas = leak(Replicas::new(options.cores, workers, control, log, disk, memory.clone()));
     let host = LocalHost { cluster, replicas };
     peer::inform_hub(&replicas.hub, cluster.id(), &cluster.placement(), memory);
+    replicas.hub.broker.pause_publishing();
 
     let relocate = |shard, from| replicas.with_shard(shard, |shard| shard.relocate(from)).unwrap_or(Relocated::All);
     let shard_count = || cluster.slots().shard_count();

@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use super::ConnectionSender;
 use super::handshake::{MESSAGES, dial_once, is_unknown_to};
+use super::placement_query::MemberQueries;
 use super::preamble::{HANDSHAKE_TIMEOUT, send};
 use crate::memory::Memory;
 use crate::net::buffer::ReadBuffer;
@@ -63,6 +64,7 @@ pub(crate) fn start_pushing(
         tokio::spawn(follow_placement(cluster, hub, memory));
         tokio::spawn(deliver_events(hub));
         tokio::spawn(open_to_subscribers(cluster, &hub.broker));
+        tokio::spawn(open_to_publishers(cluster, hub, memory));
         while let Some((stream, peer)) = accepted.recv().await {
             tokio::spawn(run_inlet(cluster, &hub.broker, peer, stream));
         }
@@ -84,6 +86,13 @@ async fn open_to_subscribers(cluster: &'static Cluster, broker: &Broker) {
     };
     JoinSet::from_iter(older.map(until_known)).join_all().await;
     broker.note_reachable();
+}
+
+/// Nodes may have been added while this one was down. So it takes no message until it has asked the members.
+async fn open_to_publishers(cluster: &Cluster, hub: &Hub, memory: &Memory) {
+    MemberQueries::default().ask_members(cluster).await;
+    inform_hub(hub, cluster.id(), &cluster.placement(), memory);
+    hub.broker.resume_publishing();
 }
 
 /// Keeps one task for each other node.

@@ -1,7 +1,7 @@
 //! Messages between real nodes, keyspace events, and invalidations. The simulator's `push` checks the rules under faults.
 
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use edkv_cluster::AdminOp;
@@ -277,12 +277,53 @@ fn a_subscriber_on_a_new_node_gets_the_messages_of_a_node_that_missed_its_joinin
         cluster.heal();
         subscribing.join().expect("it returns its errors")
     })?;
-    let first = wait_for("a message", || {
-        publisher.call(&["PUBLISH", "a", "late"])?;
-        pushes_so_far(&mut subscriber)?.into_iter().next().context("none has come")
-    });
-    assert_eq!(first?, bulk("early"));
+    assert_eq!(first_message(&mut publisher, &mut subscriber)?, bulk("early"));
     Ok(())
+}
+
+/// Publishes `late` until the subscriber has a message.
+fn first_message(publisher: &mut Connection, subscriber: &mut Connection) -> Result<Reply> {
+    wait_for("a message", || {
+        publisher.call(&["PUBLISH", "a", "late"])?;
+        pushes_so_far(subscriber)?.into_iter().next().context("none has come")
+    })
+}
+
+#[test]
+fn a_subscriber_on_a_new_node_gets_the_first_message_of_a_node_that_was_down_at_its_joining() -> Result<()> {
+    let cluster = start(Options { shards: 1, spares_per_zone: 1, ..losing() })?;
+    cluster.node("c0").stop()?;
+    let new = cluster.add_node("b")?;
+    let mut subscriber = wait_for("a subscription", || subscriber(new, &["SUBSCRIBE", "a"]))?;
+    for zone in ["a", "b"] {
+        cluster.change_network(|network| network.set_round_trip("c", zone, Duration::from_millis(100)));
+    }
+    cluster.node("c0").start()?;
+    let mut publisher = wait_for("c0 to take a message", || {
+        let mut publisher = cluster.node("c0").connect()?;
+        ensure!(publisher.call(&["PUBLISH", "a", "early"])? == Reply::Int(0));
+        Ok(publisher)
+    })?;
+    assert_eq!(first_message(&mut publisher, &mut subscriber)?, bulk("early"));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new node misses a message")]
+fn a_subscriber_on_a_new_node_gets_the_messages_of_a_node_that_was_cut_off_at_its_joining() {
+    let cluster = start(Options { shards: 1, spares_per_zone: 1, ..losing() }).unwrap();
+    let mut publisher = cluster.node("c0").connect().unwrap();
+    cluster.change_network(|network| ["a", "b"].into_iter().for_each(|zone| network.partition("c0", zone)));
+    let new = cluster.add_node("b").unwrap();
+    let mut subscriber = wait_for("a subscription", || subscriber(new, &["SUBSCRIBE", "a"])).unwrap();
+    cluster.change_network(|network| {
+        network.heal();
+        ["a0", "b0"].into_iter().for_each(|other| network.partition("c0", other));
+    });
+    publisher.call(&["PUBLISH", "a", "early"]).unwrap();
+    cluster.heal();
+    let first = first_message(&mut publisher, &mut subscriber).unwrap();
+    assert_eq!(first, bulk("early"), "known issue: a new node misses a message");
 }
 
 #[test]
