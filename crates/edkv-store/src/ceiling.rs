@@ -5,9 +5,11 @@
 //!
 //! That time can stand still, and a stream can be deleted, so the sequence numbers of one millisecond run through the whole
 //! shard. A stream that an explicit id has put ahead of the time keeps its millisecond, and each leader has its own band of
-//! sequence numbers there.
+//! sequence numbers there. The band applies too when the time has just reached that millisecond.
 //!
 //! The leader renews the ceiling ahead of time while streams are in use. Otherwise one `XADD` waits for a commit.
+
+use std::collections::BTreeSet;
 
 use crate::effect::{Change, Effect, Kind, decode};
 
@@ -17,6 +19,8 @@ const AHEAD_MS: u64 = 1000;
 const IN_USE_MS: u64 = 60_000;
 /// How many sequence numbers a leader's band has, for each millisecond by which the leader raises the ceiling.
 const BAND_PER_MS: u64 = 1 << 20;
+/// The most streams that are remembered for one millisecond. Any others get ids from the band.
+const MAX_SERVED: usize = 1 << 14;
 /// The length of an effect that is one ceiling.
 const EFFECT_BYTES: usize = 4 + size_of::<u64>();
 
@@ -33,6 +37,8 @@ pub(crate) struct Ceiling {
     in_use: Option<(u64, u64)>,
     /// The time and the sequence number of the least id that this leader has not given.
     unused: (u64, u64),
+    /// The hashes of the keys that have had an id in the millisecond of `unused`.
+    served: BTreeSet<u64>,
 }
 
 impl<'a> Change<'a> {
@@ -43,12 +49,21 @@ impl<'a> Change<'a> {
 
 impl Ceiling {
     /// The automatic id for a stream whose least free id is `free`, or `None` until a higher ceiling has committed.
-    pub(crate) fn next_id(&mut self, now_ms: u64, free: (u64, u64)) -> Option<(u64, u64)> {
+    pub(crate) fn next_id(&mut self, now_ms: u64, key_hash: u64, free: (u64, u64)) -> Option<(u64, u64)> {
         let (ms, sequence) = self.unused.max((self.time_for_ids(now_ms)?, 0));
-        if free.0 > ms {
-            return Some(free.max((free.0, self.floor.saturating_mul(BAND_PER_MS))));
+        if ms > self.unused.0 {
+            self.served.clear();
         }
-        let id = free.max((ms, sequence));
+        // An earlier leader may have counted on from an id that this one did not give.
+        let is_foreign = free.0 > ms || (free.0 == ms && !self.served.contains(&key_hash));
+        let band = if is_foreign { self.floor.saturating_mul(BAND_PER_MS) } else { 0 };
+        let id = free.max((free.0, band)).max((ms, sequence));
+        if id.0 > ms {
+            return Some(id);
+        }
+        if self.served.len() < MAX_SERVED {
+            self.served.insert(key_hash);
+        }
         self.unused = (ms, id.1.saturating_add(1));
         Some(id)
     }

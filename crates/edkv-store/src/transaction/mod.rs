@@ -428,9 +428,10 @@ impl<'a> Transaction<'a> {
     }
 
     /// The time and sequence number of an automatic id, for a stream whose least free id is `free`.
-    pub(crate) fn automatic_id(&mut self, free: (u64, u64)) -> Result<(u64, u64), Abort> {
+    pub(crate) fn automatic_id(&mut self, key: &[u8], free: (u64, u64)) -> Result<(u64, u64), Abort> {
         self.check_version(Kind::Ceiling)?;
-        self.ceiling.next_id(self.context.now_ms, free).ok_or(Abort::Wait(MustWait::Ceiling))
+        let key_hash = self.keyspace.table.hasher().hash(key);
+        self.ceiling.next_id(self.context.now_ms, key_hash, free).ok_or(Abort::Wait(MustWait::Ceiling))
     }
 
     /// Replaces the [watched slots](crate::WatchedSlots). The transaction must do nothing else.

@@ -34,7 +34,7 @@ impl Wanted {
         let next = last.next().ok_or(Error::reply(EXHAUSTED))?;
         let id = match self {
             Self::Automatic => {
-                let (ms, sequence) = call.transaction.automatic_id((next.ms, next.sequence))?;
+                let (ms, sequence) = call.transaction.automatic_id(call.args[0], (next.ms, next.sequence))?;
                 StreamId { ms, sequence }
             }
             Self::NextIn(ms) if ms == next.ms => next,

@@ -26,6 +26,32 @@ fn no_lost_id_is_given_again_after_an_explicit_id_in_the_future() {
     check_that_ids_rise("XADD jobs 9000000000000-7 f v", "XTRIM jobs MAXLEN 3");
 }
 
+#[test]
+fn no_lost_id_is_given_again_when_the_clock_reaches_an_explicit_id() {
+    let mut leader = Leader::new();
+    let begin_term = |leader: &mut Leader, now_ms| {
+        leader.store.drop_speculation();
+        leader.uncommitted.clear();
+        leader.context.now_ms = now_ms;
+        assert_eq!(add(leader), None);
+        leader.expire_all();
+        leader.commit_all();
+    };
+    leader.run("XADD jobs 1000005000-7 f v");
+    leader.commit_all();
+    begin_term(&mut leader, 1_000_000_000);
+    let lost = (0..30).filter_map(|_| add(&mut leader)).max().unwrap();
+    begin_term(&mut leader, 1_000_005_000);
+    // The shard's own count passes the stream's last id.
+    for _ in 0..10 {
+        leader.run("XADD other * f v");
+    }
+    let next = add(&mut leader).unwrap();
+    assert!(next > lost, "{next:?} after {lost:?}");
+    leader.run("DEL jobs");
+    assert!(add(&mut leader) > Some(next));
+}
+
 /// Commits `first`, and then adds entries through failovers. Runs `after_commits` now and then.
 fn check_that_ids_rise(first: &str, after_commits: &str) {
     let (mut leader, mut follower, random) = (Leader::new(), Store::new(2), &mut Rng::with_seed(1));
