@@ -180,6 +180,10 @@ class AsyncFeed:
 
         self._spawn(repeat)
 
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise Rejected("the feed is closed")
+
     def _wants(self, shard: int) -> bool:
         return self._wanted is None or shard in self._wanted
 
@@ -344,7 +348,8 @@ class AsyncFeed:
         try:
             if self._is_closed:
                 return
-            keys, cursor = await take_snapshot(client, client._map.slots().key_in(owner.slots), self._prefixes)
+            key = client._map.slots().key_in(owner.slots)
+            keys, cursor = await take_snapshot(client, key, self._prefixes, self._check_open)
             [now] = await owners_in(client, [owner.slots])
             if (now.shard, now.slots) != (shard, owner.slots):
                 return await self._end_claim(shard)

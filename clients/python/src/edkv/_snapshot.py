@@ -47,10 +47,15 @@ AFTER_WRONG_TYPE: dict[str, Read] = dict(zip(["ED.GET", *SCANS], [*((scan, b"0")
 """A key's type is found by trying each in turn. If none fits, the key has been replaced, and the feed has its value."""
 
 
-async def take_snapshot(client: "AsyncClient", key: bytes, prefixes: Sequence[bytes]) -> tuple[ShardCopy, Cursor]:
-    """Returns the data of the shard of `key`, and the place in the feed that the data is of."""
+async def take_snapshot(
+    client: "AsyncClient", key: bytes, prefixes: Sequence[bytes], check_open: Callable[[], None]
+) -> tuple[ShardCopy, Cursor]:
+    """Returns the data of the shard of `key`, and the place in the feed that the data is of.
+
+    A thread cannot be cancelled, so `check_open` is called between steps, and may raise.
+    """
     while True:
-        attempt = Attempt(client, await client._run(client._feed_end_call(key)), prefixes)
+        attempt = Attempt(client, await client._run(client._feed_end_call(key)), prefixes, check_open)
         try:
             if await attempt.run():
                 return attempt.copy, attempt.cursor
@@ -74,8 +79,14 @@ class Found(NamedTuple):
 
 
 class Attempt:
-    def __init__(self, client: "AsyncClient", cursor: Cursor, prefixes: Sequence[bytes] = (b"",)) -> None:
-        self._client, self._prefixes, self.copy = client, prefixes, ShardCopy()
+    def __init__(
+        self,
+        client: "AsyncClient",
+        cursor: Cursor,
+        prefixes: Sequence[bytes] = (b"",),
+        check_open: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._client, self._prefixes, self._check_open, self.copy = client, prefixes, check_open, ShardCopy()
         self.cursor = cursor
         """The last change that has been applied to `copy`."""
         self._found: list[Found] = []
@@ -107,6 +118,7 @@ class Attempt:
     async def _read_every_key(self) -> None:
         cursor, only = b"0", with_each(b"FEED", self._prefixes)
         while True:
+            self._check_open()
             scan = Call(["ED.SCAN", self.cursor.stream, cursor, "COUNT", KEYS_AT_ONCE, *only], _page)
             cursor, keys = await self._client._run(scan)
             await self._read(keys)
@@ -117,6 +129,7 @@ class Attempt:
         """Reads `keys` completely. The keys' reads are pipelined."""
         reads: dict[bytes, Read] = dict.fromkeys(sorted(keys), ("ED.GET", b"0"))
         while reads:
+            self._check_open()
             calls = {key: _call(key, *read) for key, read in reads.items()}
             await self._client._router.run(list(calls.values()))
             # Large values may not all come within one timeout. Ask again for the rest, as long as some have come.

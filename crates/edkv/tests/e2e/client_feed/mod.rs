@@ -1,5 +1,6 @@
 //! The Rust client's feed reader, and the dispatch example, against real nodes that fail under load.
 
+mod closing;
 mod coverage;
 #[expect(dead_code, reason = "the example's `main` is not called")]
 #[path = "../../../../edkv-client/examples/dispatch.rs"]
