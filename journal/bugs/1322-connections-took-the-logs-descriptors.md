@@ -14,7 +14,7 @@ Connections could take over three quarters of the limit, whatever the node's thr
 
 ## The fix
 
-`net/descriptors.rs` divides the limit. The threads, the files, the links that the placement calls for, and unauthenticated connections come first. Clients and operators get the rest. A node with too little for 32 clients refuses to start, and says what to change.
+`net/descriptors.rs` divides the limit. The threads, the files, the links that the placement calls for, and unauthenticated connections come first. Clients and operators get the rest. A node with too little for 16 clients refuses to start, and says what to change.
 Links are left out of that refusal, since their number is an upper estimate, and a growing cluster must not keep a node from restarting.
 
 ## The tests
@@ -24,3 +24,4 @@ Links are left out of that refusal, since their number is an upper estimate, and
 ## The cost
 
 With a low limit on open files, a node takes fewer clients than before. Clients that are connected when the cluster grows keep their places.
+An idle node with two threads holds 51 descriptors, so half of 256 is no longer for clients. `operators_reach_a_node_that_is_at_its_limit_of_clients` now fills half of 512.

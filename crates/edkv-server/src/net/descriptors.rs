@@ -16,7 +16,7 @@ const PER_NODE: usize = 4;
 /// The links to a node that shares a shard, besides the workers' own.
 const OTHER_LINKS: usize = 3;
 /// A node does not start with room for fewer clients, and keeps this many places however its cluster grows.
-const FEWEST_CLIENTS: usize = 32;
+const FEWEST_CLIENTS: usize = 16;
 /// There is one place for an operator's tool for this many clients.
 const CLIENTS_PER_OPERATOR: usize = 8;
 /// Each of the four ports may have this fraction of the limit for unauthenticated connections.

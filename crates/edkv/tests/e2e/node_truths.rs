@@ -90,7 +90,7 @@ fn operators_reach_a_node_that_is_at_its_limit_of_clients() -> Result<()> {
         let (a0, node) = (cluster.node("a0"), serve(&cluster));
         a0.stop()?;
         let mut limited = Command::new("sh");
-        limited.args(["-c", r#"ulimit -n 256; exec "$@""#, "sh"]).arg(node.get_program()).args(node.get_args());
+        limited.args(["-c", r#"ulimit -n 512; exec "$@""#, "sh"]).arg(node.get_program()).args(node.get_args());
         let _process = Process(limited.envs(passwords.iter().copied()).spawn()?);
         let log_in = |password| {
             let mut connection = a0.connect()?;
@@ -104,12 +104,12 @@ fn operators_reach_a_node_that_is_at_its_limit_of_clients() -> Result<()> {
             Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
         };
         wait_until("a0 to serve", || Ok(tool(&["status"])?.contains("is healthy")))?;
-        let crowd = (0..128).map(|_| wait_for("a place", || log_in("sesame"))).collect::<Result<Vec<_>>>()?;
+        let crowd = (0..256).map(|_| wait_for("a place", || log_in("sesame"))).collect::<Result<Vec<_>>>()?;
         let refusal = log_in("sesame").err().context("there is no limit")?.to_string();
         assert!(refusal.contains(NO_ROOM_FOR_CLIENTS.trim_start_matches("ERR ")), "{refusal}");
 
         let status = tool(&["status"])?;
-        assert!(status.contains("6 of 6 shards serve") && status.contains("limit of 128 clients"), "{status}");
+        assert!(status.contains("6 of 6 shards serve") && status.contains("limit of 256 clients"), "{status}");
         assert!(!status.contains("Start it"), "{status}");
         if passwords.is_empty() {
             edkv(&cluster, &["node", "pace", "3"], "", 0)?;
