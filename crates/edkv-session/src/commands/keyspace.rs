@@ -137,7 +137,10 @@ fn read_whole_on<N: Node, T>(
     read: impl FnOnce(&mut Shard, Now) -> Result<T, Refusal>,
 ) -> Result<T> {
     let grant = call.user.grant.clone();
-    let read = |shard: &mut Shard, now| Ok((read(shard, now)?, unsettled_for(grant.actor(), shard, now)));
+    let mut user = grant.actor();
+    // A replica may have redirected this scan.
+    user.is_durable |= call.routing.is_readonly;
+    let read = |shard: &mut Shard, now| Ok((read(shard, now)?, unsettled_for(user, shard, now)));
     let (answer, unsettled) = route::read_on(call, shard, slot, read)?;
     note_unsettled(call, unsettled);
     Ok(answer)

@@ -77,7 +77,7 @@ fn a_replica_that_has_lost_its_leader_still_redirects() -> Result<()> {
 #[test]
 fn after_readonly_the_leaders_client_address_never_shows_the_put_that_it_loses() -> Result<()> {
     let cluster = start_with_old_key()?;
-    let reads = ["GET k", "MULTI\r\nGET k\r\nEXEC", "EVAL_RO \"return redis.call('get','k')\" 1 k"];
+    let reads = ["GET k", "ED.SCAN k 0", "MULTI\r\nGET k\r\nEXEC", "EVAL_RO \"return redis.call('get','k')\" 1 k"];
     let (a0, mut readers) = (cluster.node("a0"), Vec::new());
     cluster.change_network(|network| network.isolate(&["a0"]));
     assert_eq!(call(&mut a0.connect()?, "READONLY; SET k lost")?, ok());
