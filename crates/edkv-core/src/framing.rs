@@ -118,6 +118,15 @@ pub fn encode(value: &impl Serialize, bytes: &mut Vec<u8>) {
     bytes[start - HEADER_BYTES..start].copy_from_slice(&header);
 }
 
+/// What precedes `parts` in a frame whose value is those parts as one string of bytes.
+pub fn prefix_of<'a>(parts: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<u8> {
+    let mut length = Vec::new();
+    append(&parts.clone().map(<[u8]>::len).sum::<usize>(), &mut length);
+    let mut body: Vec<&[u8]> = parts.collect();
+    body.insert(0, &length);
+    [&header_of(body)[..], &length].concat()
+}
+
 /// Leaves room for a header, and returns where the body will start.
 pub(crate) fn begin(bytes: &mut Vec<u8>) -> usize {
     bytes.extend([0; HEADER_BYTES]);

@@ -17,8 +17,9 @@ use smallvec::SmallVec;
 use crate::channels::{Channels, WORK_AT_ONCE};
 use crate::inlet::Inlet;
 use crate::outlet::Outlet;
+use crate::parcel::Depot;
 use crate::record::{self, BadBatch, FromInlet, FromOutlet};
-use crate::{Holds, Inbox, Kind, Message};
+use crate::{Holds, Inbox, Kind, Message, Parcel};
 
 /// A publisher that has waited this long for the lock yields, as after a heavy message of its own.
 const LONG_WAIT: Duration = Duration::from_millis(1);
@@ -30,6 +31,7 @@ pub struct Broker {
     /// Changed, and delivered to, only under the lock of `state`. So a mere count waits for no delivery.
     channels: RwLock<Channels>,
     wants_events: AtomicBool,
+    depot: Depot,
 }
 
 /// Names the connection from one publishing peer.
@@ -93,7 +95,7 @@ impl Broker {
         let (slot, mut work) = (message.is_sharded.then(|| slot(message.channel)), Work::LIGHT);
         let state = self.state.try_lock_for(LONG_WAIT);
         let has_waited = state.is_none();
-        let State { outlets, paused, .. } = &mut *state.unwrap_or_else(|| self.state.lock());
+        let State { outlets, paused, max_bytes, .. } = &mut *state.unwrap_or_else(|| self.state.lock());
         if let Some(paused) = paused {
             paused.push(holds());
             return false;
@@ -105,7 +107,10 @@ impl Broker {
             full.hold(holds);
             return false;
         }
-        wanting.into_iter().for_each(|outlet| outlet.queue(message, holds));
+        if !wanting.is_empty() {
+            let Some(parcel) = self.depot.pack(message, wanting.len(), *max_bytes, holds) else { return false };
+            wanting.iter_mut().for_each(|outlet| outlet.queue(&parcel, holds));
+        }
         if self.channels.read().deliver(message, None, holds) + Work::LIGHT.left() - work.left() >= WORK_AT_ONCE
             || has_waited
         {
@@ -170,7 +175,8 @@ impl Broker {
         }
     }
 
-    /// Limits the memory for the peers' subscriptions. A peer that has more than its part gets every message.
+    /// Limits the memory for the peers' subscriptions, and likewise for the messages to them. A peer that has more than its
+    /// part of the subscriptions gets every message.
     pub fn limit_memory(&self, bytes: usize) {
         self.state.lock().max_bytes = bytes;
     }
@@ -206,8 +212,8 @@ impl Broker {
         self.with_outlet(peer, Outlet::connect);
     }
 
-    /// The next batch for the peer's [`Self::receive_at_inlet`].
-    pub fn poll_outlet(&self, peer: u32, cx: &Context) -> Poll<Vec<u8>> {
+    /// The parts of the next batch for the peer's [`Self::receive_at_inlet`].
+    pub fn poll_outlet(&self, peer: u32, cx: &Context) -> Poll<Vec<Parcel>> {
         self.with_outlet(peer, |outlet| outlet.poll_batch(cx)).unwrap_or(Poll::Pending)
     }
 

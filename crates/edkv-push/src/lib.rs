@@ -19,6 +19,7 @@ mod inlet;
 mod invalidations;
 mod matching;
 mod outlet;
+mod parcel;
 mod record;
 mod tracking;
 
@@ -27,6 +28,7 @@ pub use self::channels::{Delivery, Kind, Message};
 pub use self::events::Events;
 pub use self::inbox::{Inbox, Mail, Notice};
 pub use self::invalidations::Invalidations;
+pub use self::parcel::Parcel;
 pub use self::record::BadBatch;
 pub use self::tracking::{Tracker, Tracking};
 

@@ -10,7 +10,7 @@ use edkv_store::{SlotSet, Work};
 
 use crate::matching::matches;
 use crate::record::{self, BadBatch, FromInlet, FromOutlet};
-use crate::{Holds, Kind, Message};
+use crate::{Holds, Kind, Message, Parcel};
 
 /// From this many queued bytes on, publishers wait. If the peer is unreachable, their messages are dropped instead.
 const CROWDED_BYTES: usize = 256 << 10;
@@ -27,8 +27,9 @@ pub(crate) struct Outlet {
     /// The asks whose answers have not begun.
     open_asks: u32,
     names: Names,
-    queued: Vec<u8>,
-    /// How much of `queued` is from before the present try to connect.
+    queued: Vec<Parcel>,
+    queued_bytes: usize,
+    /// How many of `queued` are from before the present try to connect.
     tried: usize,
     /// Asks and acknowledgements. They belong to one connection, and overtake the messages.
     urgent: Vec<u8>,
@@ -69,12 +70,12 @@ impl Names {
 impl Outlet {
     /// Whether the peer may want `message`, and may get it. `slot` is that of a sharded channel.
     pub(crate) fn wants(&self, message: Message, slot: Option<u16>, work: &mut Work) -> bool {
-        let is_futile = self.state == State::Unreachable && self.queued.len() >= CROWDED_BYTES;
+        let is_futile = self.state == State::Unreachable && self.queued_bytes >= CROWDED_BYTES;
         slot.is_none_or(|slot| self.shared.contains(slot)) && !is_futile && self.names.may_match(message, work)
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.queued.len() >= FULL_BYTES
+        self.queued_bytes >= FULL_BYTES
     }
 
     /// Keeps a hold until the queue has been sent or dropped.
@@ -82,9 +83,10 @@ impl Outlet {
         self.holds.push(holds());
     }
 
-    pub(crate) fn queue(&mut self, message: Message, holds: &mut Holds) {
-        record::append(&FromOutlet::Message(message), &mut self.queued);
-        if self.queued.len() >= CROWDED_BYTES && self.state != State::Unreachable {
+    pub(crate) fn queue(&mut self, message: &Parcel, holds: &mut Holds) {
+        self.queued.push(message.clone());
+        self.queued_bytes += message.bytes().len();
+        if self.queued_bytes >= CROWDED_BYTES && self.state != State::Unreachable {
             self.hold(holds);
         }
         self.wake();
@@ -109,6 +111,7 @@ impl Outlet {
     pub(crate) fn note_failed_dial(&mut self) {
         self.state = State::Unreachable;
         self.queued = self.queued.split_off(std::mem::take(&mut self.tried));
+        self.queued_bytes = self.queued.iter().map(|it| it.bytes().len()).sum();
         self.holds.clear();
     }
 
@@ -129,10 +132,11 @@ impl Outlet {
         self.wake();
     }
 
-    pub(crate) fn poll_batch(&mut self, cx: &Context) -> Poll<Vec<u8>> {
+    pub(crate) fn poll_batch(&mut self, cx: &Context) -> Poll<Vec<Parcel>> {
         if !self.urgent.is_empty() {
-            return Poll::Ready(std::mem::take(&mut self.urgent));
+            return Poll::Ready(vec![Parcel::uncounted(std::mem::take(&mut self.urgent))]);
         }
+        self.queued_bytes = 0;
         self.holds.clear();
         if self.queued.is_empty() { self.sleep(cx) } else { Poll::Ready(std::mem::take(&mut self.queued)) }
     }

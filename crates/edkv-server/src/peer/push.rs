@@ -3,6 +3,7 @@
 //! A node dials a peer when it first has a message for it, so a cluster in which nobody publishes has no such
 //! connection. Each batch is one frame.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -17,16 +18,17 @@ use edkv_core::framing::{self, HEADER_BYTES, Header};
 use edkv_core::rebalance::shared_slots;
 use edkv_push::{Broker, Events, Holds, Hub};
 use edkv_secure::Stream;
-use serde_bytes::{ByteBuf, Bytes};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{mpsc, oneshot};
+use rustix::net::sockopt::set_tcp_user_timeout;
+use serde_bytes::ByteBuf;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::ConnectionSender;
 use super::handshake::{MESSAGES, dial_once, is_unknown_to};
 use super::placement_query::MemberQueries;
-use super::preamble::{HANDSHAKE_TIMEOUT, send};
+use super::preamble::HANDSHAKE_TIMEOUT;
 use crate::memory::Memory;
 use crate::net::buffer::ReadBuffer;
 use crate::state::Cluster;
@@ -35,6 +37,8 @@ use crate::threads::{self, Slice};
 const READ_BYTES: usize = 64 << 10;
 /// A batch has at most 1 MiB and one message. Only a node of an earlier release sends more.
 const MAX_BATCH_BYTES: usize = 1 << 30;
+/// The memory for the long batches that are arriving from all peers. Further ones wait in their sockets.
+const ARRIVING_BYTES: usize = 12 << 20;
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// A connection is given up after this long without a byte. So a frozen peer delays a `SUBSCRIBE` this long at most.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
@@ -65,8 +69,9 @@ pub(crate) fn start_pushing(
         tokio::spawn(deliver_events(hub));
         tokio::spawn(open_to_subscribers(cluster, &hub.broker));
         tokio::spawn(open_to_publishers(cluster, hub, memory));
+        let room = &*Box::leak(Box::new(Semaphore::new(ARRIVING_BYTES)));
         while let Some((stream, peer)) = accepted.recv().await {
-            tokio::spawn(run_inlet(cluster, &hub.broker, peer, stream));
+            tokio::spawn(run_inlet(cluster, &hub.broker, peer, stream, room));
         }
     };
     threads::spawn("push".into(), Slice::BACKGROUND, move || runtime.block_on(run))?;
@@ -128,14 +133,16 @@ async fn run_outlet(cluster: &Cluster, broker: &Broker, peer: NodeId) {
             sleep(REDIAL_AFTER).await;
             continue;
         };
+        // The peer may leave a batch unread for long, while it has no room. Its pings show that the link works.
+        _ = set_tcp_user_timeout(stream.socket(), 0);
         broker.open_outlet(peer.0);
         let receive = async |batch: Vec<u8>| broker.receive_at_outlet(peer.0, &batch).map_err(io::Error::other);
-        exchange(cluster, peer, stream, |cx| broker.poll_outlet(peer.0, cx), receive).await;
+        exchange(cluster, peer, stream, None, |cx| broker.poll_outlet(peer.0, cx), receive).await;
         broker.close_outlet(peer.0);
     }
 }
 
-async fn run_inlet(cluster: &Cluster, broker: &Broker, peer: NodeId, mut stream: Stream) {
+async fn run_inlet(cluster: &Cluster, broker: &Broker, peer: NodeId, mut stream: Stream, room: &Semaphore) {
     // If no file descriptor is free, the main thread keeps watching the socket. That only costs time.
     _ = stream.move_here();
     let id = broker.open_inlet(peer.0);
@@ -152,22 +159,25 @@ async fn run_inlet(cluster: &Cluster, broker: &Broker, peer: NodeId, mut stream:
             broker.ping(id);
         }
     };
-    tokio::select! { () = exchange(cluster, peer, stream, |cx| broker.poll_inlet(id, cx), receive) => {}, () = ping => {} }
+    let next_batch = |cx: &mut Context| broker.poll_inlet(id, cx).map(|batch| vec![batch]);
+    tokio::select! { () = exchange(cluster, peer, stream, Some(room), next_batch, receive) => {}, () = ping => {} }
     broker.close_inlet(id);
 }
 
 /// Sends and receives batches, until the connection fails or `peer` is no longer of this node's cluster.
-async fn exchange<Received: Future<Output = io::Result<()>>>(
+async fn exchange<Part: Borrow<[u8]>, Received: Future<Output = io::Result<()>>>(
     cluster: &Cluster,
     peer: NodeId,
     stream: Stream,
-    next_batch: impl Fn(&mut Context) -> Poll<Vec<u8>>,
+    room: Option<&Semaphore>,
+    next_batch: impl Fn(&mut Context) -> Poll<Vec<Part>>,
     receive: impl Fn(Vec<u8>) -> Received,
 ) {
     let ((mut reader, writer), mut input) = (tokio::io::split(stream), ReadBuffer::new(READ_BYTES));
     let receiving = async {
         loop {
-            receive(read_batch(&mut reader, &mut input).await?).await?;
+            let (batch, _permit) = read_batch(&mut reader, &mut input, room).await?;
+            receive(batch).await?;
         }
     };
     let (mut placements, id) = (cluster.placements(), cluster.placement().cluster_id);
@@ -180,25 +190,42 @@ async fn exchange<Received: Future<Output = io::Result<()>>>(
     tracing::debug!("lost a connection for messages with node {peer}: {error}");
 }
 
-async fn send_batches(
+async fn send_batches<Part: Borrow<[u8]>>(
     mut writer: impl AsyncWrite + Unpin,
-    next_batch: impl Fn(&mut Context) -> Poll<Vec<u8>>,
+    next_batch: impl Fn(&mut Context) -> Poll<Vec<Part>>,
 ) -> io::Result<Infallible> {
     loop {
-        let mut frame = Vec::new();
-        framing::encode(&Bytes::new(&poll_fn(&next_batch).await), &mut frame);
-        send(&mut writer, frame).await?;
+        let parts = poll_fn(&next_batch).await;
+        let prefix = framing::prefix_of(parts.iter().map(Part::borrow));
+        let mut writer = BufWriter::with_capacity(READ_BYTES, &mut writer);
+        writer.write_all(&prefix).await?;
+        for part in parts {
+            writer.write_all(part.borrow()).await?;
+        }
+        writer.flush().await?;
     }
 }
 
-async fn read_batch(reader: &mut (impl AsyncRead + Unpin), input: &mut ReadBuffer) -> io::Result<Vec<u8>> {
+/// A long batch first waits for its part of `room`, if there is such a limit.
+async fn read_batch<'a>(
+    reader: &mut (impl AsyncRead + Unpin),
+    input: &mut ReadBuffer,
+    mut room: Option<&'a Semaphore>,
+) -> io::Result<(Vec<u8>, Option<SemaphorePermit<'a>>)> {
+    let mut permit = None;
     loop {
         if let Some((&header, rest)) = input.unread().split_first_chunk() {
             let header = Header::decode(header, MAX_BATCH_BYTES).map_err(io::Error::other)?;
+            if let Some(room) = room.take_if(|_| header.body_bytes > READ_BYTES) {
+                permit = room.acquire_many(header.body_bytes.min(ARRIVING_BYTES) as u32).await.ok();
+            }
             if let Some(body) = rest.get(..header.body_bytes) {
                 let batch: ByteBuf = header.decode_body(body).map_err(io::Error::other)?;
                 input.consume(HEADER_BYTES + header.body_bytes);
-                return Ok(batch.into_vec());
+                if batch.len() > READ_BYTES {
+                    input.shrink();
+                }
+                return Ok((batch.into_vec(), permit));
             }
         }
         if timeout(SILENT_AFTER, input.fill(reader)).await?? == 0 {

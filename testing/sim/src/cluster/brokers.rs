@@ -129,7 +129,7 @@ impl Cluster {
             while let Some((_, batch)) = link.to_outlet.pop_front_if(|(arrival, _)| *arrival <= self.now) {
                 broker.receive_at_outlet(link.peer, &batch).expect("a node's batch is well formed");
             }
-            link.to_inlet.extend(drain(|cx| broker.poll_outlet(link.peer, cx)).map(&mut delayed));
+            link.to_inlet.extend(drain(|cx| broker.poll_outlet(link.peer, cx).map(|it| it.concat())).map(&mut delayed));
         }
         let Some(broker) = subscriber else { return false };
         if self.is_awake(to) {
