@@ -1,5 +1,6 @@
 // A durable read (read, sync, then act) with ioredis.
 
+import { AsyncLocalStorage } from "node:async_hooks";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, Command, ReplyError } from "ioredis";
@@ -7,6 +8,8 @@ import { Cluster, Command, ReplyError } from "ioredis";
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
 const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|CLUSTERDOWN|MOVED|ASK) /;
 const SILENT_MS = 6000; // A node that has lost the lead answers well within this time.
+const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop)$/i;
+const running = new AsyncLocalStorage(); // The `Taken` of the `durably` that a call is in.
 const FOR_EVERY_SLOT = /^(flushall|flushdb|unwatch|wait|waitaof)$/i;
 const FOR_TRANSACTIONS = /^(multi|exec|discard)$/i;
 const slotOf = (command) => command.getSlot() ?? null;
@@ -28,6 +31,7 @@ function guarded(redis) {
   redis.options.enableAutoPipelining = false;
   guardWatches(redis);
   keepCallsInOrder(redis);
+  divertPops(redis);
   redis.on("+node", (node) => leaveIfSilent(redis, node));
   return redis.on("error", console.error);
 }
@@ -213,21 +217,128 @@ export async function call(redis, command, key, ...rest) {
   return redis.sendCommand(Object.assign(request, { keys: [fullKey] }));
 }
 
-// Returns the result of `read` once no failover can erase it. `read` may use any keys in the slot of `key`.
-export async function durably(redis, key, read) {
-  for (let deadline = Date.now() + 30_000, failedReads = 0; ; await sleep(50)) {
+// Hands each pop within a `durably` to its `Taken`.
+function divertPops(redis) {
+  const send = redis.sendCommand;
+  const seen = new WeakSet(); // ioredis sends a redirected command again.
+  redis.sendCommand = (command, stream, batch) => {
+    const { name, args, replyEncoding } = command;
+    if (!POPS.test(name) || seen.has(command)) return send(command, stream, batch);
+    seen.add(command);
+    const taken = running.getStore();
+    if (batch || taken?.redis !== redis) return send(command, stream, batch);
+    async function popWithReceipt() {
+      const keys = command.getKeys().slice(0, 1);
+      const mark = Object.assign(new Command("ED.MARK", [...keys, "SHARD"]), { keys });
+      const transaction = redis.multi().sendCommand(new Command(name, args, { replyEncoding })).sendCommand(mark);
+      const replies = await transaction[replyEncoding ? "exec" : "execBuffer"]().catch((error) => [[error.previousErrors?.[0] ?? error]]);
+      if (!replies) throw new Error("Another caller's watch has aborted the pop.");
+      return Promise.all(replies.map(([error, value]) => (error ? Promise.reject(error) : value)));
+    }
+    return alsoTo(command.callback, taken.pop([name, ...args], popWithReceipt));
+  };
+}
+
+// The pops of one `durably`. A failed sync does not say whether a pop was lost, so each pop asks for its own fate.
+// When `read` runs again, its pops give what they gave before.
+class Taken {
+  pops = new Set();
+  unfinished = new Set();
+  deadline = Date.now() + 30_000;
+  isGivenUp = false;
+
+  constructor(redis, key) {
+    Object.assign(this, { redis, key });
+  }
+
+  // `popWithReceipt` runs the pop in a transaction, where it never waits.
+  pop(words, popWithReceipt) {
+    const command = JSON.stringify(words);
+    const earlier = [...this.pops].find((pop) => !pop.isGiven && pop.command === command);
+    if (earlier) return Promise.resolve(Object.assign(earlier, { isGiven: true }).value);
+    const seconds = /^b/i.test(words[0]) ? Number(words.at(/mpop$/i.test(words[0]) ? 1 : -1)) || Infinity : 0;
+    const began = Date.now();
+    const result = this.poll(command, popWithReceipt, began + 1000 * seconds).finally(() => {
+      this.deadline += Date.now() - began;
+      this.unfinished.delete(result);
+    });
+    this.unfinished.add(result);
+    return result;
+  }
+
+  async poll(command, popWithReceipt, until) {
+    const isLost = (error) => /^LOST /.test(error.message) || Promise.reject(error);
+    for (; !this.isGivenUp; await sleep(50)) {
+      const [value, receipt] = await untilAnswered(popWithReceipt);
+      if (value === null || value.size === 0 || (Array.isArray(value) && value.length === 0)) {
+        if (Date.now() >= until) return value;
+        continue;
+      }
+      const pop = { command, value, isGiven: true };
+      this.pops.add(pop);
+      if (!(await untilAnswered(() => call(this.redis, "ED.FATE", this.key, receipt).then(() => false, isLost)))) return value;
+      this.pops.delete(pop);
+    }
+    throw new Error("`read` has ended before its pop.");
+  }
+
+  // Runs `read`, and ends any pop that it leaves waiting.
+  async run(read) {
+    for (const pop of this.pops) pop.isGiven = false;
+    this.isGivenUp = false;
     try {
-      const mark = await call(redis, "ED.MARK", key, "SHARD");
+      return await running.run(this, read);
+    } finally {
+      this.isGivenUp = true;
+      await Promise.allSettled(this.unfinished);
+    }
+  }
+}
+
+class Unanswered extends Error {}
+
+// Asks again through a failover. `EXECABORT` comes after another caller's lost `WATCH`.
+async function untilAnswered(ask) {
+  for (const deadline = Date.now() + 30_000; ; await sleep(50)) {
+    try {
+      return await ask();
+    } catch (cause) {
+      if (cause instanceof ReplyError && !MAY_PASS.test(cause.message) && !/^EXECABORT /.test(cause.message)) throw cause;
+      if (Date.now() > deadline) throw new Unanswered("The shard has not answered for 30 s.", { cause });
+    }
+  }
+}
+
+// Returns the result of `read` once no failover can erase it. `read` may read or pop any keys in the slot of `key`.
+// If this fails after a pop, the error's `popped` has what has been popped.
+export async function durably(redis, key, read) {
+  const taken = new Taken(redis, key);
+  try {
+    const value = await readUntilSynced(taken, read);
+    if ([...taken.pops].every((pop) => pop.isGiven)) return value;
+    throw new Error("`read` ran again, and left out a pop that had taken something.");
+  } catch (error) {
+    throw taken.pops.size > 0 ? Object.assign(error, { popped: [...taken.pops].map((pop) => pop.value) }) : error;
+  } finally {
+    taken.redis = undefined; // What `read` has left running pops as usual.
+  }
+}
+
+async function readUntilSynced(taken, read) {
+  for (let failedReads = 0; ; await sleep(50)) {
+    try {
+      const mark = await call(taken.redis, "ED.MARK", taken.key, "SHARD");
       failedReads++;
-      const value = await read();
+      const value = await taken.run(read);
       failedReads = 0;
-      await call(redis, "ED.SYNC", key, mark);
+      await call(taken.redis, "ED.SYNC", taken.key, mark);
       return value;
     } catch (error) {
       // If the sync reports a loss or fails, discard the value and retry. An error that is not a reply may be a
       // broken connection, but if `read` fails twice in a row while marks succeed, the error comes from `read`.
       const isReply = error instanceof ReplyError;
-      if ((isReply ? !MAY_PASS.test(error.message) : failedReads > 1) || Date.now() > deadline) throw error;
+      if (error instanceof Unanswered || Date.now() > taken.deadline) throw error;
+      if (isReply ? !MAY_PASS.test(error.message) : failedReads > 1) throw error;
       if (isReply) failedReads = 0;
     }
   }

@@ -14,16 +14,23 @@ use tokio::sync::{Mutex, OnceCell};
 
 /// A node may hold a command for 5 s.
 const TIMEOUT: Duration = Duration::from_secs(6);
+/// How long to keep trying through a failover, and (below) the pause between two tries.
+const PATIENCE: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(50);
+const POPS: &str = "LPOP RPOP SPOP ZPOPMIN ZPOPMAX LMPOP ZMPOP BLPOP BRPOP BZPOPMIN BZPOPMAX BLMPOP BZMPOP";
 
 /// A connection that sends every pipeline as a transaction. A change of leader can fall in the middle of a plain
 /// pipeline, and redis-rs then sends all of it again, with the writes that were applied.
 ///
 /// As with Redis, clones share their watches, so a task that uses `WATCH` must `connect` for itself.
 #[derive(Clone)]
-pub(crate) struct Connection(ClusterConnection, Arc<Mutex<Watcher>>, Arc<Waiter>);
+pub(crate) struct Connection(ClusterConnection, Arc<Mutex<Watcher>>, Arc<Waiter>, Option<Arc<Mutex<Taken>>>);
 
 impl ConnectionLike for Connection {
     fn req_packed_command<'a>(&'a mut self, command: &'a Cmd) -> RedisFuture<'a, Value> {
+        if let Some(taken) = self.3.clone().filter(|_| is_named(command, POPS)) {
+            return Box::pin(async move { taken.lock().await.pop(&mut self.0, command).await });
+        }
         let mut words = command.args_iter().map(|arg| if let Arg::Simple(word) = arg { word } else { b"" });
         match (words.next(), words.next()) {
             (Some(name), Some(key)) if name.eq_ignore_ascii_case(b"WATCH") => {
@@ -80,11 +87,17 @@ fn is_barred_from_transactions(command: &Cmd) -> bool {
     ["WATCH", "MULTI", "EXEC", "DISCARD"].iter().any(|barred| name.eq_ignore_ascii_case(barred.as_bytes()))
 }
 
+fn is_among(words: &str, arg: Arg<&[u8]>) -> bool {
+    matches!(arg, Arg::Simple(arg) if words.split(' ').any(|word| arg.eq_ignore_ascii_case(word.as_bytes())))
+}
+
+fn is_named(command: &Cmd, names: &str) -> bool {
+    command.args_iter().next().is_some_and(|name| is_among(names, name))
+}
+
 fn awaits_data(command: &Cmd) -> bool {
-    let is_among = |words: &str, arg: Arg<&[u8]>| matches!(arg, Arg::Simple(arg) if words.split(' ').any(|word| arg.eq_ignore_ascii_case(word.as_bytes())));
-    let is_named = |names| command.args_iter().next().is_some_and(|name| is_among(names, name));
-    is_named("BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH BZPOPMIN BZPOPMAX BZMPOP")
-        || (is_named("XREAD XREADGROUP") && command.args_iter().any(|arg| is_among("BLOCK", arg)))
+    is_named(command, "BLPOP BRPOP BLMPOP BLMOVE BRPOPLPUSH BZPOPMIN BZPOPMAX BZMPOP")
+        || (is_named(command, "XREAD XREADGROUP") && command.args_iter().any(|arg| is_among("BLOCK", arg)))
 }
 
 /// A connection with no timeout. A pop that has timed out still waits in the node, and takes a job for nobody.
@@ -171,7 +184,7 @@ pub(crate) async fn connect(
     let waiter = Waiter(builder().build()?, OnceCell::new());
     let redis = builder().response_timeout(TIMEOUT).build()?.get_async_connection().await?;
     tokio::spawn(keep_looking_for_leaders(redis.clone()));
-    Ok(Connection(redis, Arc::new(Mutex::new(watcher)), Arc::new(waiter)))
+    Ok(Connection(redis, Arc::new(Mutex::new(watcher)), Arc::new(waiter), None))
 }
 
 /// A timeout does not make redis-rs look for another leader, but a `MOVED` does. Asking random nodes provokes a `MOVED`.
@@ -183,25 +196,115 @@ async fn keep_looking_for_leaders(mut redis: ClusterConnection) {
     }
 }
 
-/// Returns the result of `read` once no failover can erase it. `read` may use any keys in the slot of `key`.
+/// The pops of one `durably`. A failed sync does not say whether a pop was lost, so each pop asks for its own fate.
+#[derive(Default)]
+struct Taken {
+    key: String,
+    /// Each pop of the present run of `read`, and its reply.
+    given: Vec<(Vec<u8>, Value)>,
+    /// Those of earlier runs. The same pop gives the same reply again.
+    kept: Vec<(Vec<u8>, Value)>,
+    waited: Duration,
+}
+
+impl Taken {
+    async fn pop(&mut self, redis: &mut ClusterConnection, command: &Cmd) -> RedisResult<Value> {
+        let (began, request) = (Instant::now(), command.get_packed_command());
+        if let Some(at) = self.kept.iter().position(|(earlier, _)| *earlier == request) {
+            let (_, value) = self.kept.remove(at);
+            self.given.push((request, value.clone()));
+            return Ok(value);
+        }
+        // A pop never waits in a transaction.
+        let mut transaction = redis::pipe();
+        transaction.atomic().add_command(command.clone()).cmd("ED.MARK").arg(&self.key);
+        let value = loop {
+            let (value, receipt): (Value, String) = until_answered(redis, &transaction).await?;
+            if value != Value::Nil && value.as_sequence().is_none_or(|elements| !elements.is_empty()) {
+                self.given.push((request.clone(), value.clone()));
+                if has_survived(redis, &self.key, &receipt).await? {
+                    break value;
+                }
+                self.given.pop();
+            } else if began.elapsed().as_secs_f64() >= seconds_to_wait(command) {
+                break value;
+            }
+            tokio::time::sleep(PAUSE).await;
+        };
+        self.waited += began.elapsed();
+        Ok(value)
+    }
+}
+
+fn seconds_to_wait(pop: &Cmd) -> f64 {
+    let timeout = match is_named(pop, "BLMPOP BZMPOP") {
+        true => pop.args_iter().nth(1),
+        false => pop.args_iter().last().filter(|_| awaits_data(pop)),
+    };
+    let Some(Arg::Simple(timeout)) = timeout else { return 0.0 };
+    String::from_utf8_lossy(timeout).parse().ok().filter(|&seconds| seconds > 0.0).unwrap_or(f64::INFINITY)
+}
+
+async fn until_answered(redis: &mut ClusterConnection, transaction: &Pipeline) -> RedisResult<(Value, String)> {
+    let began = Instant::now();
+    loop {
+        match transaction.query_async(redis).await {
+            Err(error) => pause_after(error, began).await?,
+            replies => return replies,
+        }
+    }
+}
+
+async fn has_survived(redis: &mut ClusterConnection, key: &str, receipt: &str) -> RedisResult<bool> {
+    let began = Instant::now();
+    loop {
+        match cmd("ED.FATE").arg(key).arg(receipt).exec_async(redis).await {
+            Err(error) if error.code() != Some("LOST") => pause_after(error, began).await?,
+            fate => return Ok(fate.is_ok()),
+        }
+    }
+}
+
+/// Fails if another try is futile, with an error that `durably` does not retry. `EXECABORT` can follow a lost `WATCH`.
+async fn pause_after(error: RedisError, began: Instant) -> RedisResult<()> {
+    if !may_pass(&error) && error.code() != Some("EXECABORT") {
+        return Err(error);
+    } else if began.elapsed() > PATIENCE {
+        return Err((ErrorKind::Client, "the shard has not answered in time", error.to_string()).into());
+    }
+    tokio::time::sleep(PAUSE).await;
+    Ok(())
+}
+
+/// Returns the result of `read` once no failover can erase it. `read` may read or pop any keys in the slot of `key`.
+/// If this fails after a pop, the error's detail has what has been popped.
 pub(crate) async fn durably<T>(
     redis: &mut Connection,
     key: &str,
     mut read: impl AsyncFnMut(&mut Connection) -> RedisResult<T>,
 ) -> RedisResult<T> {
+    let (began, taken) = (Instant::now(), Arc::new(Mutex::new(Taken { key: key.into(), ..Taken::default() })));
+    let redis = &mut Connection { 3: Some(taken.clone()), ..redis.clone() };
     let mut attempt = async || {
         let mark: String = cmd("ED.MARK").arg(key).query_async(redis).await?;
         let value = read(redis).await?;
         cmd("ED.SYNC").arg(key).arg(mark).exec_async(redis).await.map(|()| value)
     };
-    let deadline = Instant::now() + Duration::from_secs(30);
     loop {
-        match attempt().await {
+        let outcome = attempt().await;
+        let Taken { given, kept, waited, .. } = &mut *taken.lock().await;
+        let has_left_out_a_pop = !kept.is_empty();
+        kept.splice(..0, given.drain(..));
+        match outcome {
             // If the sync reports a loss or fails, discard the value and retry.
-            Err(error) if may_pass(&error) && Instant::now() < deadline => {
-                tokio::time::sleep(Duration::from_millis(50)).await
+            Err(error) if may_pass(&error) && began.elapsed() < PATIENCE + *waited => tokio::time::sleep(PAUSE).await,
+            Ok(value) if !has_left_out_a_pop => return Ok(value),
+            Err(error) if kept.is_empty() => return Err(error),
+            outcome => {
+                let why = outcome.err().map_or("`read` ran again, and left out a pop".into(), |it| it.to_string());
+                let popped = Vec::from_iter(kept.iter().map(|(_, value)| value));
+                return Err((ErrorKind::Client, "failed after a pop", format!("{why}; popped {popped:?}")).into());
             }
-            outcome => return outcome,
         }
     }
 }
