@@ -96,6 +96,39 @@ fn publishers_that_connect_for_each_message_wait_for_a_paused_peer() -> Result<(
     Ok(())
 }
 
+fn with_many_nodes() -> Options {
+    Options { max_memory: MAX_MEMORY, shards: 10, nodes_per_zone: 10, threads: Threads::Each(1), ..led_by_a0() }
+}
+
+#[test]
+fn a_message_is_not_copied_for_each_peer() -> Result<()> {
+    let (cluster, payload) = (start(with_many_nodes())?, "x".repeat(8 * MIB - 1024));
+    let readers = cluster.nodes().iter().map(|node| subscriber(node, &["SUBSCRIBE", "news"]));
+    let (mut readers, mut writer) = (readers.collect::<Result<Vec<_>>>()?, cluster.node("a0").connect()?);
+    // The second message needs the memory of the first.
+    for _ in 0..2 {
+        assert_eq!(writer.call(&["PUBLISH", "news", &payload])?, Reply::Int(1));
+        readers.iter_mut().try_for_each(|reader| next_push(reader).map(|it| assert!(it == bulk(&payload))))?;
+    }
+    check_peaks(&cluster)
+}
+
+#[test]
+fn long_messages_of_many_peers_take_turns() -> Result<()> {
+    let (cluster, payload) = (start(with_many_nodes())?, "x".repeat(8 * MIB - 1024));
+    let mut reader = subscriber(cluster.node("a0"), &["SUBSCRIBE", "end"])?;
+    let mut writers = cluster.nodes().iter().map(|node| Ok(node.connect()?)).collect::<Result<Vec<_>>>()?;
+    // A node's first message goes to every peer, since the node does not know their subscriptions yet.
+    writers.iter_mut().try_for_each(|writer| writer.call(&["PUBLISH", "first", ""]).map(drop))?;
+    let _slow_reader = subscriber(cluster.node("a0"), &["SUBSCRIBE", "news"])?;
+    for request in [&["MULTI"][..], &["PUBLISH", "news", &payload], &["PUBLISH", "end", "now"]] {
+        writers.iter_mut().try_for_each(|writer| writer.call(request).map(drop))?;
+    }
+    writers.iter_mut().try_for_each(|writer| writer.send(&["EXEC"]))?;
+    writers.iter().try_for_each(|_| next_push(&mut reader).map(|it| assert_eq!(it, bulk("now"))))?;
+    check_peaks(&cluster)
+}
+
 #[test]
 #[should_panic(expected = "known issue: the subscription kept its thread from the first channel to the last")]
 fn a_subscription_to_very_many_channels_lets_its_thread_serve_others() {
