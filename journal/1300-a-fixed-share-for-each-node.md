@@ -22,7 +22,7 @@ A share is the shards whose first home the node was. The owner counts them by th
 
 Our first thought was to use the present homes. But then the old home and the new one can each count the shard, on either side of the change.
 
-The refusal is for good, so it has to name something that works. `CLUSTER` is the same walk over every shard.
+The refusal is for good, so it has to name something that works. `CLUSTER` is the same walk over every shard. That word [later became `ED.KEYS` and `ED.DBSIZE`](bugs/1410-a-library-added-up-the-whole-cluster.md).
 
 ## SCAN
 

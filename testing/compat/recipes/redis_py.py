@@ -14,7 +14,7 @@ from redis.cluster import PipelineStrategy, RedisCluster
 MAY_PASS = {"LOST", "TIMEOUT", "TRYAGAIN", "CLUSTERDOWN", "MOVED"}
 REFUSALS = {"TRYAGAIN", "CLUSTERDOWN", "MOVED", "ASK"}
 FOR_EVERY_MASTER = dict.fromkeys(["SCAN", "FLUSHALL", "FLUSHDB"], RedisCluster.PRIMARIES)
-FOR_EVERY_SHARD = FOR_EVERY_MASTER | dict.fromkeys(["DBSIZE", "KEYS"], RedisCluster.RANDOM)
+FOR_EVERY_SHARD = FOR_EVERY_MASTER | dict.fromkeys(["DBSIZE", "KEYS", "ED.DBSIZE", "ED.KEYS"], RedisCluster.RANDOM)
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeline is being sent.
 TAKEN = ContextVar("taken", default=None)  # What the running `durably` has popped.
@@ -39,7 +39,7 @@ def is_unserved(result):
 def of_whole_cluster(args: tuple, options: dict) -> tuple:
     """One node answers `DBSIZE` or `KEYS` for every shard, unless the call names its nodes."""
     is_total = (args[0].upper(), len(args)) in (("DBSIZE", 1), ("KEYS", 2))
-    return (*args, "CLUSTER") if is_total and not options.get("target_nodes") else args
+    return (f"ED.{args[0].upper()}", *args[1:]) if is_total and not options.get("target_nodes") else args
 
 
 class OneAfterAnother(PipelineStrategy):

@@ -35,7 +35,7 @@ const KEY_USES: [(&str, KeyAccess, KeyAccess); 7] = [
 const ADMIN: &str = "config latency slowlog commandlog monitor lastsave role client|list client|no-evict client|pause \
                      client|unblock client|unpause module";
 /// In `@dangerous`, and not in `@admin`.
-const ONLY_DANGEROUS: &str = "flushall flushdb info keys restore sort sort_ro";
+const ONLY_DANGEROUS: &str = "ed.keys flushall flushdb info keys restore sort sort_ro";
 /// What edkv's own clients send in order to route, order and confirm the user's commands. These show no key or value.
 const IMPLIED: &str = "ed.after ed.deadline ed.families ed.fate ed.hold ed.id ed.ids ed.mark ed.nodes ed.resume ed.revoke ed.shards \
                        ed.slots ed.sync ed.ticket";
@@ -107,7 +107,8 @@ impl Demands {
             Some("follow") => Some("xread"),
             Some("lscan") => Some("lrange"),
             Some("xscan") => Some("xrange"),
-            plain => plain.filter(|&plain| plain == "scan" || edkv_store::lookup(plain.as_bytes()).is_some()),
+            plain => plain
+                .filter(|&plain| is_among("dbsize keys scan", plain) || edkv_store::lookup(plain.as_bytes()).is_some()),
         };
         let (is_implied, uses) = (is_among(IMPLIED, command.name), uses(command, variant_of.unwrap_or(command.name)));
         Self { row, categories: categories(command, parent.unwrap_or(command)), variant_of, is_implied, uses }

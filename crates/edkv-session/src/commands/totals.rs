@@ -2,7 +2,9 @@
 //!
 //! Each node answers for its [share](Node::share), which no change of leader alters, so no shard is counted twice. A list
 //! of masters that lacks a shard's owner has a node that has stood in for the owner. That node refuses, so no shard is
-//! missed. `CLUSTER` and `LOCAL` say that the sender adds nothing up.
+//! missed. `LOCAL` says that the sender adds nothing up.
+//!
+//! `ED.KEYS` and `ED.DBSIZE` cover every shard. They need names of their own, since a library routes a command by its name.
 
 use edkv_core::errand::Page;
 use edkv_store::Scan;
@@ -15,11 +17,16 @@ use super::{Progress, replica};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, Suspended, bad_input};
 
 const NO_SHARE: &str = "shards may have changed leaders, so a total over the masters could miss a shard or count it \
-    twice; send DBSIZE CLUSTER or KEYS pattern CLUSTER to one node, or say LOCAL for the shards that this node leads";
+    twice; send ED.DBSIZE or ED.KEYS to one node, or say LOCAL for the shards that this node leads";
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let reads = Flags::DATA | Flags::NO_MULTI;
-    let rows = [Command::new("keys", -2, reads | Flags::SLOW, keys), Command::new("dbsize", -1, reads, count_keys)];
+    let rows = [
+        Command::new("keys", -2, reads | Flags::SLOW, keys),
+        Command::new("ed.keys", 2, reads | Flags::SLOW, keys),
+        Command::new("dbsize", -1, reads, count_keys),
+        Command::new("ed.dbsize", 1, reads, count_keys),
+    ];
     rows.map(|row| row.family("keyspace")).into()
 }
 
@@ -36,8 +43,8 @@ pub(crate) struct Total {
     size: usize,
 }
 
-/// `KEYS pattern [CLUSTER | LOCAL]`. Each try takes one step and yields, so the session runs the command again until it is
-/// done.
+/// `KEYS pattern [LOCAL]`, or `ED.KEYS pattern`. Each try takes one step and yields, so the session runs the command again
+/// until it is done.
 fn keys<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let scan = Scan { count: KEYS_AT_ONCE, ..options(&[b"match", args[1]])? };
     let mut total = Total::resume(call, args, &args[2..])?;
@@ -48,7 +55,7 @@ fn keys<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     total.stop(call, stop)
 }
 
-/// `DBSIZE [CLUSTER | LOCAL]`
+/// `DBSIZE [LOCAL]`, or `ED.DBSIZE`
 fn count_keys<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     // Any page tells the size of its shard, so this asks for the smallest.
     let scan = Scan { pattern: Some(b""), type_name: None, count: 1 };
@@ -85,8 +92,8 @@ impl Total {
         replica::refuse_whole_node(call)?;
         let map = call.routing.listed_by.insert(call.node.slots()).clone();
         let (shards, is_local) = match scope {
+            [] if args[0][..3].eq_ignore_ascii_case(b"ed.") => (map.shards().collect(), false),
             [] => (share(call)?, false),
-            [word] if word.eq_ignore_ascii_case(b"cluster") => (map.shards().collect(), false),
             [word] if word.eq_ignore_ascii_case(b"local") => (call.node.shards_mastered(call.now), true),
             _ => return Err(bad_input("syntax error")),
         };

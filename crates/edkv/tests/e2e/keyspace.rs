@@ -18,7 +18,7 @@ pub(crate) fn names(reply: &Reply) -> Result<Vec<String>> {
 }
 
 /// The next cursor, and the keys.
-fn page(reply: &Reply) -> Result<(String, Vec<String>)> {
+pub(crate) fn page(reply: &Reply) -> Result<(String, Vec<String>)> {
     let Some([cursor, keys]) = reply.as_array() else { bail!("{reply:?} is no page of a scan") };
     Ok((cursor.as_str().context("there is no cursor")?.to_owned(), names(keys)?))
 }

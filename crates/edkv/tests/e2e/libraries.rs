@@ -683,6 +683,26 @@ fn every_library_finds_the_keys_of_every_node() -> Result<()> {
     })
 }
 
+/// The library sends `DBSIZE` and `KEYS` to every master, whatever words follow, and adds up the replies.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn valkey_glide_counts_each_key_of_the_whole_cluster_once() -> Result<()> {
+    let script = "
+import sys
+from glide_sync import *
+Logger.set_logger_config(LogLevel.OFF)
+seeds = [NodeAddress(sys.argv[1], int(sys.argv[2]))]
+glide = GlideClusterClient.create(GlideClusterClientConfiguration(seeds, request_timeout=60_000))
+for line in sys.stdin:
+    reply = glide.custom_command(line.split())
+    print(len(reply) if isinstance(reply, list) else reply, flush=True)
+";
+    let cluster = start(unhurried(small()))?;
+    Router::new(&cluster).save(&Records::small(0..100))?;
+    let mut puppet = Puppet::script(&cluster, "python3", &["-c", script])?;
+    ["ED.DBSIZE", "ED.KEYS *"].into_iter().try_for_each(|command| puppet.expect(command, "100"))
+}
+
 #[test]
 #[ignore = "cargo xtask compat"]
 fn no_recipe_repeats_a_read_that_cannot_succeed() -> Result<()> {

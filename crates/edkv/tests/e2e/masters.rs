@@ -10,9 +10,9 @@ use edkv_cluster::{AdminOp, NodeEntry};
 use edkv_lab::{Cluster, Connection, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 
-use crate::keyspace::{names, scan};
+use crate::keyspace::{names, page, scan};
 use crate::settings::{at_addresses_of, restart_with};
-use crate::support::{Records, Router, is_refusal, led_by_a0, ok, small, start, unhurried, wait_until};
+use crate::support::{Records, Router, is_refusal, led_by_a0, ok, single, small, start, unhurried, wait_until};
 
 const KEYS: usize = 500;
 
@@ -65,17 +65,17 @@ pub(crate) fn takes_a_flush(node: &Node) -> Result<bool> {
 /// Each total over `masters` has every key once, or gets an error that names a command which has.
 fn check_totals(cluster: &Cluster, masters: &[String]) -> Result<()> {
     let count = |reply: &Reply| reply.as_int().map_or_else(|| names(reply).map(|keys| keys.len()), Ok);
-    for command in [&["DBSIZE"][..], &["KEYS", "*"]] {
+    for (command, on_every_shard) in [(&["DBSIZE"][..], &["ED.DBSIZE"][..]), (&["KEYS", "*"], &["ED.KEYS", "*"])] {
         let mut replies = Vec::new();
         for id in masters {
             let mut node = cluster.node(id).connect()?;
             replies.push(lasting_answer(&mut node, command)?);
         }
-        if !replies.iter().any(|reply| matches!(reply, Reply::Error(it) if it.to_string().contains("DBSIZE CLUSTER"))) {
+        if !replies.iter().any(|reply| matches!(reply, Reply::Error(it) if it.to_string().contains("ED.DBSIZE"))) {
             assert_eq!(replies.iter().map(count).sum::<Result<usize>>()?, KEYS, "{command:?} over {masters:?}");
         }
         for id in masters {
-            let whole = lasting_answer(&mut cluster.node(id).connect()?, &[command, &["CLUSTER"]].concat())?;
+            let whole = lasting_answer(&mut cluster.node(id).connect()?, on_every_shard)?;
             assert_eq!(count(&whole)?, KEYS, "{command:?} on {id}");
         }
     }
@@ -392,4 +392,56 @@ fn a_flush_of_an_old_list_fails_although_a_process_like_it_has_been_warned() {
     let flush = || lasting_answer(&mut cluster.node("b0").connect().unwrap(), &["FLUSHALL"]).unwrap();
     assert!(is_warning(&flush()));
     assert!((0..3).all(|_| is_warning(&flush())), "a flush of an old list misses a shard");
+}
+
+/// The second flush has the same bytes as that of a program which has read the list again.
+#[test]
+#[should_panic(expected = "known issue: a repeated flush of an old list misses a shard")]
+fn a_flush_that_is_repeated_over_an_old_list_deletes_every_key_or_fails() {
+    let (cluster, mut b0) = with_a_lead_given_back().unwrap();
+    assert!(is_warning(&lasting_answer(&mut b0, &["FLUSHALL"]).unwrap()));
+    let is_confirmed = lasting_answer(&mut b0, &["FLUSHALL"]).unwrap() == ok();
+    let left = keys_on(cluster.node("a0")).unwrap();
+    assert!(!is_confirmed || left == 0, "known issue: a repeated flush of an old list misses a shard");
+}
+
+/// Replaces `cluster` with a restored copy, at the same addresses.
+fn restore_in_place(cluster: &Cluster) -> Result<()> {
+    crate::backups::edkv(cluster, &["backup", "monday"], "", 0)?;
+    crate::init::start_empty(cluster)?;
+    cluster.init(&["--from", &cluster.dir().join("monday").to_string_lossy()])?;
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a list from before a restore misses a shard")]
+fn a_list_of_masters_outlasts_a_restore() {
+    let cluster = filled(led_by_a0()).unwrap();
+    move_every_lead(&cluster, "b0").unwrap();
+    let masters = masters_named_by(&cluster, "b0").unwrap();
+    restore_in_place(&cluster).unwrap();
+    let found = wait_for("a scan", || count_by_scans(&cluster, &masters)).unwrap();
+    assert!(found == KEYS, "known issue: a list from before a restore misses a shard");
+}
+
+/// About one restore in half a million gives its order of keys the name that the source's had. So this test renames the
+/// cursor.
+#[test]
+#[should_panic(expected = "known issue: a cursor from before a restore skips keys")]
+fn a_cursor_from_before_a_restore_skips_no_key_although_the_orders_have_one_name() {
+    const NAME: u64 = (1 << edkv_store::CURSOR_BITS) - (1 << edkv_store::POSITION_BITS);
+    let count_through_a_restore = || {
+        let cluster = start(Options { shards: 1, ..single() })?;
+        let mut router = Router::new(&cluster);
+        (0..KEYS).try_for_each(|number| router.call(&["SET", &format!("{{t}}{number}"), "1"]).map(drop))?;
+        router.call(&["ED.SYNC", "t"])?;
+        let step = |cursor: &str| lasting_answer(&mut cluster.node("a0").connect()?, &["SCAN", cursor, "COUNT", "100"]);
+        let (old, seen) = page(&step("0")?)?;
+        restore_in_place(&cluster)?;
+        let new: u64 = page(&step("0")?)?.0.parse()?;
+        let renamed = ((old.parse::<u64>()? & !NAME) | (new & NAME)).to_string();
+        let rest = scan(|cursor| step(if cursor == "0" { &renamed } else { cursor }))?;
+        anyhow::Ok(BTreeSet::from_iter([seen, rest].concat()).len())
+    };
+    assert!(count_through_a_restore().unwrap() == KEYS, "known issue: a cursor from before a restore skips keys");
 }

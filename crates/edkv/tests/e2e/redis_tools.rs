@@ -89,7 +89,7 @@ fn redis_benchmark_spreads_its_load_over_the_leaders() -> Result<()> {
         assert_eq!(report.lines().filter(|line| line.starts_with('"')).count(), 1 + 5, "{report}");
         assert!(!report.contains("WARN") && !report.contains("rror"), "{report}");
         for node in cluster.nodes().iter().filter(|node| node.serving().is_ok_and(|shards| !shards.is_empty())) {
-            assert!(node.connect()?.call(&["DBSIZE"])?.as_int::<u64>() > Some(0), "{} got no keys", node.id());
+            assert!(node.connect()?.call(&["DBSIZE", "LOCAL"])?.as_int::<u64>() > Some(0), "{} got no keys", node.id());
         }
     }
     Ok(())

@@ -80,8 +80,9 @@ const BLOCKING: &[(&str, &str)] = &[
 ];
 
 /// Reads of whole shards. The slot is that of [`KEY`].
-const ON_SHARDS: &str = "SCAN 0, ED.SCAN t 0, KEYS *, RANDOMKEY, DBSIZE, CLUSTER COUNTKEYSINSLOT 15891, \
-                         CLUSTER GETKEYSINSLOT 15891 9, CLUSTER SLOT-STATS SLOTSRANGE 15891 15891";
+const ON_SHARDS: &str = "SCAN 0, ED.SCAN t 0, KEYS *, ED.KEYS *, RANDOMKEY, DBSIZE, ED.DBSIZE, \
+                         CLUSTER COUNTKEYSINSLOT 15891, CLUSTER GETKEYSINSLOT 15891 9, \
+                         CLUSTER SLOT-STATS SLOTSRANGE 15891 15891";
 
 #[derive(Clone, Copy)]
 enum Way {
@@ -140,7 +141,7 @@ fn block_all(node: &Node, connect: impl Fn() -> Result<Connection>) -> Result<(V
 #[test]
 fn the_walks_have_every_command_on_keys() -> Result<()> {
     const WITHOUT_A_KEYS_DATA: &str = "dbsize ed.fate ed.feed ed.follow ed.mark ed.scan ed.slots ed.sync flushall flushdb \
-                                       ed.imported function keys randomkey scan";
+                                       ed.dbsize ed.imported ed.keys function keys randomkey scan";
     let (_cluster, mut admin, _) = with_eve("+ping")?;
     let mut listed = &names_in(&mut admin, "read")? | &names_in(&mut admin, "write")?;
     listed.retain(|name| !WITHOUT_A_KEYS_DATA.split(' ').any(|other| other == name));
@@ -228,9 +229,9 @@ fn every_blocked_command_ends_once_its_key_is_forbidden() -> Result<()> {
 #[test]
 fn a_command_is_queued_only_if_it_is_well_formed_and_can_run_in_its_place() -> Result<()> {
     const NEVER_QUEUED: &str = "acl|deluser acl|setuser client|reply cluster|countkeysinslot cluster|getkeysinslot \
-        cluster|slot-stats command|getkeysandflags command|help dbsize ed.after ed.backup ed.deadline ed.families ed.fate \
-        ed.feed ed.follow ed.imported ed.init ed.place ed.recover ed.revoke ed.scan ed.slots ed.sync ed.ticket flushall flushdb keys \
-        monitor multi randomkey scan watch";
+        cluster|slot-stats command|getkeysandflags command|help dbsize ed.after ed.backup ed.dbsize ed.deadline ed.families ed.fate \
+        ed.feed ed.follow ed.imported ed.init ed.keys ed.place ed.recover ed.revoke ed.scan ed.slots ed.sync ed.ticket \
+        flushall flushdb keys monitor multi randomkey scan watch";
     let (_cluster, mut admin, _) = with_eve("+ping")?;
     let names = say(&mut admin, "ACL CAT fast")? + &say(&mut admin, "ACL CAT slow")?;
     let mut names = BTreeSet::from_iter(names.split(['[', ']', ' ']));
