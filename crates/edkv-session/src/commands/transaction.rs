@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ed_raft::{Refusal, Time};
+use ed_raft::{Refusal, Term, Time};
 use edkv_core::replica::{
     Action, Awaited, Blank, DurabilityQuery, Heir, Inheritance, Interpreter, Outcome, Program, Shard, SlotWatch, Step,
     Steps, Wait,
@@ -62,9 +62,9 @@ pub(crate) struct Transaction {
     /// A command with [`Flags::LAST_IN_MULTI`] has been queued.
     has_last_command: bool,
     watches: Vec<Watch>,
-    /// The shard that has the watches. A split may give their slot to another.
-    watched_on: Option<u32>,
-    /// Broken watches have made way for those of another slot, so `EXEC` must abort.
+    /// The shard that has the watches, and its term at the first. A split may give their slot to another shard.
+    watched_on: Option<(u32, Term)>,
+    /// Lost watches have made way for those of another slot, so `EXEC` must abort.
     has_dropped_watches: bool,
     /// The work budget left for watches. `EXEC` checks every watch under the shard lock.
     watch_work: Work,
@@ -140,7 +140,7 @@ impl Transaction {
             queued.clear();
             self.queued = queued;
         }
-        if let Some((now, Some(mut shard))) = watched_on.map(|number| (node.now(), node.lock(number))) {
+        if let Some((now, Some(mut shard))) = watched_on.map(|(number, _)| (node.now(), node.lock(number))) {
             slot_watch.into_iter().for_each(|watch| shard.close_watch(now, watch));
             watches.into_iter().for_each(|watch| shard.unwatch_key(watch));
         }
@@ -205,7 +205,7 @@ fn watch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     }
     let (slot, keys) = (common_slot(args[1..].iter().copied())?, &args[1..]);
     if call.transaction.slot != Some(slot) {
-        drop_broken_watches(call);
+        drop_lost_watches(call);
     }
     // Ask the shard first, so that a redirected `WATCH` does not tie this session to the slot.
     let mut shard = enter_to_watch(call, slot)?;
@@ -213,10 +213,10 @@ fn watch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     keys.iter().try_for_each(|key| work.pay_for_watch(key))?;
     call.transaction.admit(Some(slot), keys)?;
     // The transaction will abort anyway.
-    if call.transaction.watched_on.is_some_and(|number| number != shard.number()) {
+    if call.transaction.watched_on.is_some_and(|(number, _)| number != shard.number()) {
         return call.ok();
     }
-    let number = shard.number();
+    let watched_on = (shard.number(), shard.replica().term());
     let watches: Result<Vec<Watch>, _> = keys.iter().map(|key| shard.watch_key(call.now, key)).collect();
     if let (Ok(watches), true) = (&watches, call.routing.dialect.may_orphan_watches()) {
         shard.open_watch(
@@ -227,19 +227,17 @@ fn watch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     }
     let watches = route::leave(call, shard, slot, watches)?;
     call.transaction.watches.extend(watches);
-    call.transaction.watched_on = Some(number);
+    call.transaction.watched_on.get_or_insert(watched_on);
     call.transaction.watch_work = work;
     call.ok()
 }
 
-/// Frees the connection from the slot of its watches, if those are broken. After a change of leader their transaction goes to
-/// another node, and nothing else would end them.
-fn drop_broken_watches<N: Node>(call: &mut Call<N>) {
-    let Some((number, watch)) = call.transaction.watched_on.zip(call.transaction.watches.first()) else { return };
-    let holds = |shard: N::Locked<'_>| {
-        shard.is_serving(call.now) && shard.store().is_unchanged(watch, shard.wall_time(call.now).earliest_ms)
-    };
-    if !call.node.lock(number).is_some_and(holds) || call.node.shard_of(edkv_wire::slot(watch.key())) != number {
+/// Frees the connection from the slot of its watches, if those have lost their leader. Their transaction then goes to another
+/// node, and nothing else would end them. A watch that only a write has broken must stay, since no leader has marked its slot.
+fn drop_lost_watches<N: Node>(call: &mut Call<N>) {
+    let Some(((number, term), slot)) = call.transaction.watched_on.zip(call.transaction.slot) else { return };
+    let holds = |shard: N::Locked<'_>| shard.replica().leading() == Some(term);
+    if !call.node.lock(number).is_some_and(holds) || call.node.shard_of(slot) != number {
         call.transaction.end(call.node);
         call.transaction.has_dropped_watches = true;
     }
@@ -405,6 +403,9 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
 
 /// Runs a transaction that needs no shard.
 fn run_without_keys<N: Node>(call: &mut Call<N>, steps: &Steps, mut scripts: Queued<N>) -> Result {
+    if call.transaction.has_dropped_watches {
+        return Err(earlier_watch_is_broken());
+    }
     let mut replies = scripts.run_without_keys(call, steps)?.into_iter();
     call.pushes.outbox.drafts = scripts.take_drafts();
     call.out().array(steps.iter().len());
@@ -427,11 +428,9 @@ fn serve<N: Node>(
 ) -> Result<Outcome> {
     let mut shard = route::enter(call, slot, true)?;
     if call.transaction.has_dropped_watches
-        || call.transaction.watched_on.is_some_and(|number| number != shard.number())
+        || call.transaction.watched_on.is_some_and(|(number, _)| number != shard.number())
     {
-        return Err(
-            ErrorReply::Other("EXECABORT Transaction discarded because an earlier WATCH is broken.".into()).into()
-        );
+        return Err(earlier_watch_is_broken());
     }
     let inheritance = check_other_watches(call, &mut shard, slot)?;
     let watches = std::mem::take(&mut call.transaction.watches);
@@ -445,6 +444,10 @@ fn serve<N: Node>(
         call.transaction.heir.settle(shard.number(), slot, call.now.time);
     }
     route::leave(call, shard, slot, served)
+}
+
+fn earlier_watch_is_broken() -> Stop {
+    ErrorReply::Other("EXECABORT Transaction discarded because an earlier WATCH is broken.".into()).into()
 }
 
 /// Aborts or holds a transaction whose client may have begun a watch on another connection.

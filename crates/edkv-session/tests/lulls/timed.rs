@@ -101,6 +101,17 @@ fn a_watch_whose_connection_broke_only_at_the_client_aborts_a_later_connections_
 }
 
 #[test]
+fn a_watch_that_a_rival_has_broken_makes_no_way_for_another_slots() {
+    let node = LoneNode::start();
+    let mut watcher = Client::watching(&node, "a");
+    Client::new(&node).say("SET a taken");
+    let second_watch = watcher.say("WATCH b");
+    watcher.session.close(&node);
+    assert!(Client::new(&node).is_aborted("a"));
+    assert!(second_watch.starts_with("-CROSSSLOT"), "{second_watch}");
+}
+
+#[test]
 fn a_watcher_that_is_still_there_fails_nobody() {
     let node = LoneNode::start();
     let (mut watcher, mut rival, mut other) = (Client::watching(&node, "seat"), Client::new(&node), Client::new(&node));

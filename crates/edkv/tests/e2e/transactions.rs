@@ -192,6 +192,17 @@ fn a_watch_that_a_handover_has_broken_ties_its_connection_to_no_slot() -> Result
     Ok(())
 }
 
+#[test]
+fn a_watch_that_a_handover_has_broken_aborts_a_transaction_without_keys() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut client = cluster.node("a0").connect()?;
+    assert_eq!(client.call(&["WATCH", "b"])?, ok());
+    crate::libraries::move_lead(&cluster, "b")?;
+    assert_ne!(client.call(&["WATCH", "a"])?, ok());
+    assert!(exec(&mut client, &["PUBLISH seats taken"])?.as_array().is_none());
+    Ok(())
+}
+
 /// The leader that is cut off could not tell its successor of the watch.
 #[test]
 fn a_first_watch_in_a_slot_waits_for_a_majority() -> Result<()> {
