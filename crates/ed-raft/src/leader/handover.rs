@@ -14,6 +14,7 @@
 //! or else for the release. Votes later carry the release to the next leader.
 
 use super::Leader;
+use super::storing::DiskCheck;
 use crate::raft_core::RaftCore;
 use crate::{AppendEntries, Body, ChangeError, Member, Message, NodeId, Phase, Release, Time};
 
@@ -100,9 +101,13 @@ impl Leader {
     /// Whether a voter is retiring, and no majority will remain. The leader then ends its term, so a running voter must
     /// not pass for a dead one while its responses are only in a queue.
     pub(crate) fn is_quorum_leaving(&self, core: &RaftCore, now: Time) -> bool {
+        let mut checks = self.followers.values().filter_map(|it| it.disk_check);
+        let is_own_disk_hung = checks.any(|check| check.has_leader_failed(core, now));
         // `None` for a voter that is gone, or that would remain only to store nothing.
         let is_retiring = |voter: &Member| {
-            let Some(progress) = self.followers.get(&voter.id) else { return Some(core.retiring) };
+            let Some(progress) = self.followers.get(&voter.id) else {
+                return (core.retiring || !is_own_disk_hung).then_some(core.retiring);
+            };
             let is_retiring = progress.phase == Phase::Retiring;
             let may_be_queued = !is_retiring && progress.answered.is_some();
             let limit = if may_be_queued { core.config.queue_timeout() } else { core.config.lease };
@@ -114,6 +119,29 @@ impl Leader {
             && !membership.is_majority(|voter| is_retiring(voter) == Some(false))
     }
 
+    /// Gives the retiring follower `id` its [`DiskCheck`]. An idle group logs its membership again for that, since a hung disk
+    /// shows only at a write.
+    pub(super) fn begin_disk_check(&mut self, core: &mut RaftCore, now: Time, id: NodeId) {
+        if self.draining.is_some()
+            || self.serving(core, now).is_err()
+            || !self.has_fit_majority(core, now, core.log.membership())
+        {
+            return;
+        }
+        if core.log.is_all_committed() {
+            self.adopt(core, core.log.membership().clone());
+        }
+        if let Some(progress) = self.followers.get_mut(&id) {
+            progress.disk_check = Some(DiskCheck { index: core.log.last().index, since: now });
+        }
+    }
+
+    /// Whether a majority is fit, and has passed `check`.
+    fn has_passed(&self, core: &RaftCore, now: Time, check: DiskCheck) -> bool {
+        let flushed = |voter: &Member| self.followers.get(&voter.id).map_or(core.disk.flushed(), |it| it.flushed);
+        core.log.membership().is_majority(|voter| self.is_fit(core, now, voter) && flushed(voter) >= check.index)
+    }
+
     /// For each retiring follower: a `ShutdownAck` if the group can spare it, or `Draining` if it must stay.
     pub(super) fn shutdown_acks(&self, core: &RaftCore, now: Time) -> impl Iterator<Item = Message> {
         let retiring = self.followers.iter().filter(|(_, progress)| progress.phase == Phase::Retiring);
@@ -121,7 +149,8 @@ impl Leader {
             if self.draining.or(self.handover).is_some() || self.is_quorum_leaving(core, now) {
                 return Some(core.message(id, Body::Draining { progress: self.progress(core) }));
             }
-            let can_spare = progress.is_alive(core, now) && self.has_fit_majority(core, now, core.log.membership());
+            let can_spare =
+                progress.is_alive(core, now) && progress.disk_check.is_some_and(|it| self.has_passed(core, now, it));
             can_spare.then(|| core.message(id, Body::ShutdownAck))
         })
     }

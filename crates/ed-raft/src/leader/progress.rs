@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::Contact;
 use super::stalls::Reports;
-use super::storing::Storing;
+use super::storing::{DiskCheck, Storing};
 use crate::inflow::Meter;
 use crate::log::Log;
 use crate::raft_core::RaftCore;
@@ -83,6 +83,8 @@ pub(super) struct Progress {
     /// When the follower last reported a flush, or had every committed entry on its disk.
     pub(super) advanced_at: Time,
     pub(super) storing: Storing,
+    /// What the other voters must pass before this follower may stop.
+    pub(super) disk_check: Option<DiskCheck>,
     /// The bytes that the follower reported receiving while entries or a snapshot waited only for the link.
     pub(super) bytes_received: u64,
 }
@@ -140,6 +142,7 @@ impl Progress {
             questions: Backoff::default(),
             advanced_at: Time::ZERO,
             storing: Storing::default(),
+            disk_check: None,
             bytes_received: 0,
         }
     }

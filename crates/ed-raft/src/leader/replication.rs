@@ -8,7 +8,8 @@ use super::storing::Storing;
 use crate::log::trim;
 use crate::raft_core::RaftCore;
 use crate::{
-    AppendEntries, AppendResponse, Body, Entries, Header, Index, Message, NodeId, Outcome, RoundId, SnapshotMeta, Time,
+    AppendEntries, AppendResponse, Body, Entries, Header, Index, Message, NodeId, Outcome, Phase, RoundId,
+    SnapshotMeta, Time,
 };
 
 impl Leader {
@@ -186,6 +187,9 @@ impl Leader {
         if progress.flushed > flushed_before || progress.flushed >= last_for(core, sender.from) {
             progress.storing = Storing::default();
         }
+        // A process can restart within its incarnation.
+        progress.disk_check.take_if(|_| progress.phase != Phase::Retiring);
+        let needs_disk_check = progress.phase == Phase::Retiring && progress.disk_check.is_none();
         if response.outcome == Outcome::Present {
             self.note_answer(core, now, sender.from, response.round_id.sent);
         }
@@ -193,6 +197,9 @@ impl Leader {
         self.advance_commit(core);
         self.review_handover(core, now);
         self.confirm(core, RoundId { round: self.round, sent: now, lease: core.config.lease });
+        if needs_disk_check {
+            self.begin_disk_check(core, now, sender.from);
+        }
         if response.round_id.lease < core.config.lease {
             self.review_heartbeat(core);
         }

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use crate::Config;
+use crate::raft_core::RaftCore;
+use crate::{Config, Index, Time};
 
 /// A follower that has owed a flush for this many leases no longer counts as storing.
 const LEASES_FOR_A_FLUSH: u32 = 5;
@@ -44,5 +45,19 @@ impl Storing {
     /// Whether the follower has stored nothing for as long as a voter may be silent.
     pub(super) fn is_due_for_write_off(self, config: &Config) -> bool {
         self.has_stopped(config) && config.write_off_after.is_some_and(|after| self.owed_for >= after)
+    }
+}
+
+/// An entry that had not committed when a follower began to retire. A voter that flushes the entry has a disk that still works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct DiskCheck {
+    pub(super) index: Index,
+    pub(super) since: Time,
+}
+
+impl DiskCheck {
+    /// Whether the leader's own disk has taken as long as a follower's may.
+    pub(super) fn has_leader_failed(self, core: &RaftCore, now: Time) -> bool {
+        core.disk.flushed() < self.index && now - self.since >= core.config.lease * LEASES_FOR_A_FLUSH
     }
 }

@@ -98,6 +98,21 @@ fn a_stop_of_each_node_in_turn_loses_nothing_beside_a_full_disk() -> Result<()> 
     })
 }
 
+/// The shard has had no write since the disk hung, so only the stop can find that out.
+#[test]
+#[ignore = "cargo xtask slow"]
+fn an_idle_shard_takes_no_put_once_a_stop_has_left_it_with_a_hung_disk() -> Result<()> {
+    for bad in ["c0", "a0"] {
+        let cluster = start(options())?;
+        put_durably(&cluster, KEY, 1, 10)?;
+        thread::sleep(LEASE);
+        cluster.node(bad).set_flushes(Flushes::Hung)?;
+        cluster.node("b0").stop()?;
+        assert_ne!(cluster.node("a0").connect()?.call(&["SET", KEY, "paid"])?, ok(), "beside the disk of {bad}");
+    }
+    Ok(())
+}
+
 #[test]
 #[ignore = "cargo xtask slow"]
 fn a_stop_gives_up_when_the_only_follower_stores_nothing() -> Result<()> {
