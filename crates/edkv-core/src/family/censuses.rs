@@ -31,6 +31,8 @@ pub enum Census {
 pub struct Counts {
     by_shard: Arc<BTreeMap<u32, u64>>,
     total: u64,
+    /// Whether some member could not count its cuts, and so stands here with none.
+    pub(super) is_partial: bool,
 }
 
 /// What a node's sessions share with its [taker](super::CensusTaker). No method takes a shard's lock.

@@ -114,6 +114,7 @@ impl CensusTaker {
             Asker::Peer(node, number) => return self.letters.push((node, Letter::Answer(number, answer))),
             Asker::Census(family) => family,
         };
+        let is_uncounted = matches!(answer, Answer::Tally(Tally::Unknown));
         let (cuts, children) = match answer {
             Answer::Tally(Tally::Counted(cuts, children)) => (cuts, children),
             Answer::Tally(Tally::Unknown) if family.is_of_one_history() => {
@@ -130,6 +131,7 @@ impl CensusTaker {
         self.ask_members(host, family, children);
         let Some(round) = self.rounds.get_mut(&family) else { return };
         round.counts.set(since.shard, cuts);
+        round.counts.is_partial |= is_uncounted;
         round.open.remove(&number);
         if round.open.is_empty()
             && let Some(round) = self.end_round(family)
