@@ -26,6 +26,14 @@ def link(*more: Batch, **fields: Any) -> set[str]:
     return judge("link", *more, **usual | fields)
 
 
+def with_splits(*steps: tuple[str, str]) -> set[str]:
+    story = Story()
+    story.notes[0] = SETTINGS | {"has_splits": True}
+    for command, reply in steps:
+        story(command, reply)
+    return set(Judge(History(story.batches, story.notes)).verdict.broken)
+
+
 class Splits(unittest.TestCase):
     def test_a_sync_must_report_the_other_half_s_loss(self) -> None:
         self.assertEqual(link(), {"V1"})
@@ -68,3 +76,15 @@ class Splits(unittest.TestCase):
         self.assertFalse(Judge(History(story.batches, story.notes)).verdict.broken)
         story("ED.SET j 1", ["OK", "@3-10"])("ED.GET j", [None, "@4-10"])("ED.SYNC k @3-9", "@4-10")
         self.assertEqual(set(Judge(History(story.batches, story.notes)).verdict.broken), {"B5"})
+
+    def test_a_cut_in_a_family_is_final(self) -> None:
+        cut = "ED.SYNC k @2-5", "LOST 0 0 g-0-3-9"
+        for later in "ED.SYNC k @2-5", "ED.SYNC k @2-6", "ED.SYNC k @1-4", "ED.SYNC k":
+            self.assertEqual(with_splits(cut, (later, "@3-9")), {"B5"}, later)
+            self.assertEqual(with_splits((later, "@3-9"), cut), set(), later)
+        self.assertEqual(with_splits(cut, ("ED.SYNC k @3-9", "@3-9")), set())
+
+    def test_only_a_sync_reports_a_cut_in_a_family_and_it_names_a_way_past(self) -> None:
+        self.assertEqual(with_splits(("ED.SYNC k @2-5", "LOST 0 0 h-0-2-5")), {"D2"})
+        self.assertEqual(with_splits(("ED.FATE k @2-5", "LOST 0 0 g-0-3-9")), {"D2"})
+        self.assertEqual(with_splits(("ED.SYNC k", "@3-9"), ("ED.GET k DURABLE", "LOST 0 0 g-0-3-9")), {"B5"})
