@@ -63,12 +63,13 @@ pub(super) fn ends_with_split(shard: &Shard, epoch: u64) -> bool {
 
 /// A recovery, and the forgetting of old epochs, both drop cuts from the table. The number must not come back to an
 /// earlier value for that. So it starts from the recovery's random id, and counts each forgotten term as a cut.
+/// A child's number starts from 0, whatever the child inherits, so that a split leaves the family's sum as it is.
 fn cuts_since_birth(shard: &Shard) -> u64 {
-    let meta = shard.replica().committed_meta();
-    let recovery = meta.seeded_in().and(meta.history()).map_or(0, |id| id.0);
+    let (meta, born_in) = (shard.replica().committed_meta(), born_in(shard));
+    let recovery = meta.seeded_in().filter(|term| term.0 > born_in).and(meta.history()).map_or(0, |id| id.0);
     let forgotten = match meta.epochs() {
-        [first, oldest_kept, ..] if first.term == Term(0) => oldest_kept.term.0,
+        [first, oldest_kept, ..] if first.term == Term(0) => oldest_kept.term.0.saturating_sub(born_in),
         _ => 0,
     };
-    recovery.wrapping_add(forgotten + cuts_after(shard, born_in(shard)))
+    recovery.wrapping_add(forgotten + cuts_after(shard, born_in))
 }

@@ -184,8 +184,27 @@ async fn no_receipt_outlasts_the_recovery_of_a_shard_that_it_covers() -> Result<
     assert!(matches!(client.fate(put).await, Err(Error::Rejected(_))));
     assert!(matches!(client.sync(put).await, Err(Error::Rejected(_))));
     assert!(matches!(client.sync(mark).await, Err(Error::Lost(_))));
-    client.sync(client.mark(&low).await?.receipt).await?;
+    let later = client.sync(client.mark(&low).await?.receipt).await?.receipt;
+    split(&cluster, &["1"])?;
+    client.sync(later).await?;
     Ok(())
+}
+
+#[test]
+fn a_split_of_a_restored_shard_fails_no_sync() -> Result<()> {
+    let (options, [low, ..]) = (|| Options { shards: 1, ..single() }, quarters());
+    let (saved, restored) = (start(options())?, Cluster::start_uninitialized(options())?);
+    edkv(&saved, &["backup", "saved"], "", 0)?;
+    restored.init(&["--from", &saved.dir().join("saved").display().to_string()])?;
+    restored.wait_ready()?;
+    split(&restored, &["0"])?;
+    let mut node = restored.node("a0").connect()?;
+    let mark = receipt(&node.call(&["ED.MARK", &low])?)?;
+    // A slow census leaves the restore's own cut to be reported.
+    let first = sync(&mut node, &low, &mark)?;
+    let from = receipt(&first).or_else(|_| resume(first))?;
+    split(&restored, &["1"])?;
+    receipt(&sync(&mut node, &low, &from)?).map(drop)
 }
 
 #[test]
