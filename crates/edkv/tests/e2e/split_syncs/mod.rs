@@ -1,6 +1,7 @@
 //! Marks, syncs and fates once a shard has been split, and its halves have different leaders.
 
 mod billing;
+mod known_issues;
 
 use anyhow::{Context, Result, bail};
 use edkv_client::{Client, Error, Receipt};
