@@ -1,4 +1,4 @@
-//! The record of a migration's last import, which keeps a later `--replace` or `--delete` from undoing the application's writes.
+//! The record of a migration's last import, which keeps a later import from undoing the application's writes.
 //!
 //! The record is a digest of where every shard's log ended, and every node keeps it. If any log has grown since, the cluster
 //! is *in use*. An expiry or an election counts too, since the import cannot tell those from a write.
@@ -30,6 +30,11 @@ impl<'a> Cutover<'a> {
         let mut cutover = Self { client, time_limit, record: [0, NONE] };
         cutover.record = cutover.exchange().await?;
         Ok(cutover)
+    }
+
+    /// Whether a last import has ever finished, even if a later run has been interrupted.
+    pub(super) fn was_reached(&self) -> bool {
+        self.record[0] > 0
     }
 
     pub(super) async fn has_been_used_since(&self) -> Result<bool> {

@@ -78,8 +78,8 @@ struct Policy {
     #[arg(long)]
     delete: bool,
     // Off by default, so that a last import which is run again undoes no synced write. Turn it on if the cluster has only had a
-    // rehearsal's writes. See journal/1240-the-cutover-is-recorded.md.
-    /// Let --replace and --delete change a cluster that has been used since an import with both had finished
+    // rehearsal's writes, or to add another source. See journal/1240-the-cutover-is-recorded.md.
+    /// Change a cluster that has been used since an import with --replace and --delete had finished
     #[arg(long)]
     undo_later_writes: bool,
 }
@@ -169,16 +169,16 @@ async fn clock_offset_ms(client: &Client, time_limit: Duration) -> Result<i64> {
 }
 
 async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &Args) -> Result<Summary> {
-    if !policy.replace && !policy.delete {
-        return run_passes(source, target, policy, false).await;
-    }
+    let is_last = policy.replace && policy.delete;
     let mut cutover = Cutover::read(&target.client, remote.timeout).await?;
-    if !policy.undo_later_writes && cutover.has_been_used_since().await? {
-        return run_passes(source, target, policy, true).await;
+    // The cluster stays in use while any of its own writes is left.
+    let undoes_every_write = policy.undo_later_writes && is_last && policy.pattern() == b"*";
+    if !undoes_every_write && cutover.has_been_used_since().await? {
+        return run_passes(source, target, policy, !policy.undo_later_writes).await;
     }
     cutover.forget().await?;
     let summary = run_passes(source, target, policy, false).await?;
-    if summary.is_whole() && policy.replace && policy.delete {
+    if cutover.was_reached() || (is_last && summary.is_whole()) {
         cutover.record().await?;
     }
     Ok(summary)

@@ -250,3 +250,45 @@ fn the_last_import_undoes_no_write_if_it_is_run_again_after_the_cutover() -> Res
     assert_eq!(values()?, [bulk("open"), Reply::Nil, bulk("open")]);
     Ok(())
 }
+
+/// A source with the keys `fare` and `map`, and a cluster whose last import of `fare` has finished.
+fn after_a_last_import() -> Result<(Cluster, Cluster, String)> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    let (mut old, from) = (Router::new(&source), address(&source, "a0"));
+    ["fare", "map"].iter().try_for_each(|key| old.call(&["ED.SET", key, "old", "DURABLE"]).map(drop))?;
+    import(&cluster, &from, &["--match=fare", "--replace", "--delete"])?.expect(0)?;
+    Ok((source, cluster, from))
+}
+
+#[test]
+fn a_plain_import_after_the_cutover_brings_no_deleted_key_back() -> Result<()> {
+    let (_source, cluster, from) = after_a_last_import()?;
+    let mut new = Router::new(&cluster);
+    new.call(&["ED.DEL", "fare", "DURABLE"])?;
+    import(&cluster, &from, &["--match=fare"])?.expect(1)?.names(&[("0\t\"fare", "may have been deleted")]);
+    assert_eq!(new.call(&["GET", "fare"])?, Reply::Nil);
+    Ok(())
+}
+
+#[test]
+fn an_import_of_other_keys_leaves_the_cutover_guarded() -> Result<()> {
+    let (_source, cluster, from) = after_a_last_import()?;
+    let mut new = Router::new(&cluster);
+    new.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
+    for flags in [&[][..], &["--replace"], &["--replace", "--delete"]] {
+        import(&cluster, &from, &[&["--match=map", "--undo-later-writes"], flags].concat())?.expect(0)?;
+        import(&cluster, &from, &["--match=fare", "--replace", "--delete"])?.expect(1)?;
+        assert_eq!([new.call(&["GET", "fare"])?, new.call(&["GET", "map"])?], [bulk("paid"), bulk("old")]);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_writes_of_an_import_are_no_use_of_the_cluster() -> Result<()> {
+    let (source, cluster, from) = after_a_last_import()?;
+    import(&cluster, &from, &["--match=map"])?.expect(0)?;
+    Router::new(&source).call(&["ED.SET", "map", "new", "DURABLE"])?;
+    import(&cluster, &from, &["--match=map", "--replace"])?.expect(0)?;
+    Router::new(&cluster).call(&["ED.SET", "map", "own", "DURABLE"])?;
+    import(&cluster, &from, &["--match=map", "--replace"])?.expect(1).map(drop)
+}
