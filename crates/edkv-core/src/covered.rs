@@ -12,7 +12,7 @@ use edkv_wire::Version;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::bootstrap::{load_hint, save_hint};
+use crate::bootstrap::{load_hint_despite_bad_sector, save_hint};
 
 const FILE: &str = "covered";
 
@@ -46,7 +46,7 @@ pub struct Covered {
 impl Covered {
     /// Reads the record of node `me`, and prepares it for a crash. Call this before any replica starts.
     pub fn open(disk: &dyn Disk, placement: &Placement, me: &Node, finding: Finding) -> io::Result<Self> {
-        let mut shards = match load_hint::<Record>(disk, FILE)? {
+        let mut shards = match load_hint_despite_bad_sector::<Record>(disk, FILE)? {
             Some(record) if record.loss == finding.loss => record.shards,
             Some(record) => &record.shards | &ever_held(placement, me.number),
             None if finding.is_blank || disk.list()?.iter().any(|name| name == FILE) => ever_held(placement, me.number),

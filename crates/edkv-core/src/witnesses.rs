@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::Frame;
-use crate::bootstrap::{load_hint, save_hint};
+use crate::bootstrap::{load_hint_despite_bad_sector, save_hint};
 use crate::rebalance::{Host, neighbours};
 
 const FILE: &str = "sightings";
@@ -66,7 +66,7 @@ pub struct Reporter {
 impl Witnesses {
     /// Takes up what node `me` had saved on `disk`. Call [`listen`](Self::listen) before the node dials any other.
     pub fn load(disk: &dyn Disk, me: NodeId, standing: Standing) -> io::Result<Self> {
-        let saved = load_hint::<Seen>(disk, FILE)?.filter(|seen| seen.by == me.0);
+        let saved = load_hint_despite_bad_sector::<Seen>(disk, FILE)?.filter(|seen| seen.by == me.0);
         let seen = saved.unwrap_or(Seen { by: me.0, of: BTreeMap::new() });
         Ok(Self { standing, state: Mutex::new(State { seen, ..State::default() }) })
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use ed_raft::NodeId;
 use edkv_cluster::{OldPlacement, Placement};
-use edkv_log::{Disk, TempFile};
+use edkv_log::{Disk, File, TempFile};
 use edkv_wire::{Unsupported, Version};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ use super::migration::OldIdentity;
 
 const IDENTITY: &str = "identity";
 const CLUSTER_META: &str = "cluster_meta";
+/// After this many failed reads of a file, the fault counts as lasting.
+const READS_OF_A_BAD_SECTOR: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Identity {
@@ -90,6 +92,18 @@ pub fn load_hint<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result
     load::<T, T>(disk, name)
 }
 
+/// Like [`load_hint`], but a file whose every read fails has a bad sector, and counts as damaged.
+pub fn load_hint_despite_bad_sector<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
+    let Some(file) = open(disk, name)? else { return Ok(None) };
+    match (1..READS_OF_A_BAD_SECTOR).fold(file.read_all(), |read, _| read.or_else(|_| file.read_all())) {
+        Ok(bytes) => decode::<T, T>(&bytes, name),
+        Err(error) => {
+            tracing::warn!("the file `{name}` in the data directory is damaged: {error}");
+            Ok(None)
+        }
+    }
+}
+
 /// Replaces a file for [`load_hint`].
 pub fn save_hint(disk: &dyn Disk, name: &str, placement: &Placement, hint: &impl Serialize) -> io::Result<()> {
     save(disk, name, placement.cluster_version, hint)
@@ -97,11 +111,18 @@ pub fn save_hint(disk: &dyn Disk, name: &str, placement: &Placement, hint: &impl
 
 /// `Old` is what the file held in the old layout.
 fn load<T: DeserializeOwned, Old: DeserializeOwned + Into<T>>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
-    let bytes = match disk.open(name) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        opened => opened?.read_all()?,
-    };
-    let text = String::from_utf8_lossy(&bytes);
+    open(disk, name)?.map_or(Ok(None), |file| decode::<T, Old>(&file.read_all()?, name))
+}
+
+fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Box<dyn File>>> {
+    match disk.open(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+fn decode<T: DeserializeOwned, Old: DeserializeOwned + Into<T>>(bytes: &[u8], name: &str) -> io::Result<Option<T>> {
+    let text = String::from_utf8_lossy(bytes);
     let Some((_, intact)) = text.split_once('\n').filter(|(checksum, rest)| *checksum == checksum_of(rest)) else {
         tracing::warn!("the file `{name}` in the data directory is damaged");
         return Ok(None);

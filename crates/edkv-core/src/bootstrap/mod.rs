@@ -33,7 +33,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 pub(crate) use self::files::save_adoption;
-pub use self::files::{damaged_files, load_hint, load_placement, placement_files, save_hint, save_placement};
+pub use self::files::{
+    damaged_files, load_hint, load_hint_despite_bad_sector, load_placement, placement_files, save_hint, save_placement,
+};
 pub use self::init::{Init, Outcome, Step};
 pub use self::members::{Admission, Answer, ENOUGH_ANSWERS, Shortfall, admit, is_in_touch, later_placement, needed_of};
 pub use self::migration::{open_migrated, stored_group};

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
-use super::{load_hint, save_hint};
+use super::{load_hint_despite_bad_sector, save_hint};
 
 const FILE: &str = "watchwords";
 
@@ -85,7 +85,9 @@ impl Watchwords {
     /// Takes up what node `me` had saved on `disk`, as far as `open` can undo its sealing.
     pub fn load(disk: &dyn Disk, me: u32, open: impl Fn(&[u8]) -> Option<Vec<u8>>) -> io::Result<Self> {
         let mut state = State::default();
-        for (node, Saved { sealed, digest }) in load_hint::<Vec<(u32, _)>>(disk, FILE)?.unwrap_or_default() {
+        for (node, Saved { sealed, digest }) in
+            load_hint_despite_bad_sector::<Vec<(u32, _)>>(disk, FILE)?.unwrap_or_default()
+        {
             if let Some(watchword) = sealed.and_then(|sealed| postcard::from_bytes(&open(&sealed)?).ok()) {
                 state.learn(node, watchword);
             }

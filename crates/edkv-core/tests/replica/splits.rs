@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ed_raft::{HistoryId, NodeId};
 use edkv_cluster::Placement;
 use edkv_core::backup::has_placed_slots;
-use edkv_core::bootstrap::{load_hint, open_migrated, save_hint};
+use edkv_core::bootstrap::{Watchwords, load_hint, load_hint_despite_bad_sector, open_migrated, save_hint};
 use edkv_core::replica::{FirstReplica, Kinship, create_replicas};
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
 use edkv_wire::{META_GROUP, SLOTS, Split};
@@ -84,6 +84,16 @@ fn a_small_file_that_cannot_be_read_is_not_taken_for_missing() {
     disk.fail_one_read_after(0);
     assert!(load_hint::<u32>(&disk, "successor").is_err());
     assert_eq!(load_hint(&disk, "successor").unwrap(), Some(7));
+}
+
+#[test]
+fn a_small_file_counts_as_damaged_only_if_every_read_fails() {
+    let disk = MemDisk::new();
+    save_hint(&disk, "watchwords", &one_shard(), &7).unwrap();
+    disk.fail_one_read_after(0);
+    assert_eq!(load_hint_despite_bad_sector(&disk, "watchwords").unwrap(), Some(7));
+    disk.fail_every_read();
+    assert!(Watchwords::load(&disk, 0, |_| None).is_ok());
 }
 
 #[test]

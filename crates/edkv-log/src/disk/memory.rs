@@ -35,6 +35,7 @@ struct State {
     steps_left: Option<u64>,
     /// How many reads succeed before one fails.
     reads_left: Option<u64>,
+    fails_every_read: bool,
     capacity: Option<u64>,
     /// Whether the capacity is enforced without being reported.
     is_quota: bool,
@@ -110,6 +111,11 @@ impl MemDisk {
     /// Lets `reads` more reads succeed, and fails the next one only.
     pub fn fail_one_read_after(&self, reads: u64) {
         self.0.lock().reads_left = Some(reads);
+    }
+
+    /// Fails every later read, as bad sectors do.
+    pub fn fail_every_read(&self) {
+        self.0.lock().fails_every_read = true;
     }
 
     /// Limits the total size of the files. A write that would pass `bytes` is partial, and fails. `None` removes the
@@ -338,7 +344,7 @@ impl File for MemFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (mut state, offset) = (self.disk.0.lock(), offset as usize);
-        if let Some(reads) = state.reads_left.take() {
+        if let Some(reads) = state.reads_left.take().or(state.fails_every_read.then_some(0)) {
             state.reads_left =
                 Some(reads.checked_sub(1).ok_or_else(|| io::Error::other("a simulated read has failed"))?);
         }

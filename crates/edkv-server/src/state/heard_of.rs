@@ -6,7 +6,7 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use edkv_cluster::{ClusterId, NodeEntry, Placement, is_name};
-use edkv_core::bootstrap::{load_hint, save_hint};
+use edkv_core::bootstrap::{load_hint_despite_bad_sector, save_hint};
 use edkv_log::{Disk, MemberFile};
 use parking_lot::Mutex;
 
@@ -38,7 +38,7 @@ impl HeardOf {
         let (cluster, prefix) = (placement.first_id(), format!("{} ", placement.first_id()));
         let noted = file.lines().iter().filter_map(|line| Some(line.strip_prefix(&prefix)?.to_owned())).collect();
         let listed = listed.iter().map(|entry| entry.id.clone()).collect();
-        let saved = Mutex::new(load_hint(disk, FILE)?.unwrap_or_default());
+        let saved = Mutex::new(load_hint_despite_bad_sector(disk, FILE)?.unwrap_or_default());
         let heard_of = Self { cluster, file, noted: Mutex::new(noted), saved, callers: AtomicUsize::new(0), listed };
         heard_of.note(heard_of.saved.lock().iter().map(String::as_str));
         heard_of.note_members(placement);

@@ -3,7 +3,7 @@
 use std::io;
 
 use edkv_cluster::Placement;
-use edkv_core::bootstrap::{load_hint, save_hint};
+use edkv_core::bootstrap::{load_hint_despite_bad_sector, save_hint};
 use edkv_log::Disk;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -25,7 +25,7 @@ pub(crate) struct Imported {
 
 impl Imported {
     pub(crate) fn load(&self, disk: &dyn Disk) -> io::Result<()> {
-        *self.saved.lock() = load_hint(disk, FILE)?.unwrap_or_default();
+        *self.saved.lock() = load_hint_despite_bad_sector(disk, FILE)?.unwrap_or_default();
         Ok(())
     }
 
