@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::backups::edkv;
 use crate::splits::split;
-use crate::support::{Process, Records, Router, led_by_a0, single, small, start, wait_until};
+use crate::support::{Process, Records, Router, address, led_by_a0, single, small, start, wait_until};
 use crate::users::{change, say};
 
 fn with_records(options: Options) -> Result<(Cluster, Records)> {
@@ -120,6 +120,31 @@ fn users_that_are_damaged_or_missing_are_not_restored_in_silence() -> Result<()>
     let (restored, _) = restore(&cluster, "exported", &[], 0)?;
     assert_eq!(say(&mut restored.node("a0").connect()?, "ACL USERS")?, "[billing default]");
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backup passes for whole")]
+fn a_backup_that_has_lost_its_manifest_does_not_verify_although_no_user_is_durable() {
+    let cluster = start(single()).unwrap();
+    change(&mut cluster.node("a0").connect().unwrap(), "SETUSER maps on >pw +@read ~map:*").unwrap();
+    edkv(&cluster, &["backup", "saved"], "", 0).unwrap();
+    fs::remove_file(cluster.dir().join("saved/manifest.json")).unwrap();
+    let output = cluster.tool(&["backup", "--verify", "saved"]).unwrap().output().unwrap();
+    assert!(!output.status.success(), "known issue: the backup passes for whole");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the import undoes a synced write")]
+fn the_last_import_undoes_no_write_in_a_restored_cluster() {
+    let ((source, _), cluster) = (with_records(single()).unwrap(), start(single()).unwrap());
+    let last = ["import", "--replace", "--delete", "--from", &address(&source, "a0")];
+    edkv(&cluster, &last, "", 0).unwrap();
+    Router::new(&cluster).call(&["ED.SET", "fare", "paid", "DURABLE"]).unwrap();
+    edkv(&cluster, &["backup", "saved"], "", 0).unwrap();
+    let (restored, _) = restore(&cluster, "saved", &[], 0).unwrap();
+    restored.tool(&last).unwrap().output().unwrap();
+    let fare = Router::new(&restored).call(&["GET", "fare"]).unwrap();
+    assert_ne!(fare, Reply::Nil, "known issue: the import undoes a synced write");
 }
 
 #[test]

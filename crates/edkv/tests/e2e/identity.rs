@@ -202,6 +202,18 @@ fn an_init_makes_no_cluster_on_nodes_whose_volumes_are_not_mounted() -> Result<(
 }
 
 #[test]
+#[should_panic(expected = "known issue: the init makes an empty cluster")]
+fn an_init_makes_no_cluster_on_rebooted_nodes_whose_volumes_are_not_mounted() {
+    let cluster = start(single()).unwrap();
+    let a0 = cluster.node("a0");
+    Router::new(&cluster).save(&Records::small(0..10)).and_then(|()| cluster.stop_all()).unwrap();
+    fs::rename(a0.data_dir(), elsewhere(a0)).unwrap();
+    delete_member_files(&cluster).and_then(|()| start_listening(&[a0])).unwrap();
+    let output = cluster.tool(&["init", "--cluster=cluster.toml"]).unwrap().output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "known issue: the init makes an empty cluster");
+}
+
+#[test]
 fn unmounted_volumes_that_a_shard_cannot_do_without_stay_usable_though_most_nodes_are_up() -> Result<()> {
     for (replicas, unmounted) in [(3, 2), (1, 1)] {
         let cluster = start(Options { replicas, nodes_per_zone: 2, ..small() })?;

@@ -215,10 +215,9 @@ fn three_nodes_of_five_are_enough() -> Result<()> {
     cluster.wait_ready()
 }
 
-#[test]
-fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set_aside() -> Result<()> {
-    let cluster = start(led_by_a0())?;
-    let (mut router, [a0, b0, c0]) = (Router::new(&cluster), ["a0", "b0", "c0"].map(|id| cluster.node(id)));
+/// Recovers from `c0`, while `a0` is down with the only copy of the synced key `fare`. Returns that put's receipt.
+fn recover_while_the_best_disk_is_down(cluster: &Cluster) -> Result<String> {
+    let (mut router, [b0, c0]) = (Router::new(cluster), ["b0", "c0"].map(|id| cluster.node(id)));
     router.save(&Records::small(0..50))?;
     c0.kill();
     let only_on_two = receipt(&router.call(&["ED.SET", "fare", "1250 cents", "DURABLE"])?)?;
@@ -227,8 +226,26 @@ fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set
     cluster.kill_all();
     b0.wipe_disk()?;
     start_listening(&[b0, c0])?;
-    wait_for_advice(&cluster, "Start a0")?;
-    assert!(edkv(&cluster, &["recover", "--yes"], "", 0)?.contains("a0 (down)"));
+    wait_for_advice(cluster, "Start a0")?;
+    assert!(edkv(cluster, &["recover", "--yes"], "", 0)?.contains("a0 (down)"));
+    Ok(only_on_two)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the synced put is only set aside")]
+fn a_recovery_keeps_a_synced_put_whose_disk_was_only_down() {
+    let cluster = start(led_by_a0()).unwrap();
+    recover_while_the_best_disk_is_down(&cluster).unwrap();
+    cluster.node("a0").start().and_then(|()| cluster.wait_ready()).unwrap();
+    let fare = Router::new(&cluster).call(&["GET", "fare"]).unwrap();
+    assert_eq!(fare, bulk("1250 cents"), "known issue: the synced put is only set aside");
+}
+
+#[test]
+fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set_aside() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let (mut router, [a0, b0, c0]) = (Router::new(&cluster), ["a0", "b0", "c0"].map(|id| cluster.node(id)));
+    let only_on_two = recover_while_the_best_disk_is_down(&cluster)?;
     assert_eq!(router.call(&["GET", "fare"])?, Reply::Nil);
     let marks = router.mark_all()?;
 
