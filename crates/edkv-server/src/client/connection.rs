@@ -166,15 +166,19 @@ impl Connection {
                 Poll::Ready(Err(error)) => self.failure = Some(error),
                 Poll::Ready(Ok(())) | Poll::Pending => {}
             }
-        } else if matches!(self.stream, Stream::Tls(..)) && self.failure.is_none() {
-            self.failure = self.look_for_close(cx).err();
+        } else if self.failure.is_none() {
+            self.failure = self.read_behind_wait(cx).err();
         }
     }
 
     /// Reads on behind a command that has waited. TLS closes with a record, and a client may keep its socket open until that
-    /// is answered, so the kernel cannot tell that the client has left.
-    fn look_for_close(&mut self, cx: &mut Context) -> io::Result<()> {
-        if self.runner.session.awaits_data() || self.runner.has_been_held(clock::boot_time()) {
+    /// is answered, so the kernel cannot tell that the client has left. And after a long hold, the rest of a pipeline must
+    /// share the command's redirection, or the command could come back behind it.
+    fn read_behind_wait(&mut self, cx: &mut Context) -> io::Result<()> {
+        let may_have_closed = matches!(self.stream, Stream::Tls(..))
+            && (self.runner.session.awaits_data() || self.runner.has_been_held(clock::boot_time()));
+        let is_long = |since| clock::boot_time() - since >= READ_AHEAD_AFTER;
+        if may_have_closed || self.runner.session.held_since().is_some_and(is_long) {
             while !self.runner.is_at_end() && self.input.unread().len() < MAX_SEARCHED_BYTES {
                 if self.poll_read(cx)?.is_pending() {
                     break;

@@ -63,6 +63,7 @@ fn set_info(call: &mut Call, args: Args) -> Result {
 
 /// `CLIENT SETNAME name`
 fn rename(call: &mut Call, args: Args) -> Result {
+    call.note_greeting(Greeting::ConnectionName(args[2]));
     set_name(call.caller, args[2]);
     call.ok()
 }

@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 
 use ed_raft::{NodeId, Term};
 use edkv_cluster::Placement;
-use edkv_session::{Args, Flags, Greeting, Result, bad_input, count_keys_in_slot, keys_in_slot};
+use edkv_session::{Args, Flags, Result, bad_input, count_keys_in_slot, keys_in_slot};
 use edkv_wire::resp::Writer;
 use edkv_wire::{NodeInfo, SLOTS, ShardInfo, slot};
 
@@ -237,7 +237,6 @@ fn write_nodes(survey @ Survey { failed, me, .. }: &Survey, is_on_replica: bool,
 /// `fail` only if no shard serves, and `degraded` if some do. A shard that served a moment ago and has no leader
 /// now, as in an ordinary failover, counts as `pfail` and does not change the state, as in Redis.
 fn cluster_info(call: &mut Call, _: Args) -> Result {
-    call.note_greeting(Greeting::ClusterInfo);
     let host = call.node.host;
     call.hold_health_check(|| host.cluster.do_all_shards_serve())?;
     survey::reply(call, Listing::Info, |survey, out| write_info(host, survey, out))

@@ -5,7 +5,7 @@ use std::fmt::{Display, Write};
 use std::sync::atomic::Ordering::Relaxed;
 
 use edkv_push::{Hub, Kind};
-use edkv_session::{Args, Flags, Node, Result};
+use edkv_session::{Args, Flags, Greeting, Node, Result};
 use edkv_wire::REDIS_VERSION;
 
 use super::{Call, Command, counting};
@@ -55,6 +55,9 @@ pub(super) fn rows() -> Vec<Command> {
 fn info(call: &mut Call, args: Args) -> Result {
     counting::publish(call);
     let names = |name: &str| args[1..].iter().any(|arg| arg.eq_ignore_ascii_case(name.as_bytes()));
+    if names("server") {
+        call.note_greeting(Greeting::ServerInfo);
+    }
     let (wants_all, wants_default) = (names("all") || names("everything"), args.len() == 1 || names("default"));
     let (counts, mut fields) = (call.node.metrics.traffic.totals(), Fields(String::new()));
     for (title, is_default, write) in SECTIONS {

@@ -17,8 +17,10 @@ pub enum Greeting<'a> {
     Name(&'a [u8]),
     /// `CLIENT ID`
     ClientId,
-    /// `CLUSTER INFO`
-    ClusterInfo,
+    /// `CLIENT SETNAME`
+    ConnectionName(&'a [u8]),
+    /// `INFO server`
+    ServerInfo,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -26,10 +28,12 @@ pub(crate) enum Library {
     /// Perhaps no library at all, but a program that knows only `MOVED`.
     #[default]
     Unnamed,
-    /// The same, once it has sent `CLIENT ID`. fred gives no name, but follows that with `CLUSTER INFO`.
+    /// The same, once it has sent `CLIENT ID`. fred gives no name, but follows that with `INFO server`.
     PerhapsFred,
     Fred,
     Ioredis,
+    /// One of the connections that ioredis opens for `shardedSubscribers`.
+    IoredisSubscriber,
     NodeRedis,
     RedisPy,
     OtherNamed,
@@ -39,12 +43,16 @@ impl Library {
     /// What is known after `greeting`. `is_new` says that no command has gone to a shard.
     fn after(self, greeting: Greeting, is_new: bool) -> Self {
         match (greeting, self) {
+            (_, Self::IoredisSubscriber) => self,
+            (Greeting::ConnectionName(name), _) if name.starts_with(b"ioredis-cluster(ssubscriber)") => {
+                Self::IoredisSubscriber
+            }
             (Greeting::Name(name), _) if name.starts_with(b"ioredis") => Self::Ioredis,
             (Greeting::Name(name), _) if name.starts_with(b"node-redis") => Self::NodeRedis,
             (Greeting::Name(name), _) if name.starts_with(b"redis-py") => Self::RedisPy,
             (Greeting::Name(_), _) => Self::OtherNamed,
             (Greeting::ClientId, Self::Unnamed) => Self::PerhapsFred,
-            (Greeting::ClusterInfo, Self::PerhapsFred) if is_new => Self::Fred,
+            (Greeting::ServerInfo, Self::PerhapsFred) if is_new => Self::Fred,
             _ => self,
         }
     }
@@ -57,7 +65,7 @@ impl Library {
     pub(super) fn hold_limit(self, second_try: bool) -> Duration {
         match self {
             // After `CLUSTERDOWN`, fred never connects again, and ioredis sends each command to a random node.
-            Self::Fred | Self::Ioredis => ENDLESS_HOLD,
+            Self::Fred | Self::Ioredis | Self::IoredisSubscriber => ENDLESS_HOLD,
             // redis-py retries one command at a time, and only its own timeout makes it look for another leader.
             Self::RedisPy if second_try => ENDLESS_HOLD,
             // After a timeout, redis-py sends a whole pipeline again, with the writes that other shards have applied.
@@ -79,12 +87,18 @@ impl Library {
 
     /// Whether the library retries a pipeline's commands one by one, so that each refusal is a chance to reorder them.
     pub(super) fn retries_one_by_one(self) -> bool {
-        matches!(self, Self::Ioredis | Self::RedisPy)
+        matches!(self, Self::Ioredis | Self::IoredisSubscriber | Self::RedisPy)
     }
 
     /// Whether the library can put a prefix before its keys, but leaves that out of `ED.` commands.
     pub(crate) fn may_omit_key_prefix(self) -> bool {
         matches!(self, Self::Ioredis | Self::NodeRedis)
+    }
+
+    /// Whether the library takes the next reply for that of its `ASKING`, even if earlier commands are still unanswered. Each
+    /// of those then gets another's reply.
+    pub(super) fn mixes_up_replies_after_ask(self) -> bool {
+        self == Self::Fred
     }
 
     /// Whether the library answers an `ASK` in a pipeline.
@@ -94,7 +108,7 @@ impl Library {
 
     /// Whether the library subscribes to a sharded channel again at each new master, and stays subscribed at the old one.
     pub(crate) fn subscribes_at_each_master(self) -> bool {
-        self == Self::Ioredis
+        self == Self::IoredisSubscriber
     }
 }
 

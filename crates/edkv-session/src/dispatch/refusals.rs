@@ -28,6 +28,7 @@ pub(super) fn follows_unseen_refusal<N: Node>(call: &mut Call<N>, slot: u16) -> 
         && is_routed_by_key(call)
         && !call.is_on_replica()
         && call.command_name() != "ssubscribe"
+        && !call.routing.library.mixes_up_replies_after_ask()
 }
 
 /// Redirects a command that [follows an unseen refusal](follows_unseen_refusal): to this node, unless another leads.
@@ -40,7 +41,8 @@ pub(super) fn send_back<N: Node>(call: &mut Call<N>, slot: u16) -> ErrorReply {
         (Some(_), Some(address)) => call.routing.dialect.spell(address),
         _ => return reply(call, slot, Refusal::NotLeader(None)),
     };
-    let redirection = call.routing.batch.unseen.send_back(slot, call.routing.library, call.now.time);
+    let (library, is_exec) = (call.routing.library, call.is_in_exec());
+    let redirection = call.routing.batch.unseen.send_back(slot, library, is_exec, call.now.time);
     if redirection.ends_connection {
         call.close_after_reply();
     }

@@ -4,7 +4,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use ed_raft::{Refusal, Time};
+use ed_raft::{NodeId, Refusal, Time};
 use edkv_core::flow::WriteRate;
 use edkv_core::flow::tuning::LONGEST_THROTTLE;
 use edkv_core::replica::{Awaited, Now, Outcome, Program, Request, Shard, Unserved};
@@ -315,6 +315,10 @@ fn hold_or_refuse<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u
         }
     };
     let number = shard.number();
+    if let Some(leader) = way_out(call, number, refusal) {
+        drop(shard);
+        return refuse(call, slot, Refusal::NotLeader(Some(leader)));
+    }
     match hold(call, shard, slot, refusal, began(call), Time::NEVER, || call.wakeups.for_suspended()) {
         Ok(()) => Stop::Suspend(Suspended::OnShard { shard: number }),
         Err(error) => {
@@ -322,6 +326,17 @@ fn hold_or_refuse<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u
             error.into()
         }
     }
+}
+
+/// The last leader of shard `number`, once ioredis has waited for longer than a failover takes. This node is then probably
+/// cut off. ioredis would wait until that ends, and then send even a call that has timed out, over later writes.
+fn way_out<N: Node>(call: &Call<N>, number: u32, refusal: Refusal) -> Option<NodeId> {
+    let is_stranded = refusal == Refusal::NotLeader(None)
+        && call.routing.dialect == Dialect::Redis
+        && call.routing.library == Library::Ioredis
+        && call.now.time - began(call) >= USUAL_HOLD
+        && is_routed_by_key(call);
+    is_stranded.then(|| call.node.last_leader(number))?
 }
 
 /// Leaves a waker with `shard`, for a command that it has been refusing `since` then. Returns the command's reply instead,

@@ -7,6 +7,8 @@
 //! - The redirection is `ASK`, which a library answers with `ASKING`. No pipeline has that by itself.
 //! - A client that has named no library and sends one request at a time may know only `MOVED`. It gets that, and answers with
 //!   the same request.
+//! - redis-py gets `MOVED` first, and `ASK` when it sends a command again by itself. A program that retries the library's
+//!   pipelines in its own way may know only `MOVED`.
 //! - A client that answers neither is disconnected. A new connection has no refusals.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -89,13 +91,15 @@ impl Unseen {
     }
 
     /// Chooses the reply to the running command, in whose way a refusal [stands](Self::stands).
-    pub(super) fn send_back(&mut self, slot: u16, library: Library, now: Time) -> Redirection {
+    pub(super) fn send_back(&mut self, slot: u16, library: Library, is_exec: bool, now: Time) -> Redirection {
         let moved = self.lone_request.filter(|_| !library.is_known());
         let (_, sent_back) = self.refusals.iter_mut().find(|it| it.0.contains(&slot)).expect("a refusal stands");
+        let may_be_retry = sent_back.is_some() && self.is_alone;
+        let is_moved = moved.is_some() || (library == Library::RedisPy && !is_exec && !may_be_retry);
         let since = sent_back.map_or(now, |it| it.since);
         *sent_back = Some(SentBack { since, moved });
         // A library may still be sending a long pipeline, and would send all of it again on a new connection.
         let may_yet_answer = self.lone_request.is_none() && library.redirects_pipelines();
-        Redirection { is_moved: moved.is_some(), ends_connection: now - since >= PATIENCE && !may_yet_answer }
+        Redirection { is_moved, ends_connection: now - since >= PATIENCE && !may_yet_answer }
     }
 }

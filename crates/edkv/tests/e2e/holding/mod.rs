@@ -1,5 +1,6 @@
 //! A plain connection, such as a Redis library's, is held in place of `TRYAGAIN`, and is not left without its replies.
 
+mod by_library;
 pub(crate) mod order;
 mod recipes;
 

@@ -20,14 +20,14 @@ pub(crate) fn settle_lead(cluster: &Cluster, zone: &str) -> Result<()> {
     })
 }
 
-fn connect_as(cluster: &Cluster, node: &str, library: &str) -> Result<Connection> {
+pub(super) fn connect_as(cluster: &Cluster, node: &str, library: &str) -> Result<Connection> {
     let mut connection = cluster.node(node).connect()?;
     assert_eq!(connection.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?, ok());
     Ok(connection)
 }
 
 /// The first and the last word of an error.
-fn redirection(reply: Reply) -> String {
+pub(super) fn redirection(reply: Reply) -> String {
     let Reply::Error(error) = reply else { return format!("{reply:?}") };
     let text = error.to_string();
     let words = Vec::from_iter(text.split(' '));
@@ -35,7 +35,7 @@ fn redirection(reply: Reply) -> String {
 }
 
 /// `a0` has redirected a write of the connection, and then got the lead.
-fn after_a_refusal(connect: impl Fn(&Cluster) -> Result<Connection>) -> Result<(Cluster, Connection)> {
+pub(super) fn after_a_refusal(connect: impl Fn(&Cluster) -> Result<Connection>) -> Result<(Cluster, Connection)> {
     let cluster = start(Options { shards: 2, ..losing() })?;
     let mut client = connect(&cluster)?;
     settle_lead(&cluster, "b")?;
@@ -46,7 +46,7 @@ fn after_a_refusal(connect: impl Fn(&Cluster) -> Result<Connection>) -> Result<(
 
 #[test]
 fn a_new_leader_serves_nothing_behind_a_refusal_until_the_library_has_read_it() -> Result<()> {
-    let (cluster, mut library) = after_a_refusal(|cluster| connect_as(cluster, "a0", "redis-py"))?;
+    let (cluster, mut library) = after_a_refusal(|cluster| connect_as(cluster, "a0", "redis-rs"))?;
     library.send_raw(b"RPUSH b second\r\nLLEN b\r\nED.SYNC b\r\nSET a other-shard\r\nDBSIZE\r\n")?;
     for _ in 0..3 {
         assert_eq!(redirection(library.receive()?), format!("ASK {}", address(&cluster, "a0")));

@@ -1,0 +1,93 @@
+//! Each library gets only the redirections that it follows correctly.
+
+use anyhow::Result;
+use edkv_lab::{Options, PATIENCE};
+use edkv_wire::resp::Reply;
+use fred::prelude::{Builder, ClientLike, Config, KeysInterface};
+
+use super::order::{after_a_refusal, connect_as, redirection, settle_lead};
+use crate::support::{Router, address, bulk, is_refusal, losing, ok, small, start, wait_until};
+
+#[test]
+fn fred_gets_each_reply_of_a_pipeline_after_the_lead_has_come_back() -> Result<()> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    for (key, skips_health_check) in [("{b}checked", false), ("{b}unchecked", true)] {
+        let client = Builder::from_config(Config::from_url(&format!("redis-cluster://{}", address(&cluster, "a0")))?)
+            .with_connection_config(|config| config.disable_cluster_health_check = skips_health_check)
+            .build()?;
+        let count = async {
+            client.init().await?;
+            settle_lead(&cluster, "b")?;
+            client.set::<(), _, _>(key, 0, None, None, false).await?;
+            settle_lead(&cluster, "a")?;
+            let pipeline = client.pipeline();
+            for _ in 0..20 {
+                pipeline.incr::<(), _>(key).await?;
+            }
+            anyhow::Ok(tokio::time::timeout(PATIENCE, pipeline.all::<Vec<u64>>()).await??)
+        };
+        let mut counts = runtime.block_on(count)?;
+        counts.sort_unstable();
+        assert_eq!(counts, Vec::from_iter(1..=20));
+    }
+    Ok(())
+}
+
+#[test]
+fn redis_py_gets_ask_only_for_a_command_that_it_has_sent_again_by_itself() -> Result<()> {
+    let (cluster, mut library) = after_a_refusal(|cluster| connect_as(cluster, "a0", "redis-py"))?;
+    let own = address(&cluster, "a0");
+    assert_eq!(redirection(library.call(&["RPUSH", "b", "second"])?), format!("MOVED {own}"));
+    library.send_raw(b"RPUSH b third\r\nRPUSH b third\r\n")?;
+    for _ in 0..2 {
+        assert_eq!(redirection(library.receive()?), format!("MOVED {own}"));
+    }
+    assert_eq!(redirection(library.call(&["RPUSH", "b", "first"])?), format!("ASK {own}"));
+    assert_eq!([library.call(&["ASKING"])?, library.call(&["RPUSH", "b", "first"])?], [ok(), Reply::Int(1)]);
+    Ok(())
+}
+
+#[test]
+fn a_sharded_subscription_on_a_plain_connection_of_ioredis_outlasts_a_handover() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut subscriber = connect_as(&cluster, "a0", "ioredis")?;
+    subscriber.call(&["SSUBSCRIBE", "room"])?;
+    settle_lead(&cluster, "b")?;
+    Router::new(&cluster).call(&["SPUBLISH", "room", "hello"])?;
+    assert_eq!(subscriber.receive()?, Reply::Array(["smessage", "room", "hello"].map(bulk).into()));
+    Ok(())
+}
+
+/// The second write stands for the rest of a pipeline.
+#[test]
+#[should_panic(expected = "known issue: the write overtakes the refused one")]
+fn a_write_of_fred_overtakes_no_refused_write() {
+    let (_cluster, mut library) = after_a_refusal(|cluster| {
+        let mut library = cluster.node("a0").connect()?;
+        library.call(&["CLIENT", "ID"])?;
+        library.call(&["INFO", "server"])?;
+        Ok(library)
+    })
+    .unwrap();
+    let reply = library.call(&["RPUSH", "b", "second"]).unwrap();
+    assert!(is_refusal(&reply), "known issue: the write overtakes the refused one");
+}
+
+#[test]
+fn a_follower_that_is_cut_off_sends_all_of_ioredis_s_waiting_commands_to_the_last_leader() -> Result<()> {
+    let cluster = start(Options { shards: 1, timing: small().timing, ..losing() })?;
+    let mut library = connect_as(&cluster, "b0", "ioredis")?;
+    cluster.change_network(|network| network.isolate(&["b0"]));
+    wait_until("b0 to miss its leader", || Ok(cluster.node("b0").shards()?[0].leader.is_none()))?;
+    // The node holds the first write by the time that it answers the `PING`.
+    library.send_raw(b"PING\r\nSET trip booked\r\n")?;
+    library.receive()?;
+    library.send(&["SET", "trip", "paid"])?;
+    let first = library.receive()?;
+    // A second hold would now end with another reply, or never.
+    cluster.node("a0").kill();
+    assert_eq!(library.receive()?, first);
+    assert!(redirection(first).starts_with("MOVED"));
+    Ok(())
+}
