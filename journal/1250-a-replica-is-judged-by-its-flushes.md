@@ -31,4 +31,4 @@ A replica that is left behind for a full disk or full memory is now written off 
 
 ## What is left
 
-A shard with no writes owes its followers nothing, so it does not notice a hung disk until its next write.
+A shard with no writes owes its followers nothing, so it does not notice a hung disk until its next write. [A stop now makes such a write](bugs/1351-a-stop-trusted-disks-that-had-shown-nothing.md), and a write-off does not.
