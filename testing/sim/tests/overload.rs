@@ -398,3 +398,12 @@ fn a_change_of_home_in_a_flood_cuts_no_epoch_although_flushes_stall() {
         assert!(outcome.elections > 0);
     }
 }
+
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: a shard waits for over 3 s")]
+fn a_leader_whose_link_narrows_pauses_no_shard_for_long_with_any_seed() {
+    for outcome in run_each(Scenario::NarrowLeader, 0..1024) {
+        assert!(outcome.longest_outage() < ms(3000), "known issue: a shard waits for over 3 s");
+    }
+}

@@ -223,3 +223,24 @@ fn a_follower_is_not_handed_the_lead_once_its_links_begin_to_drop_large_messages
     play(&mut group, "lose echoes from a to b c, put y at b, wait 2s, hand over from b to a");
     assert!(!play(&mut group, "status a").contains("leader"), "known issue: the home leads again");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the group waits for the absent replica")]
+fn a_majority_serves_although_one_of_it_rebooted_before_the_write_off() {
+    let mut group = Group::default();
+    assert_eq!(play(&mut group, "group a b c, crash c, put x at a, sync at a"), "the sync at a succeeds");
+    let election = play(&mut group, "power_off a, start a, elect a");
+    let is_down = election.ends_with("a cannot win") && play(&mut group, "elect b").ends_with("b cannot win");
+    assert!(!is_down, "known issue: the group waits for the absent replica");
+}
+
+/// With one put after the disk has hung, c is written off, and the last sync succeeds.
+#[test]
+#[should_panic(expected = "known issue: the reboot stops the group")]
+fn a_group_with_no_writes_outlasts_a_reboot_long_after_a_followers_disk_has_hung() {
+    let mut group = Group::default();
+    play(&mut group, "set write_off_after 2s, group a b c, stall_disk c, wait 10s, power_off b, start b, wait 250ms");
+    let put = play(&mut group, "put y at a");
+    let is_confirmed = !put.contains("refuses") && play(&mut group, "sync at a from y") == "the sync at a succeeds";
+    assert!(is_confirmed, "known issue: the reboot stops the group");
+}
