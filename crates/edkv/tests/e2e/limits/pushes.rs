@@ -117,7 +117,7 @@ fn a_message_is_not_copied_for_each_peer() -> Result<()> {
 fn long_messages_of_many_peers_take_turns() -> Result<()> {
     let (cluster, payload) = (start(with_many_nodes())?, "x".repeat(8 * MIB - 1024));
     let mut reader = subscriber(cluster.node("a0"), &["SUBSCRIBE", "end"])?;
-    let mut writers = cluster.nodes().iter().map(|node| Ok(node.connect()?)).collect::<Result<Vec<_>>>()?;
+    let mut writers = cluster.nodes().iter().map(|node| node.connect()).collect::<Result<Vec<_>>>()?;
     // A node's first message goes to every peer, since the node does not know their subscriptions yet.
     writers.iter_mut().try_for_each(|writer| writer.call(&["PUBLISH", "first", ""]).map(drop))?;
     let _slow_reader = subscriber(cluster.node("a0"), &["SUBSCRIBE", "news"])?;
