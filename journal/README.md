@@ -290,6 +290,17 @@ These four are running records, and are long.
 - 022 [Torture at full load](022-torture-at-full-load.md): every run of every scenario, with those that failed.
 - 020 [On separate machines](020-on-separate-machines.md): loss of power, clocks that jump, speed, a thousand nodes, and repair on a hundred machines.
 
+## Removing the causes of bugs
+
+- 1100 [A receipt is a place](1100-a-receipt-is-a-place.md)
+- 1130 [Which slots a stream covers](1130-which-slots-a-stream-covers.md)
+- 1171 [Whose watch is it?](1171-whose-watch-is-it.md)
+- 1190 [A refusal stands until the library has read it](1190-a-refusal-stands-until-the-library-has-read-it.md)
+- 1240 [The cutover is recorded](1240-the-cutover-is-recorded.md)
+- 1250 [A replica is judged by its flushes](1250-a-replica-is-judged-by-its-flushes.md)
+- 1260 [What the first fixes cost](1260-what-the-first-fixes-cost.md)
+- 1300 [A fixed share for each node](1300-a-fixed-share-for-each-node.md)
+
 ## Bugs
 
 [journal/bugs/](bugs/README.md) has a page for each bug: how it showed, its cause, the fix, the test and the cost.

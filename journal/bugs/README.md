@@ -64,6 +64,57 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 831 [One clock dated a refounding](831-one-clock-dated-a-refounding.md)
 - 811 [A drained node emptied the cluster](811-a-drained-node-emptied-the-cluster.md)
 - 990 [A paused leader told a consumer that it had caught up](990-a-paused-leader-said-caught-up.md)
+- 1101 [A scope confirmed its own lost put](1101-a-scope-confirmed-its-own-lost-put.md)
+- 1102 [A sync skipped its key's shard](1102-a-sync-skipped-its-keys-shard.md)
+- 1103 [A mark through a fixed key covered one half](1103-a-fixed-key-covered-one-half.md)
+- 1104 [A key prefix made a sync confirm another shard](1104-a-key-prefix-made-a-sync-confirm-another-shard.md)
+- 1105 [A fate outlasted a child's recovery](1105-a-fate-outlasted-a-childs-recovery.md)
+- 1107 [A Python scope missed a failed write in a transaction](1107-a-python-scope-missed-a-failed-transaction.md)
+- 1131 [A feed of named shards lost half a shard, or never followed one](1131-a-named-feed-lost-half-a-shard.md)
+- 1133 [A copy that was begun across a split lacked half the shard](1133-a-copy-lacked-half-a-shard.md)
+- 1134 [`ED.FOLLOW` refused the streams of a split](1134-follow-refused-a-splits-streams.md)
+- 1141 [`ED.FOLLOW BLOCK` gave nil over durable changes](1141-nil-after-a-block.md)
+- 1142 [A stream gave its ids again](1142-a-stream-gave-its-ids-again.md)
+- 1143 [A subscriber on a new node missed messages](1143-a-new-nodes-subscriber-missed-messages.md)
+- 1145 [`edkv feed --json` dropped a repeated field](1145-json-dropped-a-repeated-field.md)
+- 1163 [Scans showed a durable key's write that could be lost, and a flush could be undone](1163-scans-and-flushes-of-durable-keys.md)
+- 1164 [A queued `UNWATCH` took a transaction apart](1164-a-queued-unwatch.md)
+- 1165 [A malformed subcommand did not abort its transaction](1165-a-malformed-subcommand-in-a-transaction.md)
+- 1166 [Some errors passed by the wait for durable keys](1166-errors-that-passed-the-gate.md)
+- 1167 [`NOLOOP` hid an expiry](1167-noloop-hid-an-expiry.md)
+- 1169 [Some events and rights were not Valkey's, and commands of the documented sizes were refused](1169-events-rights-and-sizes.md)
+- 1170 [A transaction committed without its `WATCH`, and a crash aborted transactions for watches that had ended](1170-a-second-lost-watch.md)
+- 1172 [A watch that a handover had broken tied its connection to one slot for good](1172-a-dead-watch-tied-its-connection.md)
+- 1205 [A wait with no timeout got nil](1205-an-endless-wait-got-nil.md)
+- 1220 [An old meta group became a shard](1220-an-old-meta-group-became-a-shard.md)
+- 1221 [Unreadable files counted as missing](1221-unreadable-files-counted-as-missing.md)
+- 1222 [An old command line saved half a shard](1222-an-old-backup-saved-half-a-shard.md)
+- 1223 [A backup with damaged users verified](1223-damaged-users-verified.md)
+- 1226 [A drain ended before its move](1226-a-drain-ended-before-its-move.md)
+- 1227 [A new home handed its shards back](1227-a-new-home-handed-its-shards-back.md)
+- 1228 [A recovery took users and durable keys back](1228-a-recovery-took-rules-back.md)
+- 1236 [Nodes with expired certificates were healthy](1236-expired-certificates-were-healthy.md)
+- 1237 [Status went by a cut-off node](1237-status-went-by-a-cut-off-node.md)
+- 1238 [A backup went by a cut-off node](1238-a-backup-went-by-a-cut-off-node.md)
+- 1241 [Status missed the unserved half of a split](1241-status-missed-half-of-a-split.md)
+- 1243 [A file with fewer slots seeded a shard](1243-a-file-with-fewer-slots-seeded-a-shard.md)
+- 1256 [A move gave a zone two clocks](1256-a-move-gave-a-zone-two-clocks.md)
+- 1257 [Moves confirmed a step of the clocks](1257-moves-confirmed-a-step-of-the-clocks.md)
+- 1272 [A snapshot changed a replica's scan order](1272-a-snapshot-changed-a-replicas-scan-order.md)
+- 1273 [A scan that went round the replicas never ended](1273-a-scan-over-replicas-never-ended.md)
+- 1274 [A library with no replica mode read stale values](1274-a-library-read-a-replica-by-accident.md)
+- 1275 [A redirected replica read was not durable](1275-a-redirected-replica-read-was-not-durable.md)
+- 1278 [A committed transaction published nothing if its client had left](1278-a-departed-clients-transaction-published-nothing.md)
+- 1279 [A fresh delivery could seem idle](1279-a-fresh-delivery-could-seem-idle.md)
+- 1301 [A total over all masters missed a shard](1301-a-total-missed-a-shard.md)
+- 1302 [A second process flushed an old list](1302-a-second-process-flushed-an-old-list.md)
+- 1303 [A list of masters from before an upgrade hid a shard](1303-a-list-from-before-an-upgrade.md)
+- 1350 [A `WATCH` of another slot forgot a watch that a rival had broken](1350-a-second-watch-forgot-the-first.md)
+- 1371 [A restarted node published past a new one](1371-a-restarted-node-published-past-a-new-one.md)
+- 1372 [The clock reached an explicit id](1372-the-clock-reached-an-explicit-id.md)
+- 1402 [A redirected scan showed speculation](1402-a-redirected-scan-showed-speculation.md)
+- 1410 [A library added up the whole cluster](1410-a-library-added-up-the-whole-cluster.md)
+- 1420 [A split during an upgrade let a sync confirm a lost put](1420-a-split-during-an-upgrade-confirmed-a-lost-put.md)
 
 ## Hangs, and shards that stopped
 
@@ -104,6 +155,25 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 368 [A returning replica could not ask the leader](368-a-returning-replica-could-not-ask-the-leader.md)
 - 832 [Lua allocated outside a call's protection](832-lua-allocated-outside-its-protection.md)
 - 810 [An old string hid from a script's meter](810-an-old-string-hid-from-the-meter.md)
+- 1106 [Syncs across a split timed out](1106-syncs-across-a-split-timed-out.md)
+- 1162 [`XREAD` of a busy durable stream never replied](1162-xread-of-a-busy-durable-stream.md)
+- 1231 [A rolling restart failed a backup](1231-a-rolling-restart-failed-a-backup.md)
+- 1232 [A backup shut itself out of full nodes](1232-a-backup-shut-itself-out.md)
+- 1233 [A restore locked itself out](1233-a-restore-locked-itself-out.md)
+- 1234 [A split hung a backup](1234-a-split-hung-a-backup.md)
+- 1239 [One broken link left a backup partial](1239-one-link-left-a-backup-partial.md)
+- 1242 [An operation circled in a cut-off zone](1242-an-operation-circled-in-a-cut-off-zone.md)
+- 1251 [A leader whose log waited for checkpoints never resigned](1251-a-paused-leader-never-resigned.md)
+- 1253 [A stop never ended](1253-a-stop-never-ended.md)
+- 1254 [A hung disk was never written off](1254-a-hung-disk-was-never-written-off.md)
+- 1255 [Stuck shards kept their node's budget for large writes](1255-stuck-shards-kept-the-budget.md)
+- 1276 [A replica that was cut off never redirected](1276-a-cut-off-replica-never-redirected.md)
+- 1277 [`XREAD BLOCK` failed with a library's replica reads](1277-xread-block-failed-with-replica-reads.md)
+- 1322 [Connections took the log's descriptors](1322-connections-took-the-logs-descriptors.md)
+- 1323 [A node that restarted itself died, or kept to one core](1323-a-node-restarted-itself-badly.md)
+- 1324 [The watchdog kept the old lease](1324-the-watchdog-kept-the-old-lease.md)
+- 1382 [A bad sector in a small file kept its node down](1382-a-bad-sector-in-a-small-file.md)
+- 1421 [A split of a restored shard failed syncs](1421-a-split-of-a-restored-shard-failed-syncs.md)
 
 ## The clients and the import
 
@@ -156,6 +226,44 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 401 [An import that could not run `EXISTS` deleted nothing](401-an-import-without-exists.md)
 - 403 [A durable write that spans a recovery is not called rejected](403-a-durable-write-across-a-recovery.md): a lead, and no bug.
 - 901 [A new leader lacked a script that it had been sent](901-a-new-leader-lacked-a-script-that-it-had-been-sent.md)
+- 1108 [A Rust scope never forgave a failure](1108-a-rust-scope-never-forgave-a-failure.md)
+- 1132 [An interrupted Python pipeline wrote late](1132-an-interrupted-pipeline-wrote-late.md)
+- 1135 [A feed kept the shards that a restore had removed](1135-a-feed-kept-shards-that-were-gone.md)
+- 1136 [A feed gave old changes after a recovered child's snapshot](1136-old-changes-after-a-childs-snapshot.md)
+- 1137 [The reads of a Rust snapshot expired in their queue](1137-a-snapshots-reads-expired.md)
+- 1138 [A Rust put hung for 25 s after slow replies](1138-a-put-hung-after-slow-replies.md)
+- 1139 [`durably` failed with `Lost` where it must read again](1139-durably-failed-with-lost.md)
+- 1140 [Python took a script's error for a broken connection](1140-a-scripts-error-broke-the-connection.md)
+- 1144 [A snapshot that holds still](1144-a-snapshot-that-holds-still.md)
+- 1173 [The phpredis recipe ran a command outside its transaction](1173-phpredis-ran-a-command-outside-its-transaction.md)
+- 1191 [The ioredis recipe lost a job for each 6 s that a worker waited](1191-the-ioredis-recipe-lost-jobs.md)
+- 1192 [Celery lost tasks in a handover, and ran others twice](1192-celery-lost-tasks-in-a-handover.md)
+- 1193 [A new leader served the rest of a pipeline that it had refused](1193-a-new-leader-served-the-rest-of-a-refused-pipeline.md)
+- 1194 [redis-py reordered a pipeline in a brief restart](1194-redis-py-reordered-a-pipeline-in-a-brief-restart.md)
+- 1195 [ioredis shuffled a pipeline after a crash](1195-ioredis-shuffled-a-pipeline-after-a-crash.md)
+- 1196 [The redis-py recipe misrouted and reordered pipelines](1196-the-redis-py-recipe-misrouted-pipelines.md)
+- 1197 [The node-redis recipe went on after a call had got no answer](1197-the-node-redis-recipe-went-on-after-no-answer.md)
+- 1198 [A held write landed after its client had closed TLS](1198-a-held-write-landed-after-tls-had-closed.md)
+- 1199 [The phpredis recipe cut `sscan` short](1199-the-phpredis-recipe-cut-sscan-short.md)
+- 1200 [Celery and BullMQ recorded finished jobs as failed](1200-finished-jobs-were-recorded-as-failed.md)
+- 1201 [One crash, partition or freeze stopped Celery](1201-one-fault-stopped-celery.md)
+- 1202 [ioredis got sharded messages twice](1202-ioredis-got-sharded-messages-twice.md)
+- 1203 [`CLUSTERDOWN` stranded fred, and made ioredis reorder calls](1203-clusterdown-stranded-fred.md)
+- 1204 [The hold outlasted redis-py's timeout](1204-the-hold-outlasted-redis-pys-timeout.md)
+- 1224 [An import missed a script's write](1224-an-import-missed-a-script.md)
+- 1225 [An import left out hidden keys](1225-an-import-left-out-hidden-keys.md)
+- 1229 [A repeated import undid synced writes](1229-a-repeated-import-undid-writes.md)
+- 1230 [An import kept an old idle time](1230-an-import-kept-an-old-idle-time.md)
+- 1270 [A failed sync made a worker drop its job](1270-a-failed-sync-made-a-worker-drop-its-job.md)
+- 1360 [`ASK` mixed up fred's replies](1360-ask-mixed-up-freds-replies.md)
+- 1361 [A timed-out write of ioredis landed after a partition](1361-a-timed-out-write-of-ioredis-landed-after-a-partition.md)
+- 1362 [A plain ioredis subscriber went deaf](1362-a-plain-ioredis-subscriber-went-deaf.md)
+- 1363 [`ASK` stopped the earlier redis-py recipe](1363-ask-stopped-the-earlier-redis-py-recipe.md)
+- 1370 [`Unknown` came before the deadline](1370-unknown-came-before-the-deadline.md)
+- 1373 [A closed feed went on scanning](1373-a-closed-feed-went-on-scanning.md)
+- 1380 [A partial import erased the record of the cutover](1380-a-partial-import-erased-the-cutover.md)
+- 1381 [A plain import ignored the cutover](1381-a-plain-import-ignored-the-cutover.md)
+- 1400 [Three recipes dropped a popped job](1400-three-recipes-dropped-a-popped-job.md)
 
 ## Security
 
@@ -167,6 +275,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 174 [A stranger answered a query at a member's address](174-a-stranger-answered-for-a-member.md)
 - 175 [Callers without a password used up a node's files](175-strangers-used-up-the-descriptors.md)
 - 187 [`recover` through a lone node's old disk began a second history](187-recover-through-a-lone-old-disk.md)
+- 1160 [A login inside a transaction gave admin rights, and skipped the durable flag](1160-a-login-inside-a-transaction.md)
+- 1161 [A login from before its user stayed `default`](1161-a-login-from-before-its-user.md)
+- 1168 [`SLOWLOG`, `MONITOR`, tracking and the metrics told of what a user may not read](1168-logs-and-tracking-told-of-forbidden-keys.md)
 
 ## Lost puts, disk, memory and the rest
 
@@ -216,6 +327,17 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 900 [Old versions of a hash took a node past `max_memory`](900-old-versions-took-a-node-past-max-memory.md)
 - 902 [A node dropped the reply that said it had joined](902-a-node-dropped-the-reply-to-its-joining.md)
 - 991 [A short log took long to replay](991-a-short-log-took-long-to-replay.md)
+- 1235 [A split voided earlier backups for recoveries](1235-a-split-voided-earlier-backups.md)
+- 1252 [A clean stop beside a bad disk lost puts](1252-a-stop-beside-a-bad-disk-lost-puts.md)
+- 1258 [A leader kept a range of times beyond its allowance for drift](1258-a-stale-range-of-times.md)
+- 1271 [A full node refused `XREADGROUP NOACK`](1271-a-full-node-refused-noack.md)
+- 1320 [One write invalidated caches for seconds](1320-one-write-invalidated-for-seconds.md)
+- 1321 [A script that published held its shard for seconds](1321-a-script-that-published-held-its-shard.md)
+- 1325 [Messages took memory without bound](1325-messages-took-memory-without-bound.md)
+- 1326 [A start loaded the whole parent once for each child](1326-a-start-loaded-a-parent-for-each-child.md)
+- 1327 [Users with thousands of patterns stalled a node](1327-many-patterns-stalled-a-node.md)
+- 1351 [A stop trusted disks that had shown nothing](1351-a-stop-trusted-disks-that-had-shown-nothing.md)
+- 1401 [Messages took memory for each peer](1401-messages-took-memory-for-each-peer.md)
 
 ## Limits, and whether they can be lifted
 
@@ -280,3 +402,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1041 [Followers put off flushes that somebody waited for](1041-followers-put-off-awaited-flushes.md)
 - 1086 [Clients met shards that their maps lacked](1086-clients-met-shards-that-their-maps-lacked.md)
 - 1087 [A follower did not say that it lacked memory](1087-a-follower-did-not-say-that-it-lacked-memory.md)
+- 1174 [A counter of 99 after 100 heavy transactions](1174-a-counter-of-99.md)
