@@ -1,11 +1,13 @@
 //! A node whose disk is hung or full still answers its peers. It must do no more harm than a dead node.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use edkv_cluster::Timing;
 use edkv_lab::{Cluster, Flushes, Node, Options};
+use edkv_log::{FreshnessMarker, MemDisk, Owner};
 use edkv_wire::key_for_shard;
 
 use crate::backups::edkv;
@@ -154,4 +156,16 @@ fn shards_that_cannot_commit_hold_up_no_large_put_of_a_sound_shard() -> Result<(
     // The earlier puts have raised the budget for a moment.
     thread::sleep(LEASE * 3);
     put_durably(&cluster, &sound, 1, 20_000)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sector that cannot be read stops the start")]
+fn a_log_with_unreadable_sectors_opens_with_a_known_loss() {
+    let (disk, owner) = (MemDisk::new(), Owner { cluster: "test".to_owned(), node: 0 });
+    let marker = || FreshnessMarker::on(&MemDisk::new());
+    let open = |entropy| edkv_log::open(Arc::new(disk.clone()), marker(), &owner, Default::default(), entropy);
+    drop(open(1).unwrap());
+    disk.fail_every_read();
+    let has_loss = open(2).is_ok_and(|(_, recovered)| recovered.loss.is_some());
+    assert!(has_loss, "known issue: a sector that cannot be read stops the start");
 }

@@ -99,3 +99,26 @@ fn no_kill_reboot_or_new_disk_is_accused() -> Result<()> {
     assert!(cluster.nodes().iter().all(|node| !node.log().contains("has heard of writes")));
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: the right disk counts as an old copy")]
+fn the_right_disk_has_lost_nothing_when_it_replaces_an_accused_copy() {
+    let has_lost_data = || -> Result<bool> {
+        let cluster = start(small())?;
+        let victims = [cluster.node("b0"), cluster.node("c0")];
+        copy_and_go_on(&cluster, &victims, &Records::small(0..100))?;
+        victims.iter().for_each(|node| node.kill());
+        // The other victim stays down and a0 restarts, so no leader writes to the copy.
+        let (node, right) = (victims[0], cluster.dir().join("right"));
+        cluster.node("a0").kill();
+        cluster.node("a0").start()?;
+        fs::rename(node.data_dir(), &right).and_then(|()| fs::create_dir(node.data_dir()))?;
+        reboot_on_the_copy(node).and_then(|()| node.start()).and_then(|()| wait_for_accusation(node))?;
+        node.kill();
+        fs::remove_dir_all(node.data_dir()).and_then(|()| fs::rename(&right, node.data_dir()))?;
+        node.start()?;
+        wait_until("b0 to load", || Ok(node.status().is_ok_and(|it| it.meta_group.is_some())))?;
+        Ok(node.status()?.replicas.iter().any(|it| it.has_lost_data))
+    };
+    assert!(!has_lost_data().unwrap(), "known issue: the right disk counts as an old copy");
+}

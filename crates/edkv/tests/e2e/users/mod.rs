@@ -3,6 +3,7 @@
 mod built_in;
 mod cluster;
 mod every_command;
+mod known_issues;
 mod like_valkey;
 
 use anyhow::{Context, Result, ensure};
