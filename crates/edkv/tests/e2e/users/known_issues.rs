@@ -29,9 +29,11 @@ fn a_node_that_is_cut_off_lets_no_revoked_user_in() {
 
 #[test]
 #[should_panic(expected = "known issue: every guess is judged")]
-fn one_connection_cannot_guess_a_thousand_passwords() {
-    let (_cluster, _, mut guesser) = with_eve("+@all ~*").unwrap();
-    let is_judged = |guess| say(&mut guesser, &format!("AUTH eve {guess}")).is_ok_and(|it| it.starts_with("WRONGPASS"));
+fn one_host_cannot_guess_a_thousand_passwords() {
+    let (cluster, ..) = with_eve("+@all ~*").unwrap();
+    let guesser = || cluster.node("a0").connect().unwrap();
+    let is_judged =
+        |guess| say(&mut guesser(), &format!("AUTH eve {guess}")).is_ok_and(|it| it.starts_with("WRONGPASS"));
     assert!(!(0..1000).all(is_judged), "known issue: every guess is judged");
 }
 
