@@ -1,6 +1,5 @@
 //! Finds this node's entry in the placement at startup, and the addresses that it should have.
 
-use std::future::pending;
 use std::time::Duration;
 
 use edkv_cluster::Placement;
@@ -38,8 +37,12 @@ pub(super) async fn identify(options: &Options, placement: &Placement) -> Result
 }
 
 /// A node that is in no file, and that heard of no new addresses at its start, may just have got no answer. So it asks
-/// until enough members answer. Returns only if it has then been given other addresses than those in `saved`.
-pub(super) async fn find_missed_addresses(options: &Options, saved: &Placement, me: &edkv_cluster::Node) -> Error {
+/// until enough members answer. Fails if it has then been given other addresses than those in `saved`.
+pub(super) async fn find_missed_addresses(
+    options: &Options,
+    saved: &Placement,
+    me: &edkv_cluster::Node,
+) -> Result<(), Error> {
     let entry_in = |placement: &Placement| placement.node_named(&me.id).map(edkv_cluster::Node::entry);
     let is_listed = options.listed_nodes().iter().any(|entry| entry.id == me.id);
     let mut is_unsure = !is_listed && entry_in(saved) == Some(me.entry());
@@ -47,11 +50,11 @@ pub(super) async fn find_missed_addresses(options: &Options, saved: &Placement, 
         tokio::time::sleep(ASK_EVERY).await;
         let answers = ask_members(options, saved).await;
         if later_placement(saved, &answers).and_then(entry_in).is_some_and(|told| told != me.entry()) {
-            return Error::NewAddresses(me.id.clone());
+            return Err(Error::NewAddresses(me.id.clone()));
         }
         is_unsure = !is_in_touch(saved, &me.id, &answers);
     }
-    pending().await
+    Ok(())
 }
 
 async fn ask_members(options: &Options, placement: &Placement) -> Vec<Answer> {

@@ -123,11 +123,17 @@ async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
     let (cluster, me) = (host.cluster, &host.cluster.me);
     tracing::info!(node = me.id, client = me.client, cluster = %cluster.placement().cluster_id, "started");
 
+    let addresses_checked = async {
+        find_missed_addresses(&options, &placement, me).await?;
+        // Any sooner, the node could announce its old addresses over those that an operator has just given it.
+        tokio::spawn(peer::announce_addresses(host));
+        Ok(())
+    };
     let told_to_stop = async {
         let stopped = async {
             let cause = tokio::select! {
                 () = signalled() => Ok(()),
-                missed = find_missed_addresses(&options, &placement, me) => Err(missed),
+                Err(missed) = addresses_checked => Err(missed),
             };
             shutdown::stop(host, log).await.and(cause)
         };
@@ -265,7 +271,6 @@ async fn start(options: &Options, parts: Parts, listeners: &Listeners, loaded: L
     }
     let disk_failure = storage.start(log_files, is_blank)?;
     tokio::spawn(peer::run_errands(host));
-    tokio::spawn(peer::announce_addresses(host));
     tokio::spawn(peer::follow_refoundings(host));
     tokio::spawn(plan_for_ever(host));
     tokio::spawn(reconciler::adopt_for_ever(host));
