@@ -175,6 +175,10 @@ async fn no_receipt_outlasts_the_recovery_of_a_shard_that_it_covers() -> Result<
         let is_apart = placement.holders(1).all(|node| !placement.group(0).is_held_by(node.number));
         is_apart.then(|| Vec::from_iter(placement.holders(1).map(|it| cluster.node(&it.id)))).context("they share one")
     })?;
+    // A replica that has moved away is deleted a little later, and until then is a copy to recover from.
+    for node in cluster.nodes().iter().filter(|node| of_child.iter().all(|it| it.id() != node.id())) {
+        edkv_lab::wait_until("the old copy to go", || Ok(node.status()?.replicas.iter().all(|it| it.shard != 1)))?;
+    }
     let mark = client.mark(&low).await?.receipt;
     client.fate(put).await?;
     of_child.iter().for_each(|node| node.kill());
