@@ -331,6 +331,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1252 [A clean stop beside a bad disk lost puts](1252-a-stop-beside-a-bad-disk-lost-puts.md)
 - 1258 [A leader kept a range of times beyond its allowance for drift](1258-a-stale-range-of-times.md)
 - 1259 [A node announced its old addresses over an operator's new ones](1259-a-node-announced-its-old-addresses.md)
+- 1261 [A little room was worse than none](1261-a-little-room-was-worse-than-none.md)
 - 1271 [A full node refused `XREADGROUP NOACK`](1271-a-full-node-refused-noack.md)
 - 1320 [One write invalidated caches for seconds](1320-one-write-invalidated-for-seconds.md)
 - 1321 [A script that published held its shard for seconds](1321-a-script-that-published-held-its-shard.md)

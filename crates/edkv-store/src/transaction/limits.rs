@@ -45,6 +45,12 @@ pub enum Growth {
 impl Growth {
     /// No limit.
     pub const ANY: Self = Self::UpTo(usize::MAX);
+
+    /// Whether so little room is left that a write which adds no data could use it up, as by splitting a tree's leaves.
+    #[inline(always)]
+    pub(super) fn is_tight(self) -> bool {
+        !matches!(self, Self::UpTo(bytes) if bytes >= 1 << 20)
+    }
 }
 
 /// Redis's error for a write that exceeds the memory limit.

@@ -172,7 +172,7 @@ pub struct Transaction<'a> {
     /// If they are being counted, the bytes of nodes that were copied because a snapshot shares them.
     shared_nodes: Option<usize>,
     memory_at_start: usize,
-    /// `growth`, `has_stored_value` and `has_edited` are not tracked under [`Growth::UpTo`].
+    /// `growth`, `has_stored_value` and `has_edited` are tracked only under a [tight](Growth::is_tight) limit.
     growth: isize,
     has_stored_value: bool,
     /// Whether a key was changed other than by deleting it.
@@ -628,7 +628,7 @@ impl<'a> Transaction<'a> {
         let (start, memory_before) = (effect.len(), keyspace.table.memory());
         encode(change, effect);
         let size = |table: &Table| data_size(table, key, change) as isize;
-        let size_before = (!matches!(self.context.growth, Growth::UpTo(_))).then(|| size(&keyspace.table));
+        let size_before = self.context.growth.is_tight().then(|| size(&keyspace.table));
         let saved = keyspace.speculate(self.context.index, key, change, &effect[start..]);
         if let Some(size_before) = size_before {
             self.growth += size(&keyspace.table) - size_before;
@@ -657,6 +657,7 @@ impl<'a> Transaction<'a> {
         // A read may remove expired members, and must not fail for that.
         let owes = |times: u32| self.has_write && self.growth + self.scratch.effect.len() as isize * times as isize > 0;
         match self.context.growth {
+            Growth::UpTo(_) if self.context.growth.is_tight() && self.growth <= 0 => None,
             Growth::UpTo(bytes) => (grown.saturating_sub(GROWTH_SLACK) > bytes).then_some(Abort::Growth(OUT_OF_MEMORY)),
             Growth::Refused(error) => (self.growth > 0).then_some(Abort::Growth(error)),
             Growth::MustShrink(error) => (self.has_stored_value && self.growth >= 0).then_some(Abort::Growth(error)),
