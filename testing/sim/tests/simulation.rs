@@ -212,6 +212,13 @@ fn a_new_leader_whose_threads_are_late_knows_the_exact_time() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a shard with no leader is moved")]
+fn no_shard_is_moved_while_it_has_no_leader() {
+    let report = run(Target::Cluster, 267_135_840_498_815, false).to_string();
+    assert!(!report.contains("though it has no leader"), "known issue: a shard with no leader is moved: {report}");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the model expects an entry for an unchanged deadline")]
 fn the_model_lets_a_field_get_the_deadline_that_it_already_has() {
     let report = run(Target::FieldExpiry, 4_410_000_382, false);
