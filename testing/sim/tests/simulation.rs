@@ -219,6 +219,13 @@ fn no_shard_is_moved_while_it_has_no_leader() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: one slow disk stops a shard for too long")]
+fn a_shard_beside_one_slow_disk_commits_within_fifteen_leases() {
+    let report = run(Target::Sleep, 70_057_671_676_010, false).to_string();
+    assert!(!report.contains("[Outage]"), "known issue: one slow disk stops a shard for too long: {report}");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the model expects an entry for an unchanged deadline")]
 fn the_model_lets_a_field_get_the_deadline_that_it_already_has() {
     let report = run(Target::FieldExpiry, 4_410_000_382, false);
