@@ -8,7 +8,10 @@ import { Cluster, Command, ReplyError } from "ioredis";
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
 const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|CLUSTERDOWN|MOVED|ASK) /;
 const SILENT_MS = 6000; // A node that has lost the lead answers well within this time.
-const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop)$/i;
+const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop|b?lmove|b?rpoplpush|h?getdel)$/i;
+const SCRIPTS = /^eval(sha)?$/i;
+const UNASKED = "`durably` may run its function again, so send each pop by itself, and no XREADGROUP.";
+const takes = (name) => POPS.test(name) || /^xreadgroup$/i.test(name);
 const running = new AsyncLocalStorage(); // The `Taken` of the `durably` that a call is in.
 const FOR_EVERY_SLOT = /^(flushall|flushdb|unwatch|wait|waitaof)$/i;
 const FOR_TRANSACTIONS = /^(multi|exec|discard)$/i;
@@ -192,6 +195,10 @@ function keepCallsInOrder(redis) {
         // In a pipeline, this may only end a transaction.
         if (name === "pipeline" && made._transactions > 0) return exec.apply(made, rest);
         made.exec = exec;
+        if (running.getStore()?.redis === redis) {
+          if (made._queue.some((command) => takes(command.name))) return alsoTo(rest[0], Promise.reject(new Error(UNASKED)));
+          made._queue.forEach(forbidWrites);
+        }
         return alsoTo(rest[0], takeTurn(made._queue, () => made.exec(), errorsOfPipeline));
       };
       return made;
@@ -217,16 +224,26 @@ export async function call(redis, command, key, ...rest) {
   return redis.sendCommand(Object.assign(request, { keys: [fullKey] }));
 }
 
+// Makes a script read-only. ioredis chooses between `EVAL` and `EVALSHA` as it writes the command.
+function forbidWrites(command) {
+  if (!SCRIPTS.test(command.name)) return;
+  const choose = command.toWritable.bind(command);
+  command.toWritable = (socket) => choose(socket) && new Command(`${command.name}_ro`, command.args).toWritable(socket);
+}
+
 // Hands each pop within a `durably` to its `Taken`.
 function divertPops(redis) {
   const send = redis.sendCommand;
   const seen = new WeakSet(); // ioredis sends a redirected command again.
   redis.sendCommand = (command, stream, batch) => {
     const { name, args, replyEncoding } = command;
-    if (!POPS.test(name) || seen.has(command)) return send(command, stream, batch);
+    if (!(takes(name) || SCRIPTS.test(name)) || seen.has(command)) return send(command, stream, batch);
     seen.add(command);
     const taken = running.getStore();
     if (batch || taken?.redis !== redis) return send(command, stream, batch);
+    forbidWrites(command);
+    if (!takes(name)) return send(command);
+    if (!POPS.test(name)) return alsoTo(command.callback, Promise.reject(new Error(UNASKED)));
     async function popWithReceipt() {
       const keys = command.getKeys().slice(0, 1);
       const mark = Object.assign(new Command("ED.MARK", [...keys, "SHARD"]), { keys });
@@ -269,7 +286,7 @@ class Taken {
   async poll(command, popWithReceipt, until) {
     const isLost = (error) => /^LOST /.test(error.message) || Promise.reject(error);
     for (; !this.isGivenUp; await sleep(50)) {
-      const [value, receipt] = await untilAnswered(popWithReceipt);
+      const [value, receipt] = await untilAnswered(() => running.run(undefined, popWithReceipt));
       if (value === null || value.size === 0 || (Array.isArray(value) && value.length === 0)) {
         if (Date.now() >= until) return value;
         continue;

@@ -7,7 +7,10 @@ import { createCluster, ErrorReply, WatchError } from "redis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
 const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|CLUSTERDOWN|MOVED|ASK) /;
-const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop)$/i;
+const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop|b?lmove|b?rpoplpush|h?getdel)$/i;
+const SCRIPTS = /^eval(sha)?$/i;
+const UNASKED = "`durably` may run its function again, so send each pop by itself, and no XREADGROUP.";
+const takes = (name) => POPS.test(name) || /^xreadgroup$/i.test(name);
 const running = new AsyncLocalStorage(); // The `Taken` of the `durably` that a call is in.
 const FOR_EVERY_TAG = /^(flushall|flushdb)$/i;
 // A key's hash tag, or else the whole key. Keys with the same tag are in one slot.
@@ -101,13 +104,33 @@ export function call(redis, command, key, ...rest) {
   return redis.sendCommand(fullKey, false, [command, fullKey, ...rest]);
 }
 
+// Refuses a pop, and makes a script read-only. node-redis names a script anew after `NOSCRIPT`.
+function forbidTaking(args) {
+  let [name] = args;
+  if (takes(name)) throw new Error(UNASKED);
+  const get = () => (SCRIPTS.test(name) ? `${name}_RO` : name);
+  if (SCRIPTS.test(name)) Object.defineProperty(args, 0, { get, set: (other) => (name = other) });
+}
+
 // Hands each pop within a `durably` to its `Taken`.
 function divertPops(redis) {
-  const { _self: core } = redis;
+  const { _self: core, Multi } = redis;
   const execute = core._executeWithPolicies;
+  const ownTaken = () => running.getStore()?.redis?._self === core && running.getStore();
+  const checked = (send) => (firstKey, isReadonly, commands) => {
+    if (ownTaken()) commands.forEach(({ args }) => forbidTaking(args));
+    return send(firstKey, isReadonly, commands);
+  };
+  redis.Multi = function (sendMulti, sendPipeline, ...rest) {
+    return new Multi(checked(sendMulti), checked(sendPipeline), ...rest);
+  };
   core._executeWithPolicies = (parser, isReadonly, options, makeCall) => {
-    const taken = POPS.test(parser.commandIdentifier.command) && running.getStore();
-    if (!taken || taken.redis?._self !== core) return execute(parser, isReadonly, options, makeCall);
+    const taken = ownTaken();
+    if (!taken) return execute(parser, isReadonly, options, makeCall);
+    if (!POPS.test(parser.commandIdentifier.command)) {
+      forbidTaking(parser.redisArgs);
+      return execute(parser, isReadonly, options, makeCall);
+    }
     const { firstKey: key, redisArgs, preserve } = parser;
     // The call names the function that shapes its reply only to the client that it runs on.
     const shape = makeCall(parser)({ _executeCommand: (...args) => args[3], sendCommand() {} });
@@ -150,7 +173,7 @@ class Taken {
   async poll(command, popWithReceipt, until) {
     const isLost = (error) => /^LOST /.test(error.message) || Promise.reject(error);
     for (; !this.isGivenUp; await sleep(50)) {
-      const [value, receipt] = await untilAnswered(popWithReceipt);
+      const [value, receipt] = await untilAnswered(() => running.run(undefined, popWithReceipt));
       if (value === null || value.size === 0 || (Array.isArray(value) && value.length === 0)) {
         if (Date.now() >= until) return value;
         continue;

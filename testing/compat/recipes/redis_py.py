@@ -18,8 +18,8 @@ FOR_EVERY_SHARD = FOR_EVERY_MASTER | dict.fromkeys(["DBSIZE", "KEYS", "ED.DBSIZE
 NO_REPLY = exceptions.ConnectionError, exceptions.TimeoutError, exceptions.ClusterError, exceptions.RedisClusterException
 PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeline is being sent.
 TAKEN = ContextVar("taken", default=None)  # What the running `durably` has popped.
-TIMEOUT_AT = {"BLPOP": -1, "BRPOP": -1, "BZPOPMIN": -1, "BZPOPMAX": -1, "BLMPOP": 1, "BZMPOP": 1}
-POPS = {"LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "LMPOP", "ZMPOP", *TIMEOUT_AT}
+TIMEOUT_AT = dict.fromkeys(["BLPOP", "BRPOP", "BZPOPMIN", "BZPOPMAX", "BLMOVE", "BRPOPLPUSH"], -1) | {"BLMPOP": 1, "BZMPOP": 1}
+POPS = {"LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "LMPOP", "ZMPOP", "LMOVE", "RPOPLPUSH", "GETDEL", "HGETDEL", *TIMEOUT_AT}
 PIECE_BYTES = 32 << 10  # This much fits in the sockets' buffers.
 
 
@@ -40,6 +40,13 @@ def of_whole_cluster(args: tuple, options: dict) -> tuple:
     """One node answers `DBSIZE` or `KEYS` for every shard, unless the call names its nodes."""
     is_total = (args[0].upper(), len(args)) in (("DBSIZE", 1), ("KEYS", 2))
     return (f"ED.{args[0].upper()}", *args[1:]) if is_total and not options.get("target_nodes") else args
+
+
+def taking_nothing(args: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Refuses a pop, and makes a script read-only."""
+    if args[0].upper() in {*POPS, "XREADGROUP"}:
+        raise exceptions.DataError("`durably` may run its function again, so send each pop by itself, and no XREADGROUP.")
+    return (f"{args[0].upper()}_RO", *args[1:]) if args[0].upper() in {"EVAL", "EVALSHA"} else args
 
 
 class OneAfterAnother(PipelineStrategy):
@@ -155,14 +162,25 @@ class Cluster(RedisCluster):
         self.has_old_slots = False
 
     def execute_command(self, *args, **options):
-        if (taken := TAKEN.get()) and taken.redis is self and args[0].upper() in POPS:
-            return taken.pop(args, options)
+        if (taken := TAKEN.get()) and taken.redis is self:
+            if args[0].upper() in POPS:
+                return taken.pop(args, options)
+            args = taking_nothing(args)
         return super().execute_command(*of_whole_cluster(args, options), **options)
 
     def pipeline(self, *args, **keywords):
         pipeline = super().pipeline(*args, **keywords)
         if isinstance(pipeline._execution_strategy, PipelineStrategy):
             pipeline._execution_strategy = OneAfterAnother(pipeline, self)
+        execute = pipeline.execute
+
+        def execute_checked(raise_on_error: bool = True) -> list[Any]:
+            if (taken := TAKEN.get()) and taken.redis is self:
+                for command in pipeline._execution_strategy.command_queue:
+                    command.args = taking_nothing(command.args)
+            return execute(raise_on_error)
+
+        pipeline.execute = execute_checked
         return pipeline
 
 
@@ -210,7 +228,7 @@ class Taken:
 
     def pop_with_receipt(self, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
         """A pop never waits in a transaction."""
-        with self.redis.pipeline(transaction=True) as transaction:
+        with RedisCluster.pipeline(self.redis, transaction=True) as transaction:
             transaction.execute_command(*args, **options)
             transaction.execute_command("ED.MARK", self.key)
             return transaction.execute()

@@ -17,7 +17,8 @@ const TIMEOUT: Duration = Duration::from_secs(6);
 /// How long to keep trying through a failover, and (below) the pause between two tries.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(50);
-const POPS: &str = "LPOP RPOP SPOP ZPOPMIN ZPOPMAX LMPOP ZMPOP BLPOP BRPOP BZPOPMIN BZPOPMAX BLMPOP BZMPOP";
+const POPS: &str = "LPOP RPOP SPOP ZPOPMIN ZPOPMAX LMPOP ZMPOP BLPOP BRPOP BZPOPMIN BZPOPMAX BLMPOP BZMPOP \
+    LMOVE RPOPLPUSH BLMOVE BRPOPLPUSH GETDEL HGETDEL";
 
 /// A connection that sends every pipeline as a transaction. A change of leader can fall in the middle of a plain
 /// pipeline, and redis-rs then sends all of it again, with the writes that were applied.
@@ -31,7 +32,10 @@ impl ConnectionLike for Connection {
         if let Some(taken) = self.3.clone().filter(|_| is_named(command, POPS)) {
             return Box::pin(async move { taken.lock().await.pop(&mut self.0, command).await });
         }
-        let mut words = command.args_iter().map(|arg| if let Arg::Simple(word) = arg { word } else { b"" });
+        if self.3.is_some() && is_named(command, "EVAL EVALSHA XREADGROUP") {
+            return Box::pin(async move { self.0.req_packed_command(&taking_nothing(command)?).await });
+        }
+        let mut words = words_of(command);
         match (words.next(), words.next()) {
             (Some(name), Some(key)) if name.eq_ignore_ascii_case(b"WATCH") => {
                 Box::pin(async move { self.1.lock().await.watch(&mut self.0, key, command).await })
@@ -52,8 +56,20 @@ impl ConnectionLike for Connection {
         offset: usize,
         count: usize,
     ) -> RedisFuture<'a, Vec<Value>> {
-        if pipeline.cmd_iter().any(is_barred_from_transactions) {
-            let why = "send WATCH by itself, and use `atomic` for a transaction";
+        if self.3.is_some() {
+            return Box::pin(async move {
+                let mut checked = pipeline.clone();
+                checked.clear();
+                for command in pipeline.cmd_iter() {
+                    checked.add_command(taking_nothing(command)?);
+                }
+                Self { 3: None, ..self.clone() }.req_packed_commands(&checked, offset, count).await
+            });
+        }
+        // Nothing waits in a transaction.
+        let would_not_wait = !pipeline.is_transaction() && pipeline.cmd_iter().any(awaits_data);
+        if would_not_wait || pipeline.cmd_iter().any(is_barred_from_transactions) {
+            let why = "send WATCH or a blocking command by itself, and use `atomic` for a transaction";
             return Box::pin(async move { Err((ErrorKind::Client, why).into()) });
         }
         if pipeline.is_transaction() {
@@ -85,6 +101,23 @@ impl ConnectionLike for Connection {
 fn is_barred_from_transactions(command: &Cmd) -> bool {
     let Some(Arg::Simple(name)) = command.args_iter().next() else { return false };
     ["WATCH", "MULTI", "EXEC", "DISCARD"].iter().any(|barred| name.eq_ignore_ascii_case(barred.as_bytes()))
+}
+
+/// Refuses a pop, and makes a script read-only.
+fn taking_nothing(command: &Cmd) -> RedisResult<Cmd> {
+    if is_named(command, POPS) || is_named(command, "XREADGROUP") {
+        let why = "`durably` may run its function again, so send each pop by itself, and no XREADGROUP";
+        return Err((ErrorKind::Client, why).into());
+    } else if !is_named(command, "EVAL EVALSHA") {
+        return Ok(command.clone());
+    }
+    let mut script = cmd(if is_named(command, "EVAL") { "EVAL_RO" } else { "EVALSHA_RO" });
+    script.arg(Vec::from_iter(words_of(command).skip(1)));
+    Ok(script)
+}
+
+fn words_of(command: &Cmd) -> impl Iterator<Item = &[u8]> {
+    command.args_iter().map(|arg| if let Arg::Simple(word) = arg { word } else { b"" })
 }
 
 fn is_among(words: &str, arg: Arg<&[u8]>) -> bool {

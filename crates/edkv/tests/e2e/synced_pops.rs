@@ -10,7 +10,7 @@ use edkv_lab::{Cluster, Options};
 use redis::AsyncCommands;
 
 use crate::libraries::{id_of, recipe};
-use crate::support::{Process, ROOT, Router, address, led_by_a0, start, wait_until};
+use crate::support::{Process, ROOT, Router, address, led_by_a0, single, start, wait_until};
 
 #[test]
 #[ignore = "cargo xtask compat"]
@@ -47,6 +47,57 @@ fn redis_rs_keeps_the_job_that_it_pops_after_a_crash_during_its_wait() -> Result
     });
     check_worker(&cluster, lines.iter())?;
     worker.join().expect("it does not panic")
+}
+
+/// Each program tries a pipeline, a transaction and a script. When the pop is refused, it counts the jobs in the same way.
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_recipes_for_python_and_javascript_take_no_job_whose_fate_they_cannot_ask() -> Result<()> {
+    let cluster = start(single())?;
+    Router::new(&cluster).call(&["RPUSH", "todo", "trip:1"])?;
+    for words in [
+        &["python3", "hidden_pops.py"][..],
+        &["node", "hidden_pops.js", "ioredis"],
+        &["node", "hidden_pops.js", "node-redis"],
+    ] {
+        let mut program = Command::new(words[0]);
+        program.current_dir(format!("{ROOT}/testing/compat")).args(&words[1..]).arg(address(&cluster, "a0"));
+        assert_eq!(crate::redis_tools::run(&mut program)?.trim(), "1\n1\n1", "{words:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_recipe_for_redis_rs_takes_no_job_whose_fate_it_cannot_ask() -> Result<()> {
+    let cluster = start(single())?;
+    Router::new(&cluster).call(&["RPUSH", "todo", "trip:1"])?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "a0"), &id_of(&cluster)?, None, None))?;
+    for way in ["pipeline", "transaction", "script"] {
+        let mut send = |command: &str| {
+            runtime.block_on(recipe::durably::<(String,)>(&mut redis, "todo", async |redis| match way {
+                "pipeline" => redis::pipe().cmd(command).arg("todo").query_async(redis).await,
+                "transaction" => redis::pipe().atomic().cmd(command).arg("todo").query_async(redis).await,
+                _ => {
+                    let args = ["return {redis.call(ARGV[1], KEYS[1])}", "1", "todo", command];
+                    redis::cmd("EVAL").arg(&args).query_async(redis).await
+                }
+            }))
+        };
+        assert!(send("LPOP").is_err(), "a {way} has popped");
+        assert_eq!(send("LLEN")?.0, "1");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_recipe_for_redis_rs_gives_no_nil_to_an_endless_wait_in_a_pipeline() -> Result<()> {
+    let cluster = start(single())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "a0"), &id_of(&cluster)?, None, None))?;
+    let reply = runtime.block_on(redis::pipe().blpop("todo", 0.0).query_async::<redis::Value>(&mut redis));
+    assert_eq!(reply.map_err(|error| error.kind()), Err(redis::ErrorKind::Client));
+    Ok(())
 }
 
 fn check_program(interpreter: &str, args: &[&str], seed: &str) -> Result<()> {
