@@ -37,8 +37,6 @@ pub struct Covered {
     me: Node,
     loss: Option<u64>,
     shards: Mutex<BTreeSet<u32>>,
-    /// The shards whose first home this node is known to be.
-    first_homes: BTreeSet<u32>,
     /// What the file lists, or `None` once it is [closed](Self::close). Held during each write.
     saved: Mutex<Option<BTreeSet<u32>>>,
 }
@@ -61,12 +59,10 @@ impl Covered {
         let mut homes = placement.homes();
         shards.extend(placement.shards_on(me.number).filter(|&shard| homes.node_of(shard).number == me.number));
         shards.extend(inherited(placement, me));
-        let first_homes = first_homes(placement, me);
-        shards.extend(&first_homes);
         shards.retain(|&shard| shard < placement.slots.shard_count());
         let at_most = &shards | &held(placement, me.number);
         let saved = Some(at_most.clone()).into();
-        let covered = Self { me: me.clone(), loss: finding.loss, shards: shards.into(), first_homes, saved };
+        let covered = Self { me: me.clone(), loss: finding.loss, shards: shards.into(), saved };
         covered.save(disk, placement, at_most).map(|()| covered)
     }
 
@@ -91,13 +87,6 @@ impl Covered {
         self.shards.lock().clone()
     }
 
-    /// The shards that this node counts for a total over all masters: those whose first home it was, and all that have been
-    /// split from them. No two nodes' shares overlap. `None` if the node covers more, since a list of masters may then have
-    /// this node in place of another.
-    pub fn share(&self, placement: &Placement) -> Option<BTreeSet<u32>> {
-        Some(Self::with_descendants(self.first_homes.clone(), placement)).filter(|it| self.shards.lock().is_subset(it))
-    }
-
     /// Call before starting the replicas that `placement` adds. This blocks on the disk.
     pub fn prepare_for(&self, disk: &dyn Disk, placement: &Placement) -> io::Result<()> {
         self.shards.lock().extend(inherited(placement, &self.me));
@@ -119,18 +108,6 @@ impl Covered {
     fn save(&self, disk: &dyn Disk, placement: &Placement, shards: BTreeSet<u32>) -> io::Result<()> {
         save_hint(disk, FILE, placement, &Record { loss: self.loss, shards })
     }
-}
-
-/// A placement shows the first home of a group that has never changed. A node that leaves out one of its own still covers
-/// that shard, and so has no [share](Covered::share).
-fn first_homes(placement: &Placement, me: &Node) -> BTreeSet<u32> {
-    let numbers = placement.nodes.iter().map(|it| it.number).chain(placement.removed.iter().map(|it| it.number));
-    let was_alone = placement.initial_nodes == 1 && numbers.min() == Some(me.number);
-    let is_mine = |&shard: &u32| {
-        let group = placement.group(shard);
-        was_alone || (group.revision == 0 && group.home_zone == me.zone && group.is_held_by(me.number))
-    };
-    placement.slots.shards().filter(is_mine).collect()
 }
 
 fn held(placement: &Placement, me: u32) -> BTreeSet<u32> {

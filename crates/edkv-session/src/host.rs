@@ -8,6 +8,7 @@ use std::time::Duration;
 use ed_raft::{NodeId, Refusal, Time};
 use edkv_core::errand::{Answer, Errand};
 use edkv_core::family::{Census, Counts, Family};
+use edkv_core::rebalance::Tenure;
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
@@ -60,6 +61,8 @@ pub trait Node: Sized + 'static {
     }
     /// Whether `shard` is `ancestor`, or has come from that by splits. Takes no shard's lock.
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool;
+    /// Whether any replica here may have a relative. Takes no lock.
+    fn has_seen_split(&self) -> bool;
     /// See [`Family::kin_of`]. Takes no shard's lock.
     fn kin_of(&self, shard: u32) -> Option<Family>;
     /// See [`Censuses::join`](edkv_core::family::Censuses::join).
@@ -121,9 +124,10 @@ pub trait Node: Sized + 'static {
     fn shards_mastered(&self, now: Now) -> Vec<u32>;
     /// Those, and the shards whose master a library may still think it is. In ascending order.
     fn shards_covered(&self, now: Now) -> Vec<u32>;
-    /// The shards that this node [counts](edkv_core::covered::Covered::share) for a total over all masters, in ascending
-    /// order. `None` if the node may ever have been named as the master of another shard.
-    fn share(&self) -> Option<Vec<u32>>;
+    /// This node's id, and the tenure of the latest known leader of `shard`.
+    fn tenure(&self, _shard: u32) -> Option<(NodeId, Tenure)> {
+        None
+    }
     /// The node that probably leads `shard`, unless that is this one.
     fn other_leader(&self, shard: u32, now: Now) -> Option<NodeId>;
     /// When this node learnt of that leader's present term. `None` if the leader is only a guess.
@@ -146,6 +150,10 @@ pub trait Caller {
     /// Whether the deadline that the client has set for its writes has passed. Called under the shard's lock.
     fn is_past_deadline(&self) -> bool {
         false
+    }
+    /// When the client connected.
+    fn connected_at(&self) -> Time {
+        Time::ZERO
     }
     /// Whether the client has taken its list of masters from this connection, after `time`.
     fn has_read_masters_since(&self, _time: Time) -> bool {

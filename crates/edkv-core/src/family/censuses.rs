@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use super::Family;
 use crate::rebalance::Host;
 
-/// How long marks wait for a census. After that they make do with older counts, until a census has ended.
-const MARKS_WAIT: Duration = Duration::from_millis(150);
+/// How long marks wait for a census, which is as long as one may take. Some member is down then, so marks make do with older
+/// counts until a census has ended.
+const MARKS_WAIT: Duration = crate::errand::TIMEOUT;
 
 /// The result of a census.
 #[derive(Clone, Debug)]

@@ -16,6 +16,7 @@ pub struct Query {
     /// What to [ask](Shard::ask) the shard. Its receipt is only a place.
     pub for_shard: DurabilityQuery,
     coverage: Option<Coverage>,
+    takes_any_history: bool,
 }
 
 /// How a query goes on.
@@ -32,8 +33,6 @@ pub enum Step {
 pub struct Judging {
     /// Whose census.
     pub family: Family,
-    /// A receipt of the shard's own history that covers the family's splits, and skips none of their cuts.
-    pub uncounted: Receipt,
     question: Question,
 }
 
@@ -45,7 +44,7 @@ enum Question {
     Cuts(FamilySync),
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct FamilySync {
     known: Coverage,
     /// The committed end of the key's shard after its barrier, and that shard's cuts up to there.
@@ -54,33 +53,41 @@ struct FamilySync {
     unproven: Option<Receipt>,
     /// See [`surplus`].
     surplus: u64,
-    /// Whether the key's shard alone has shown that the slots of the receipt's place have had no cut.
-    is_place_whole: bool,
+    /// The splits of the key's shard.
+    splits: Vec<Split>,
 }
 
 impl Query {
     /// Reads the receipt of `query`. `kin` gives the [`Family::Kin`] of `shard`, and `of_mark` the family that a new mark
-    /// would cover, as a sync without a receipt does.
+    /// would cover, as a sync without a receipt does. `takes_any_history` is for [`Coverage::for_client`].
     pub fn new(
         query: DurabilityQuery,
         shard: &Shard,
         kin: impl FnOnce() -> Option<Family>,
         of_mark: impl FnOnce() -> Option<Family>,
+        takes_any_history: bool,
     ) -> Self {
         let read = |receipt| Coverage::read(receipt, shard, kin).map_or((receipt, None), |(at, it)| (at, Some(it)));
         let (for_shard, coverage) = match query {
             DurabilityQuery::Sync(None) => (query, of_mark().map(|family| Coverage::new(family, 0))),
             DurabilityQuery::Sync(Some(receipt)) => {
                 let (place, coverage) = read(receipt);
-                (DurabilityQuery::Sync(Some(place)), coverage)
+                // The mark's key may have turned out to be whole since.
+                let is_too_wide = |it: &Coverage| {
+                    it.family == Family::Cluster && place.shard == shard.number() && of_mark().is_none()
+                };
+                (DurabilityQuery::Sync(Some(place)), coverage.filter(|it| !is_too_wide(it)))
             }
             DurabilityQuery::Fate(receipt) => {
                 let (place, coverage) = read(receipt);
                 (DurabilityQuery::Fate(place), coverage)
             }
-            DurabilityQuery::Durable(_) => (query, None),
+            DurabilityQuery::Durable(receipt) => {
+                let (place, coverage) = read(receipt);
+                (DurabilityQuery::Durable(place), coverage)
+            }
         };
-        Self { for_shard, coverage }
+        Self { for_shard, coverage, takes_any_history }
     }
 
     /// Goes on from `result`, which [`Shard::ask`] has given under this hold of the lock.
@@ -88,7 +95,10 @@ impl Query {
         match self.for_shard {
             DurabilityQuery::Sync(from) => self.judge_sync(shard, from, result),
             DurabilityQuery::Fate(place) => self.judge_fate(shard, place, result),
-            DurabilityQuery::Durable(_) => Step::Done(result),
+            DurabilityQuery::Durable(place) => match result {
+                DurabilityResult::Lost(loss) => self.lost(shard, place.shard, loss),
+                _ => Step::Done(result),
+            },
         }
     }
 
@@ -96,13 +106,11 @@ impl Query {
         match (next_split(shard, place), result) {
             (None, _) if place.shard != shard.number() => Step::Done(DurabilityResult::NeverIssued),
             (Some(split), _) if surplus(place, split) > 0 => Step::Done(DurabilityResult::NeverIssued),
-            (_, DurabilityResult::Lost(loss)) => self.lost(place.shard, loss),
+            (_, DurabilityResult::Lost(loss)) => self.lost(shard, place.shard, loss),
             // The receipt does not say which half has its key, and a recovery of either may have erased that.
-            (Some(split), DurabilityResult::Durable(_)) => Step::Count(Judging {
-                family: halves(split, place),
-                uncounted: place,
-                question: Question::Owned(result),
-            }),
+            (Some(split), DurabilityResult::Durable(_)) => {
+                Step::Count(Judging { family: halves(split, place), question: Question::Owned(result) })
+            }
             _ => Step::Done(result),
         }
     }
@@ -111,7 +119,7 @@ impl Query {
         let crossed = from.and_then(|from| Some((from, next_split(shard, from)?)));
         let unproven = from.filter(|from| from.shard != shard.number() && crossed.is_none());
         let implied = crossed.map(|(from, split)| Coverage::new(halves(split, from), 0));
-        let Some(known) = self.coverage.or(implied) else {
+        let Some(known) = self.coverage.or(implied).filter(|it| !it.is_of_command || unproven.is_none()) else {
             return Step::Done(if unproven.is_some() { DurabilityResult::NeverIssued } else { result });
         };
         let (meta, surplus) = (shard.replica().committed_meta(), crossed.map_or(0, |(from, by)| surplus(from, by)));
@@ -127,24 +135,22 @@ impl Query {
             && crossed.is_none_or(|(_, split)| loss.epoch < split.epoch)
             && !ends_with_split(shard, loss.epoch)
         {
-            return self.lost(issuer_of(shard, loss.resume.epoch), loss);
+            return self.lost(shard, issuer_of(shard, loss.resume.epoch), loss);
         }
         let end = Receipt { history: end.history.0, shard: shard.number(), epoch: end.epoch.0, index: end.index.0 };
-        let known = Coverage { has_crossed: known.has_crossed || crossed.is_some(), ..known };
-        let is_place_whole = matches!(result, DurabilityResult::Durable(_)) && !known.has_crossed && unproven.is_none();
-        let sync =
-            FamilySync { known, reached: (end, own_cuts(shard, known.family)), unproven, surplus, is_place_whole };
-        let uncounted = match known.family {
-            Family::Halves(split, _) => split,
-            _ => shard.splits().first().map_or(end, |split| place_of(split, end.history)),
-        };
-        Step::Count(Judging { family: known.family, uncounted, question: Question::Cuts(sync) })
+        let mut known = known.for_client(self.takes_any_history);
+        (known.has_crossed, known.is_of_command) = (known.has_crossed || crossed.is_some(), false);
+        let (reached, splits) = ((end, own_cuts(shard, known.family)), shard.splits().to_vec());
+        let sync = FamilySync { known, reached, unproven, surplus, splits };
+        Step::Count(Judging { family: known.family, question: Question::Cuts(sync) })
     }
 
     /// Reports a cut in the log of `issuer`. The receipt to resume from covers the same slots, and skips that one cut.
-    fn lost(self, issuer: u32, loss: Loss) -> Step {
+    fn lost(self, shard: &Shard, issuer: u32, loss: Loss) -> Step {
         let place = Receipt { shard: issuer, ..loss.resume };
-        let resume = self.coverage.map_or(place, |it| it.with_cuts(it.cuts + 1).at(place));
+        let resume = self
+            .coverage
+            .map_or(place, |it| it.with_cuts(it.cuts + 1).for_client(self.takes_any_history).at(place, shard.splits()));
         Step::Done(DurabilityResult::Lost(Loss { resume, ..loss }))
     }
 }
@@ -153,21 +159,19 @@ impl Judging {
     /// Goes on from the census of [`Self::family`].
     pub fn judge(&self, census: &Census) -> Step {
         let Census::Counted(counts) = census else { return Step::Done(DurabilityResult::NeverIssued) };
-        let FamilySync { known, reached: (end, own_cuts), unproven, surplus, is_place_whole } = match self.question {
+        let &FamilySync { known, reached: (end, own_cuts), unproven, surplus, ref splits } = match self.question {
             Question::Owned(result) => return Step::Done(result),
-            Question::Cuts(ref sync) => *sync,
+            Question::Cuts(ref sync) => sync,
         };
         let found = known.with_cuts(counts.total_with(end.shard, own_cuts));
-        let (next, synced) = (found.at(end), DurabilityResult::Durable(found.at(end)));
-        let may_be_cut = found != known || (counts.is_partial && !is_place_whole);
+        let (next, may_be_cut) = (found.at(end, splits), found != known || counts.is_partial);
+        let synced = DurabilityResult::Durable(next);
         match unproven {
             _ if surplus > found.cuts => Step::Done(DurabilityResult::NeverIssued),
             _ if may_be_cut && !mutant::on("sync-past-a-relatives-cut") => {
                 Step::Done(DurabilityResult::Lost(Loss { epoch: 0, last_index: 0, resume: next }))
             }
-            Some(place) => {
-                Step::Count(Self { family: Family::Issuer(place), question: Question::Owned(synced), ..*self })
-            }
+            Some(place) => Step::Count(Self { family: Family::Issuer(place), question: Question::Owned(synced) }),
             None => Step::Done(synced),
         }
     }
@@ -199,26 +203,19 @@ mod tests {
     use crate::family::Counts;
 
     /// Whether a sync succeeds after a census that has found no cut.
-    fn is_confirmed(is_place_whole: bool, is_partial: bool) -> bool {
+    fn is_confirmed(is_partial: bool) -> bool {
         let (family, end) = (Family::Kin(0), Receipt { history: 1, shard: 0, epoch: 2, index: 3 });
         let known = Coverage::new(family, 0);
-        let sync = FamilySync { known, reached: (end, 0), unproven: None, surplus: 0, is_place_whole };
+        let sync = FamilySync { known, reached: (end, 0), unproven: None, surplus: 0, splits: Vec::new() };
         let mut counts = Counts::default();
         counts.is_partial = is_partial;
-        let judging = Judging { family, uncounted: end, question: Question::Cuts(sync) };
+        let judging = Judging { family, question: Question::Cuts(sync) };
         matches!(judging.judge(&Census::Counted(counts)), Step::Done(DurabilityResult::Durable(_)))
     }
 
     #[test]
-    fn a_sync_across_a_split_needs_every_members_count() {
-        assert!(is_confirmed(false, false));
-        assert!(!is_confirmed(false, true));
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: the relative passes for uncut")]
     fn a_mark_covers_a_relative_whose_leader_cannot_count() {
-        assert!(is_confirmed(true, false));
-        assert!(!is_confirmed(true, true), "known issue: the relative passes for uncut");
+        assert!(is_confirmed(false));
+        assert!(!is_confirmed(true), "the relative passes for uncut");
     }
 }

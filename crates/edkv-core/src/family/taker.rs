@@ -10,6 +10,7 @@ use ed_raft::{NodeId, Time};
 use edkv_wire::Receipt;
 
 use super::censuses::Audience;
+use super::tally::foothold;
 use super::{Census, Censuses, Counts, Family, Tally};
 use crate::errand::{Answer, Errand, Letter, TIMEOUT};
 use crate::rebalance::Host;
@@ -44,6 +45,8 @@ struct Round {
 /// The getting of one shard's tally.
 struct Inquiry {
     since: Receipt,
+    /// The shard's cuts before `since`, if that is a [`foothold`].
+    earlier_cuts: Option<u64>,
     asker: Asker,
     /// The barrier, if this node leads the shard.
     wait: Wait,
@@ -109,14 +112,29 @@ impl CensusTaker {
     }
 
     fn conclude(&mut self, host: &impl Host, censuses: &Censuses, number: u64, answer: Answer) {
-        let Some(Inquiry { since, asker, .. }) = self.inquiries.remove(&number) else { return };
+        let Some(Inquiry { since, earlier_cuts, asker, ends_at, .. }) = self.inquiries.remove(&number) else { return };
         let family = match asker {
             Asker::Peer(node, number) => return self.letters.push((node, Letter::Answer(number, answer))),
             Asker::Census(family) => family,
         };
         let is_uncounted = matches!(answer, Answer::Tally(Tally::Unknown));
+        if is_uncounted
+            && since == Tally::from_birth(since.shard)
+            && let Some(((place, cuts), round)) = foothold(host, since.shard).zip(self.rounds.get_mut(&family))
+        {
+            let next = host.entropy();
+            round.open.remove(&number);
+            round.open.insert(next);
+            self.inquiries.insert(next, Inquiry { earlier_cuts: Some(cuts), ..Inquiry::new(place, asker, ends_at) });
+            return;
+        }
         let (cuts, children) = match answer {
-            Answer::Tally(Tally::Counted(cuts, children)) => (cuts, children),
+            Answer::Tally(Tally::Counted(cuts, children)) => match earlier_cuts {
+                Some(earlier) => {
+                    (earlier.wrapping_add(cuts), children.iter().map(|it| Tally::from_birth(it.shard)).collect())
+                }
+                None => (cuts, children),
+            },
             Answer::Tally(Tally::Unknown) if family.is_of_one_history() => {
                 return self
                     .end_round(family)
@@ -150,7 +168,18 @@ impl CensusTaker {
 impl Inquiry {
     fn new(since: Receipt, asker: Asker, ends_at: Time) -> Self {
         let (wait, ask_next_at, look_at) = (Wait::new(DurabilityQuery::Sync(None)), Time::ZERO, Time::ZERO);
-        Self { since, asker, wait, leader: None, letters_sent: 0, ask_next_at, look_at, ends_at, answer: None }
+        Self {
+            since,
+            earlier_cuts: None,
+            asker,
+            wait,
+            leader: None,
+            letters_sent: 0,
+            ask_next_at,
+            look_at,
+            ends_at,
+            answer: None,
+        }
     }
 
     /// Returns the answer, once there is one.

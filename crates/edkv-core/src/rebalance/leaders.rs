@@ -27,6 +27,17 @@ pub struct LeaderInfo {
     pub(crate) split_report: Option<SplitReport>,
 }
 
+/// One node's lead of a shard, through any number of epochs.
+#[derive(Clone, Copy, Debug)]
+pub struct Tenure {
+    /// The latest known leader.
+    pub leader: NodeId,
+    /// The leader before that, if this process has heard of one.
+    pub predecessor: Option<NodeId>,
+    /// When this process heard of the leader.
+    pub since: Time,
+}
+
 /// The latest [`LeaderInfo`] of every group.
 pub struct Leaders {
     table: RwLock<Table>,
@@ -40,6 +51,7 @@ struct Table {
     leader_infos: BTreeMap<u32, (LeaderInfo, u64)>,
     /// By shard: when the table first had that leader and epoch.
     learnt_at: BTreeMap<u32, Time>,
+    tenures: BTreeMap<u32, Tenure>,
     version: u64,
     /// The `version` at which an info with a move report was last added.
     last_report: u64,
@@ -79,6 +91,11 @@ impl Leaders {
         table.leader_infos.get(&shard).filter(|(it, _)| it.leader == leader).and(table.learnt_at.get(&shard).copied())
     }
 
+    /// The tenure of the latest known leader of `shard`.
+    pub fn tenure(&self, shard: u32) -> Option<Tenure> {
+        self.table.read().tenures.get(&shard).copied()
+    }
+
     /// The latest known leader of `shard`.
     pub fn of(&self, shard: u32) -> Option<LeaderInfo> {
         self.table.read().leader_infos.get(&shard).map(|&(leader_info, _)| leader_info)
@@ -103,6 +120,10 @@ impl Leaders {
             let old = table.leader_infos.insert(leader_info.shard, (leader_info, table.version));
             if old.is_none_or(|(old, _)| (old.epoch, old.leader) != (leader_info.epoch, leader_info.leader)) {
                 table.learnt_at.insert(leader_info.shard, (self.clock)());
+            }
+            let (leader, predecessor) = (leader_info.leader, old.map(|(old, _)| old.leader));
+            if predecessor != Some(leader) {
+                table.tenures.insert(leader_info.shard, Tenure { leader, predecessor, since: (self.clock)() });
             }
             if leader_info.move_report.is_some() || leader_info.split_report.is_some() {
                 table.last_report = table.version;

@@ -34,7 +34,7 @@ pub use self::availability::Ages;
 pub use self::availability::Availability;
 pub use self::detector::Detector;
 pub use self::gossip::{GossipCursor, GossipUpdate};
-pub use self::leaders::{LeaderInfo, Leaders};
+pub use self::leaders::{LeaderInfo, Leaders, Tenure};
 pub use self::meta_group::{Outcome, Planning, check_size, submit_admin_op, unconfirmed_version};
 pub(crate) use self::meta_group::{could_be_meta_group, last_logged_placement, submit_recovery_step};
 pub use self::repair_status::repair_status;

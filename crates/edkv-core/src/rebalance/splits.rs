@@ -8,6 +8,7 @@ use edkv_wire::Split;
 
 use super::replicas::apply_placement_alone;
 use super::{Host, Leaders};
+use crate::family::Family;
 use crate::replica::{Claim, Kinship, Life, Order, Shard};
 
 /// Adds the replicas that have been born to the node.
@@ -39,6 +40,9 @@ pub(super) fn placed_as(placement: &Placement, group: u32) -> Option<u32> {
 pub(super) fn apply_splits(host: &impl Host, shard: &mut Shard, placement: &Placement) {
     let (number, nursery) = (shard.number(), host.nursery());
     shard.share_nursery(nursery);
+    if !shard.splits().is_empty() || Family::kin_of(placement, number).is_some() {
+        nursery.note_split();
+    }
     for Origin { history, split } in Vec::from_iter(placement.children_of(number)).into_iter().rev() {
         // A replica that cannot bear the child now never may, since the child may come and go meanwhile.
         if shard.splits().last().is_none_or(|last| last.order < split.order) {

@@ -184,6 +184,10 @@ impl edkv_session::Caller for Caller {
         self.deadline.is_some_and(|deadline| clock::boot_time() >= deadline)
     }
 
+    fn connected_at(&self) -> Time {
+        self.client.connected_at
+    }
+
     fn has_read_masters_since(&self, time: Time) -> bool {
         // As `redis-cli --cluster` does. A library may only have passed that command on, and kept its own list.
         self.client.labels.lock().library.is_empty() && self.listed_at > Some(time)

@@ -8,6 +8,7 @@ use ed_raft::{NodeId, Refusal, Time};
 use edkv_core::covered::Covered;
 use edkv_core::errand::{Answer, Errand};
 use edkv_core::family::{Census, Counts, Family};
+use edkv_core::rebalance::Tenure;
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
@@ -85,6 +86,11 @@ impl Node for Context {
 
     fn descends_from(&self, shard: u32, ancestor: u32) -> bool {
         shard == ancestor || self.host.cluster.placement().lineage(shard).any(|it| it == ancestor)
+    }
+
+    #[inline]
+    fn has_seen_split(&self) -> bool {
+        self.host.cluster.nursery.has_seen_split()
     }
 
     fn kin_of(&self, shard: u32) -> Option<Family> {
@@ -210,11 +216,8 @@ impl Node for Context {
         Covered::with_descendants(covered, &self.host.cluster.placement()).into_iter().collect()
     }
 
-    fn share(&self) -> Option<Vec<u32>> {
-        if self.host.replicas.is_loading() {
-            return Some(Vec::new());
-        }
-        self.host.cluster.covered.share(&self.host.cluster.placement()).map(Vec::from_iter)
+    fn tenure(&self, shard: u32) -> Option<(NodeId, Tenure)> {
+        Some((self.host.cluster.id(), self.host.cluster.leaders.tenure(shard)?))
     }
 
     fn other_leader(&self, shard: u32, now: Now) -> Option<NodeId> {

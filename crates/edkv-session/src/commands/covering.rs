@@ -3,9 +3,7 @@
 //! That list may be stale, and a lead may move while the library goes from node to node. So `SCAN` covers
 //! [every shard that the node may have led](Node::shards_covered), and sends [errands](edkv_core::errand) for those that
 //! another node leads now. `FLUSHALL` may be meant for this node alone, so it empties only the shards that the node leads.
-//! It fails unless the sender has been told that no more is emptied (journal/906-a-flush-warns-each-connection.md).
-
-use std::time::Duration;
+//! It fails if the sender's [list](super::lists) may be old.
 
 use edkv_core::errand::unsettled_for;
 use edkv_store::{CURSOR_BITS, POSITION_BITS};
@@ -14,14 +12,9 @@ use edkv_wire::ErrorReply;
 use super::keyspace::{Found, cursor_and_options};
 use super::pages::{self, Step, follow_leader};
 use super::withheld::{conclude_on_shards, note_unsettled};
-use super::{Progress, replica, splits};
+use super::{Progress, lists, replica, splits};
 use crate::dispatch::route;
 use crate::{Args, Audited, Call, Caller, Command, Flags, Node, Result, Stop, bad_input};
-
-/// The time that a library is given to read the list of masters, and to flush them all.
-const FLUSH_OF_ALL_MASTERS: Duration = Duration::from_secs(5);
-const OLD_LIST: &str = "an old list of masters could miss a shard that this node no longer leads, so this node has \
-    emptied none; read the list, and send each master FLUSHALL LOCAL, which is what FLUSHALL now means on this connection";
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let flushes = Flags::ADMIN | Flags::WRITE | Flags::NO_MULTI | Flags::SLOW;
@@ -56,7 +49,7 @@ fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     };
     if let Some(&shard) = shards.get(first).filter(|_| call.is_on_replica()) {
         let next = |within| cursor_at(first + usize::from(within == 0), within);
-        let step = replica::scan_shard(call, args, node.first_slot(shard), within, &scan, next);
+        let step = replica::scan_shard(call, args, (node.first_slot(shard), None), within, &scan, next);
         return step.map_err(|stop| replica::without_redirection(call, shard, stop));
     }
     let mut found = Found::for_reply_to(call, args);
@@ -110,8 +103,10 @@ fn flush_all<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         return Err(ErrorReply::Other("READONLY You can't write against a read only replica.".into()).into());
     }
     let led = splits::list_mastered(call);
-    if !args.get(1).is_some_and(|word| word.eq_ignore_ascii_case(b"local")) {
-        check_that_no_more_is_meant(call, &led)?;
+    if args.get(1).is_some_and(|word| word.eq_ignore_ascii_case(b"local")) {
+        lists::check_local_flush(call, &led)?;
+    } else {
+        lists::check_flush(call, &led)?;
     }
     led.iter().try_for_each(|&number| check_writable(call, number))?;
     for number in led {
@@ -128,31 +123,6 @@ fn flush_all<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         call.caller.audit(call.command_name(), Audited::Done);
     }
     outcome
-}
-
-/// Refuses a flush whose sender may take this node for the master of more shards than `led`.
-fn check_that_no_more_is_meant<N: Node>(call: &mut Call<N>, led: &[u32]) -> Result {
-    let (node, now) = (call.node, call.now);
-    let former = node.shards_covered(now).into_iter().filter(|shard| led.binary_search(shard).is_err());
-    let Some(moved_at) = former.map(|shard| node.led_elsewhere_since(shard, now).unwrap_or(now.time)).max() else {
-        return Ok(());
-    };
-    let not_now = |why| Err(call.routing.dialect.not_now(why).into());
-    if led.is_empty() {
-        return not_now("this node leads no shard, so it empties none; ask the present masters");
-    }
-    if now.time < moved_at + FLUSH_OF_ALL_MASTERS {
-        return not_now(
-            "a shard has changed leaders, so this node has emptied none; in 5 s, read the list of masters and flush each again",
-        );
-    }
-    if call.routing.warned_at >= Some(moved_at) || call.caller.has_read_masters_since(moved_at) {
-        return Ok(());
-    }
-    // Some libraries repeat a refused command on the same list, and their programs would never see the warning.
-    let warning = if call.caller.reads_masters_when_refused() { not_now(OLD_LIST) } else { Err(bad_input(OLD_LIST)) };
-    call.routing.warned_at = Some(now.time);
-    warning
 }
 
 fn check_writable<N: Node>(call: &mut Call<N>, number: u32) -> Result {

@@ -4,6 +4,7 @@ use edkv_core::replica::{DataCommand, Outcome, Program};
 use edkv_store::Spec;
 use edkv_wire::{ErrorReply, RECEIPT_IN_ERROR, Receipt, slot};
 
+use super::marks::Stamp;
 use super::withheld::{Answer, conclude};
 use crate::dispatch::{FirstKey, route};
 use crate::session::waits::{self, Kind};
@@ -87,8 +88,9 @@ pub(crate) fn run_with_receipt<N: Node>(
 ) -> Result {
     let (args, is_durable) = without_durable(command.spec, args)?;
     let (slot, writes, start) = (slot_of(command, args, key)?, command.spec.writes, call.out().len());
+    let stamp = Stamp::prepare(call, slot)?;
     let error = serve(call, slot, command, args, key)?;
-    let receipt = call.ran.receipt;
+    let receipt = stamp.on(call, call.ran.receipt);
     let kind = match error {
         None => {
             call.out().receipt(receipt);

@@ -9,7 +9,7 @@ use edkv_core::errand::unsettled_for;
 use edkv_core::replica::{Now, Shard};
 use edkv_store::Scan;
 use edkv_wire::resp::Writer;
-use edkv_wire::{ErrorReply, slot};
+use edkv_wire::{ErrorReply, is_feed_name, slot};
 
 use super::withheld::{conclude_on_shards, note_unsettled};
 use super::{feed, replica, splits};
@@ -80,13 +80,15 @@ impl Found {
     }
 }
 
-/// `ED.SCAN key cursor [SCAN's options] [FEED prefix ...]`: one step of a scan of the shard of `key`. Redirected like any
-/// keyed command. `FEED` leaves only the keys that a read of the feed with the same prefixes follows.
+/// `ED.SCAN key cursor [SCAN's options] [FEED prefix ...] [SHARD]`: one step of a scan of the shard of `key`. Redirected
+/// like any keyed command. `FEED` leaves only the keys that a read of the feed with the same prefixes follows.
 fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
+    let (args, says_shard) = splits::without_shard(args, 3);
     if call.is_on_replica() {
         let (cursor, scan) = cursor_and_options(&args[2..])?;
+        let fixed_key = Some(args[1]).filter(|_| cursor == 0 && !says_shard);
         call.routing.listed_by = None;
-        return replica::scan_shard(call, args, slot(args[1]), cursor, &scan, |next| next);
+        return replica::scan_shard(call, args, (slot(args[1]), fixed_key), cursor, &scan, |next| next);
     }
     let (mut prefixes, mut others) = (Vec::new(), vec![args[2]]);
     for option in args[3..].chunks(2) {
@@ -112,8 +114,10 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     if shard.is_serving(call.now) {
         splits::check_scan(call, &shard, cursor)?;
     }
-    if !prefixes.is_empty() {
+    if !prefixes.is_empty() || is_feed_name(args[1]) {
         feed::check_scan(&shard, call.now, args[1], cursor)?;
+    } else if cursor == 0 && !says_shard && shard.is_serving(call.now) {
+        splits::check_fixed_key(call, &shard, args[1])?;
     }
     let (next, _) = read_whole_on(call, shard, slot, step)?;
     let Ok(next) = next else { return conclude_on_shards(call, |call| Err(call.out_of_work())) };

@@ -1,15 +1,17 @@
-//! `ED.MARK`, and which shards a key stands for.
+//! `ED.MARK`, and which shards a sync from a new receipt covers.
 //!
 //! A mark's key only names a shard, and the work that follows may use other keys. The node cannot see which. So a mark
-//! covers every shard that the client could take the key to name, unless the client asks for less.
+//! covers every shard that the client could take the key to name, unless the client asks for less. A sync may also start
+//! from a data command's receipt, which therefore covers its shard's relatives too.
 
-use edkv_core::family::{Coverage, Family};
+use edkv_core::family::{Counts, Coverage, Family};
 use edkv_core::replica::{Awaited, Shard};
-use edkv_wire::{is_feed_name, slot};
+use edkv_wire::{Receipt, slot};
 
-use super::splits;
+use super::prefixes::{self, Doubt};
+use super::splits::{self, Generation};
 use crate::dispatch::{Handler, Keys, route};
-use crate::{Args, Call, Command, Flags, Node, Result, bad_input};
+use crate::{Args, BRIEF_HOLD, Call, Command, Flags, Node, Result, Stop, bad_input};
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![
@@ -20,41 +22,109 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
 
 /// `ED.MARK key [SHARD]`
 pub(crate) fn mark<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    let (slot, is_of_shard) = parse(args)?;
+    let (slot, says_shard) = parse(args)?;
     let mut shard = route::enter(call, slot, false)?;
     splits::check_client(call, &shard)?;
+    let is_of_shard = says_shard || !shard.is_serving(call.now) || splits::names_stream(args[1], &shard, call.now);
+    let doubt = (!is_of_shard).then(|| prefixes::doubt(call, args[1]));
     let mut coverage = None;
-    if let Some(family) = family_of_key(call, &shard).filter(|_| !is_of_shard && shard.is_serving(call.now)) {
-        let Some(counts) = call.node.recent_counts(family, call.now) else {
-            return Err(route::suspend(
-                call,
-                &mut shard,
-                Awaited::Deadline,
-                route::next_look(call.now.time, call.now.time),
-            ));
-        };
-        coverage = Some(Coverage::of_mark(&shard, family, &counts));
+    if let Some(family) = doubt.and_then(|doubt| family_of_key(call.node, &shard, &doubt)) {
+        let counts;
+        (shard, counts) = await_counts(call, shard, slot, family)?;
+        coverage =
+            Some(Coverage::of_mark(&shard, family, &counts).for_client(call.routing.generation.takes_any_history()));
     }
-    let place = route::read_on(call, shard, slot, |shard, now| shard.mark(now))?;
-    call.out().receipt(coverage.map_or(place, |coverage| coverage.at(place)));
+    let mark = route::read_on(call, shard, slot, |shard, now| {
+        shard.mark(now).map(|place| coverage.map_or(place, |it| it.at(place, shard.splits())))
+    })?;
+    call.out().receipt(mark);
     Ok(())
 }
 
-/// The key's slot, and whether the client wants only that slot's present shard. A feed's name is of one shard.
+/// Holds a command until the node has counted the cuts of `family`. With older counts, a sync would report an earlier cut.
+fn await_counts<'a, N: Node>(
+    call: &mut Call<N>,
+    mut shard: N::Locked<'a>,
+    slot: u16,
+    family: Family,
+) -> Result<(N::Locked<'a>, Counts), Stop> {
+    let now = call.now.time;
+    match call.node.recent_counts(family, call.now) {
+        Some(counts) => Ok((shard, counts)),
+        None if now < route::held_until(call) + BRIEF_HOLD => {
+            let since = call.routing.batch.arrived_by().unwrap_or(now).min(now);
+            Err(route::suspend(call, &mut shard, Awaited::Deadline, route::next_look(since, now)))
+        }
+        None => {
+            drop(shard);
+            Err(route::refuse(call, slot, ed_raft::Refusal::Settling))
+        }
+    }
+}
+
+/// What a sync from the receipt of a data command covers, apart from the command's shard.
+///
+/// Our own clients keep each receipt with its shard, and sync that shard and no key's. So their receipts cover nothing else.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Stamp(Option<Coverage>);
+
+impl Stamp {
+    /// Call before a command runs on `slot`.
+    #[inline(always)]
+    pub(super) fn prepare<N: Node>(call: &mut Call<N>, slot: u16) -> Result<Self> {
+        if Self::may_be_due(call) { Self::count(call, slot) } else { Ok(Self(None)) }
+    }
+
+    /// The client's receipt for `place`, where the command has run.
+    #[inline(always)]
+    pub(super) fn on<N: Node>(self, call: &mut Call<N>, place: Receipt) -> Receipt {
+        if Self::may_be_due(call) { self.cover(call, place) } else { place }
+    }
+
+    #[inline(always)]
+    fn may_be_due<N: Node>(call: &Call<N>) -> bool {
+        call.routing.generation == Generation::None && call.node.has_seen_split() && !call.is_on_replica()
+    }
+
+    #[inline(never)]
+    fn count<N: Node>(call: &mut Call<N>, slot: u16) -> Result<Self> {
+        let Some((shard, kin)) = lock_with_kin(call, call.node.shard_of(slot)) else { return Ok(Self(None)) };
+        if !shard.is_serving(call.now) {
+            return Ok(Self(None));
+        }
+        let (shard, counts) = await_counts(call, shard, slot, kin)?;
+        Ok(Self(Some(Coverage::of_command(&shard, kin, &counts))))
+    }
+
+    #[inline(never)]
+    fn cover<N: Node>(self, call: &mut Call<N>, place: Receipt) -> Receipt {
+        // The shard may have begun to serve, or have been split, since the stamp was prepared.
+        let late = || {
+            let (shard, kin) = lock_with_kin(call, place.shard)?;
+            Some(Coverage::of_command(&shard, kin, &call.node.recent_counts(kin, call.now).unwrap_or_default()))
+        };
+        self.0.or_else(late).map_or(place, |it| it.at(place, &[]))
+    }
+}
+
+fn lock_with_kin<'a, N: Node>(call: &mut Call<'a, N>, number: u32) -> Option<(N::Locked<'a>, Family)> {
+    call.streak.end();
+    let shard = call.node.lock(number)?;
+    kin_of(call.node, &shard).map(|kin| (shard, kin))
+}
+
+/// The key's slot, and whether the client wants only that slot's present shard.
 pub(super) fn parse(args: Args) -> Result<(u16, bool)> {
-    match args {
-        [_, key] => Ok((slot(key), is_feed_name(key))),
-        [_, key, word] if word.eq_ignore_ascii_case(b"shard") => Ok((slot(key), true)),
+    match splits::without_shard(args, 2) {
+        ([_, key], says_shard) => Ok((slot(key), says_shard)),
         _ => Err(bad_input("syntax error: use ED.MARK key [SHARD]")),
     }
 }
 
 /// The shards that the client may mean by a key of `shard`, if there are more than that one.
-pub(crate) fn family_of_key<N: Node>(call: &Call<N>, shard: &Shard) -> Option<Family> {
-    if call.routing.library.may_omit_key_prefix() {
-        return Some(Family::Cluster);
-    }
-    kin_of(call.node, shard).filter(|_| call.routing.generation.takes_receipts_of_families())
+pub(crate) fn family_of_key(node: &impl Node, shard: &Shard, doubt: &Doubt) -> Option<Family> {
+    let is_alone = || [0, edkv_wire::SLOTS - 1].map(|slot| node.shard_of(slot)) == [shard.number(); 2];
+    if doubt.stands(shard) && !is_alone() { Some(Family::Cluster) } else { kin_of(node, shard) }
 }
 
 /// The kin of `shard`, if it has any. A parent serves again before its node's placement has the child.
@@ -64,6 +134,6 @@ pub(crate) fn kin_of(node: &impl Node, shard: &Shard) -> Option<Family> {
 
 /// `ED.FAMILIES`
 fn note_families<N: Node>(call: &mut Call<N>, _: Args) -> Result {
-    call.routing.generation = splits::Generation::Families;
+    call.routing.generation = Generation::Families;
     call.ok()
 }

@@ -5,6 +5,7 @@
 //! Only a client that has asked for old state gets it. A library that has lost a master asks any listed node, and counts
 //! on a replica to show it nothing stale before `READONLY`.
 
+use edkv_core::family::Coverage;
 use edkv_core::replica::{Outcome, Program, Recency, Request, Shard, Unserved};
 use edkv_store::Scan;
 use edkv_wire::{ErrorReply, Receipt};
@@ -57,13 +58,15 @@ fn set_after<N: Node>(call: &mut Call<N>, args: Args) -> Result {
 /// [cover this shard too](edkv_core::family), without naming a place in its log.
 fn after<N: Node>(call: &Call<N>, shard: &Shard) -> Result<Option<Receipt>, Unserved> {
     let Some(receipt) = call.routing.reader.as_ref().and_then(|reader| reader.after) else { return Ok(None) };
+    let history = shard.replica().committed_meta().history().map(|id| id.0);
+    let receipt = history.map_or(receipt, |history| Coverage::place_of_command(receipt, history));
     if receipt.shard == shard.number() {
         return Ok(Some(receipt));
     }
     let map = call.node.slots();
     let may_be_child = !map.shards().contains(&receipt.shard)
         || (call.node.descends_from(receipt.shard, shard.number()) && shard.owns(*map.slots_of(receipt.shard).start()));
-    let may_cover = shard.replica().committed_meta().history().is_none_or(|it| it.0 != receipt.history);
+    let may_cover = history != Some(receipt.history);
     if may_be_child || may_cover { Err(Unserved::ForLeader) } else { Ok(None) }
 }
 
@@ -109,11 +112,12 @@ pub(super) fn shards_to_scan<N: Node>(call: &Call<N>) -> Result<Vec<u32>> {
     call.node.every_shard_if_held().ok_or_else(|| bad_input(ASK_THE_MASTERS))
 }
 
-/// One step of a scan of the shard of `slot`. `for_client` turns the store's next cursor into the client's.
+/// One step of a scan of the shard of `slot`, which may begin through a [`fixed_key`](splits::check_fixed_key).
+/// `for_client` turns the store's next cursor into the client's.
 pub(super) fn scan_shard<N: Node>(
     call: &mut Call<N>,
     args: Args,
-    slot: u16,
+    (slot, fixed_key): (u16, Option<&[u8]>),
     cursor: u64,
     scan: &Scan,
     for_client: impl FnOnce(u64) -> u64,
@@ -129,6 +133,7 @@ pub(super) fn scan_shard<N: Node>(
     }
     if opened.is_ok() {
         splits::check_scan(call, &shard, cursor)?;
+        fixed_key.map_or(Ok(()), |key| splits::check_fixed_key(call, &shard, key))?;
     }
     let step = opened.map(|ran| (ran, shard.store().scan(cursor, scan, &mut work, |key| found.add(key))));
     let (ran, next) = route::leave(call, shard, slot, step)?;

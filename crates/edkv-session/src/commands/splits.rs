@@ -1,13 +1,17 @@
 //! `ED.SLOTS`, and the checks that keep a command on whole shards from missing a shard that a split has made.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use edkv_core::lineage;
-use edkv_core::replica::Shard;
-use edkv_wire::{ErrorReply, feed_name, slot};
+use edkv_core::replica::{Now, Shard};
+use edkv_wire::{ErrorReply, feed_name, history_of_feed, slot};
 
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result};
+
+/// How long after a reader of the feed has followed a split its program may begin again without saying `SHARD`.
+const TIME_TO_BEGIN_AGAIN: Duration = Duration::from_secs(2);
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![Command::new("ed.slots", 2, Flags::DATA | Flags::NO_MULTI, tell_slots).keys(Keys::First)]
@@ -29,7 +33,7 @@ pub enum Generation {
 
 impl Generation {
     /// Whether the client may be given a receipt whose history [names a family](edkv_core::family::Coverage).
-    pub(crate) fn takes_receipts_of_families(self) -> bool {
+    pub(crate) fn takes_any_history(self) -> bool {
         matches!(self, Self::None | Self::Families)
     }
 
@@ -52,6 +56,7 @@ fn tell_slots<N: Node>(call: &mut Call<N>, args: Args) -> Result {
             Vec::from_iter(eras.filter_map(|it| Some((it.former_slots()?, it.name)))),
         ))
     })?;
+    call.routing.told_slots.insert(number, *slots.end());
     let out = call.out();
     out.array(4);
     [number, (*slots.start()).into(), (*slots.end()).into()].into_iter().for_each(|it| out.int(it.into()));
@@ -100,6 +105,44 @@ pub(crate) fn check_client<N: Node>(call: &Call<N>, shard: &Shard) -> Result<(),
         return Err(ErrorReply::Err("a shard has been split, and this client would miss a part; upgrade it".into()));
     }
     Ok(())
+}
+
+/// Takes the word `SHARD` from the end of `args`, if it comes after `fixed` words and any pairs of words.
+pub(super) fn without_shard(args: Args, fixed: usize) -> (Args, bool) {
+    match args.split_last() {
+        Some((word, rest)) if (args.len() - fixed) % 2 == 1 && word.eq_ignore_ascii_case(b"shard") => (rest, true),
+        _ => (args, false),
+    }
+}
+
+fn present_era(shard: &Shard, now: Now) -> Option<u64> {
+    Some(lineage::eras(shard, shard.serving(now).ok()?.history).last()?.name)
+}
+
+/// Whether `key` is the name of the stream that `shard` has now, and so stands for exactly the shard's slots.
+pub(super) fn names_stream(key: &[u8], shard: &Shard, now: Now) -> bool {
+    history_of_feed(key).is_some_and(|era| present_era(shard, now) == Some(era))
+}
+
+/// Whether a consumer that was given an earlier stream for `key` has just followed the split that ended that stream.
+pub(super) fn has_just_followed(key: &[u8], shard: &Shard, now: Now) -> bool {
+    let Some(present) = present_era(shard, now) else { return false };
+    shard.located_era(slot(key)).is_some_and(|given| given != present)
+        && shard.feed_entered_at(present).is_some_and(|at| now.time < at + TIME_TO_BEGIN_AGAIN)
+}
+
+/// Refuses to begin a scan or a feed of `shard`, if the client may take `key` to stand for the shard's relatives too.
+pub(super) fn check_fixed_key<N: Node>(call: &Call<N>, shard: &Shard, key: &[u8]) -> Result<(), ErrorReply> {
+    if super::marks::kin_of(call.node, shard).is_none()
+        || call.routing.generation.is_made_up(key)
+        || names_stream(key, shard, call.now)
+        || call.routing.told_slots.get(&shard.number()) == Some(slots_of(call.node, shard).end())
+    {
+        return Ok(());
+    }
+    let words = "this key's shard has been split, so the command would cover only a part; send it for each part that \
+                 ED.SLOTS shows, with the last word SHARD";
+    Err(ErrorReply::Err(words.into()))
 }
 
 /// Refuses a step of `ED.SCAN` whose scan would miss the keys that a split has taken away.

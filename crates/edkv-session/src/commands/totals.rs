@@ -1,23 +1,20 @@
 //! `KEYS` and `DBSIZE`, whose replies a Redis library adds up over the masters that it has heard of.
 //!
-//! Each node answers for its [share](Node::share), which no change of leader alters, so no shard is counted twice. A list
-//! of masters that lacks a shard's owner has a node that has stood in for the owner. That node refuses, so no shard is
-//! missed. `LOCAL` says that the sender adds nothing up.
+//! Each node answers for the shards that it leads, unless [that could make the sum wrong](super::lists). `LOCAL` says that the
+//! sender adds nothing up.
 //!
 //! `ED.KEYS` and `ED.DBSIZE` cover every shard. They need names of their own, since a library routes a command by its name.
 
+use ed_raft::Time;
 use edkv_core::errand::Page;
 use edkv_store::Scan;
 use edkv_wire::SlotMap;
 
-use super::keyspace::{Found, KEYS_AT_ONCE, moved_away, options, read_mastered};
+use super::keyspace::{Found, KEYS_AT_ONCE, moved_away, options};
 use super::pages::{self, SentErrand, Step};
 use super::withheld::conclude_on_shards;
-use super::{Progress, replica};
+use super::{Progress, lists, replica};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, Suspended, bad_input};
-
-const NO_SHARE: &str = "shards may have changed leaders, so a total over the masters could miss a shard or count it \
-    twice; send ED.DBSIZE or ED.KEYS to one node, or say LOCAL for the shards that this node leads";
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let reads = Flags::DATA | Flags::NO_MULTI;
@@ -37,6 +34,8 @@ pub(crate) struct Total {
     /// The map by which the shards were listed.
     map: SlotMap,
     is_local: bool,
+    /// If the sender may add the reply to others: all the shards, and when the command began.
+    summand: Option<(Vec<u32>, Time)>,
     cursor: u64,
     sent: Option<SentErrand>,
     found: Found,
@@ -49,7 +48,10 @@ fn keys<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let scan = Scan { count: KEYS_AT_ONCE, ..options(&[b"match", args[1]])? };
     let mut total = Total::resume(call, args, &args[2..])?;
     let Some(&shard) = total.shards.last().filter(|_| !total.found.has_overflowed()) else {
-        return total.found.reply(call, None);
+        return match total.check(call) {
+            Ok(()) => total.found.reply(call, None),
+            Err(stop) => total.stop(call, stop),
+        };
     };
     let stop = total.list_more(call, shard, &scan).err().unwrap_or(Stop::Suspend(Suspended::Yielding));
     total.stop(call, stop)
@@ -67,17 +69,10 @@ fn count_keys<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         }
         total.shards.pop();
     }
+    if let Err(stop) = total.check(call) {
+        return total.stop(call, stop);
+    }
     conclude_on_shards(call, |call| call.write_long_reply(|out| out.int(total.size as i64)))
-}
-
-/// The shards that a command covers if it does not say which.
-fn share<N: Node>(call: &mut Call<N>) -> Result<Vec<u32>> {
-    let share = call.node.share().ok_or_else(|| bad_input(NO_SHARE))?;
-    let mut covered = call.node.shards_covered(call.now).into_iter();
-    let Some(doubtful) = covered.find(|shard| share.binary_search(shard).is_err()) else { return Ok(share) };
-    // This node is loading, or may be the shard's next leader. The read holds the command until that is settled.
-    read_mastered(call, doubtful, |shard, now| shard.count(now))?;
-    Err(moved_away(call, doubtful))
 }
 
 impl Total {
@@ -91,14 +86,20 @@ impl Total {
         }
         replica::refuse_whole_node(call)?;
         let map = call.routing.listed_by.insert(call.node.slots()).clone();
-        let (shards, is_local) = match scope {
+        let (shards, is_local): (Vec<u32>, _) = match scope {
             [] if args[0][..3].eq_ignore_ascii_case(b"ed.") => (map.shards().collect(), false),
-            [] => (share(call)?, false),
+            [] => (call.node.shards_mastered(call.now), true),
             [word] if word.eq_ignore_ascii_case(b"local") => (call.node.shards_mastered(call.now), true),
             _ => return Err(bad_input("syntax error")),
         };
         let found = Found::for_reply_to(call, args);
-        Ok(Box::new(Self { shards, map, is_local, cursor: 0, sent: None, found, size: 0 }))
+        let summand = (is_local && scope.is_empty()).then(|| (shards.clone(), call.now.time));
+        Ok(Box::new(Self { shards, map, is_local, summand, cursor: 0, sent: None, found, size: 0 }))
+    }
+
+    /// Call after the last read, since a lead may have moved during the command.
+    fn check<N: Node>(&self, call: &Call<N>) -> Result {
+        self.summand.as_ref().map_or(Ok(()), |(led, began)| lists::check_total(call, led, *began))
     }
 
     fn stop<N: Node>(self: Box<Self>, call: &mut Call<N>, stop: Stop) -> Result {

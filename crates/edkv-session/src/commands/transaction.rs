@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use ed_raft::{Refusal, Term, Time};
 use edkv_core::replica::{
-    Action, Awaited, Blank, DurabilityQuery, Heir, Inheritance, Interpreter, Outcome, Program, Shard, SlotWatch, Step,
-    Steps, Wait,
+    Action, Awaited, Blank, DataCommand, DurabilityQuery, Heir, Inheritance, Interpreter, Outcome, Program, Ran, Shard,
+    SlotWatch, Step, Steps, Wait,
 };
 use edkv_store::{Watch, Work};
 use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES};
 
 use super::data::{common_slot, cross_slot, slot_of, with_receipt, without_durable};
+use super::marks::Stamp;
 use super::scripts::{self, Queued};
 use super::withheld::{Answer, conclude};
 use crate::dispatch::{self, FirstKey, Handler, Keys, route};
@@ -372,7 +373,9 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
     let Some(slot) = call.transaction.slot else { return run_without_keys(call, steps, scripts) };
 
     let (start, refusals, mut blanks) = (call.out().len(), call.routing.batch.refusals(), Vec::new());
-    let stop = match serve(call, slot, steps, &mut scripts, &mut blanks) {
+    let mut stamp = None;
+    let prepared = needs_stamp(steps).then(|| Stamp::prepare(call, slot)).transpose().map(|it| stamp = it);
+    let stop = match prepared.and_then(|()| serve(call, slot, steps, &mut scripts, &mut blanks)) {
         // A library sends a refused transaction again, but not its `WATCH`, and it would then commit unchecked.
         Err(Stop::Error(_)) if !call.transaction.watches.is_empty() => {
             call.routing.batch.forget_refusals_after(refusals);
@@ -383,7 +386,7 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
         Ok(Outcome::Done) => {
             call.caller.count_lookups(call.ran.lookups);
             call.pushes.outbox.drafts = scripts.take_drafts();
-            fill_blanks(call, start, steps, &blanks);
+            fill_blanks(call, start, steps, &blanks, stamp);
             // A command without a key may have done anything, and a watched transaction must never be refused.
             let may_run_again = call.transaction.keyless == 0 && call.transaction.watches.is_empty();
             let answer = if may_run_again { Answer::From(start) } else { Answer::Final(start) };
@@ -396,9 +399,24 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
     // A transaction can fail as a whole because of what it found, such as a key's size. Its mark is then still due.
     let Stop::Error(error) = stop else { return Err(stop) };
     let has_mark = steps.iter().any(|step| matches!(step.action, Action::Mark));
-    let error = if has_mark { with_receipt(*error, call.ran.mark()).into() } else { error };
+    let error = if has_mark { with_receipt(*error, stamped(call, stamp).mark()).into() } else { error };
     let is_watched = !call.transaction.watches.is_empty();
     conclude(call, slot, if is_watched { Answer::FinalError(error) } else { Answer::Error(error) })
+}
+
+/// Whether the transaction gives a receipt. `SHARD` in any of its marks holds for all its receipts.
+fn needs_stamp(steps: &Steps) -> bool {
+    let gives_one =
+        |step: Step| matches!(step.action, Action::Mark | Action::Run(DataCommand { has_receipt: true, .. }));
+    steps.iter().any(gives_one)
+        && !steps.iter().any(|step| matches!(step.action, Action::Mark) && step.args().len() > 2)
+}
+
+/// What the transaction has seen, with the receipt that its client is given.
+fn stamped<N: Node>(call: &mut Call<N>, stamp: Option<Stamp>) -> Ran {
+    let mut ran = call.ran;
+    ran.receipt = stamp.map_or(ran.receipt, |it| it.on(call, ran.receipt));
+    ran
 }
 
 /// Runs a transaction that needs no shard.
@@ -475,7 +493,7 @@ fn check_other_watches<N: Node>(call: &mut Call<N>, shard: &mut Shard, slot: u16
 }
 
 /// Completes the reply that begins at `start`, now that the shard's lock is free and the receipt is known.
-fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks: &[Blank]) {
+fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks: &[Blank], stamp: Option<Stamp>) {
     if blanks.is_empty() {
         return;
     }
@@ -484,12 +502,13 @@ fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks:
         return call.out().append(&reply);
     }
     let (reply, mut copied, ran) = (reply.as_bytes(), 0, call.ran);
+    let shown = stamped(call, stamp);
     for &Blank { offset, step } in blanks {
         call.out().raw(&reply[copied..offset - start]);
         copied = offset - start;
         match steps.at(step).action {
-            Action::Run(_) => call.out().receipt(ran.receipt),
-            Action::Mark => call.out().receipt(ran.mark()),
+            Action::Run(_) => call.out().receipt(shown.receipt),
+            Action::Mark => call.out().receipt(shown.mark()),
             Action::Script => unreachable!("a script writes its own reply"),
             Action::Skip => run_keyless(call, steps.at(step), step),
         }

@@ -90,9 +90,13 @@ impl Library {
         matches!(self, Self::Ioredis | Self::IoredisSubscriber | Self::RedisPy)
     }
 
-    /// Whether the library can put a prefix before its keys, but leaves that out of `ED.` commands.
-    pub(crate) fn may_omit_key_prefix(self) -> bool {
-        matches!(self, Self::Ioredis | Self::NodeRedis)
+    /// Whether the library can put a prefix before its keys, but leaves that out of `ED.` commands. `None` if that is unknown.
+    pub(crate) fn has_key_prefixes(self) -> Option<bool> {
+        match self {
+            Self::Ioredis | Self::NodeRedis => Some(true),
+            Self::RedisPy => Some(false),
+            _ => None,
+        }
     }
 
     /// Whether the library takes the next reply for that of its `ASKING`, even if earlier commands are still unanswered. Each

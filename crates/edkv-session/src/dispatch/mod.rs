@@ -77,6 +77,7 @@ fn admit<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result
 
 #[inline(always)]
 fn run_or_queue<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args, request: &Parsed<N>) -> Result {
+    call.routing.prefixes.note(command, args);
     if call.transaction.is_open() && !command.has(Flags::IMMEDIATE) {
         transaction::enqueue(call, command, args, request.key.as_ref())
     } else if matches!(call.progress, Some(Progress::Withheld(_))) {

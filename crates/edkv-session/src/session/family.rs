@@ -27,9 +27,6 @@ impl FamilyWait {
         waker: impl FnOnce() -> Waker,
     ) -> Option<DurabilityResult> {
         match self.census.get().map(|census| self.judging.judge(census)) {
-            Some(Step::Done(DurabilityResult::Durable(_))) if !call.routing.generation.takes_receipts_of_families() => {
-                return Some(DurabilityResult::Durable(self.judging.uncounted));
-            }
             Some(Step::Done(result)) => return Some(result),
             Some(Step::Count(judging)) => self.judging = judging,
             None => {}

@@ -10,6 +10,7 @@ use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Shard, Wait
 use edkv_wire::{ErrorReply, Receipt};
 
 use super::family::FamilyWait;
+use crate::commands::prefixes::{self, Doubt};
 use crate::commands::{marks, splits};
 use crate::dispatch::{Dialect, route};
 use crate::{Call, Caller, Node};
@@ -23,6 +24,8 @@ pub(crate) struct Waiter {
     pub(super) slot: u16,
     /// The shard to ask, if the client has only [made up](crate::Generation::is_made_up) a key for it.
     meant: Option<u32>,
+    /// Whether the key of a sync may lack a prefix.
+    doubt: Doubt,
     kind: Kind,
     query: DurabilityQuery,
     wait: Wait,
@@ -69,6 +72,12 @@ pub(crate) fn ask<N: Node>(call: &mut Call<N>, key: &[u8], kind: Kind, query: Du
     if let DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt) = query {
         waiter.meant = call.routing.generation.is_made_up(key).then_some(receipt.shard);
     }
+    waiter.doubt = match query {
+        // A made-up key says nothing of the key that was marked.
+        _ if waiter.meant.is_some() => Doubt::Stands,
+        DurabilityQuery::Sync(_) => prefixes::doubt(call, key),
+        _ => Doubt::None,
+    };
     let number = call.replies.leave_gap(waiter, reply_start);
     if let Err(refusal) = route::check_order(call, slot, false)
         && let Some(waiter) = call.replies.take_waiter(number)
@@ -129,11 +138,8 @@ fn other_shard(receipt: Receipt, shard: u32) -> ErrorReply {
 }
 
 /// How a wait ends that has got its `result` from `shard` alone.
-fn conclude<N: Node>(call: &Call<N>, shard: &Shard, query: DurabilityQuery, result: DurabilityResult) -> End {
+fn conclude(shard: &Shard, query: DurabilityQuery, result: DurabilityResult) -> End {
     match (query, result) {
-        (DurabilityQuery::Sync(None), _) => {
-            splits::check_client(call, shard).map_or_else(End::Refused, |()| End::Resolved(result))
-        }
         (DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt), DurabilityResult::NeverIssued)
             if receipt.shard != shard.number() =>
         {
@@ -150,6 +156,7 @@ impl Waiter {
             command,
             slot,
             meant: None,
+            doubt: Doubt::None,
             kind,
             query,
             wait: Wait::new(query),
@@ -163,7 +170,7 @@ impl Waiter {
 
     /// Whether this is a write that can succeed only if `receipt` is durable.
     pub(crate) fn awaits_write_after(&self, receipt: Receipt) -> bool {
-        matches!((&self.kind, self.query), (Kind::DurableWrite, DurabilityQuery::Durable(own)) if own.covers(receipt))
+        matches!((&self.kind, self.wait.query()), (Kind::DurableWrite, DurabilityQuery::Durable(own)) if own.covers(receipt))
     }
 
     /// The shard of the key. A made-up key that a split has taken from its shard is replaced first.
@@ -185,8 +192,9 @@ impl Waiter {
         let Some(mut shard) = call.node.lock(issuer.unwrap_or(of_key)) else {
             return Some(End::Refused(route::reply(call, self.slot, Refusal::NotLeader(None))));
         };
-        let read =
-            Query::new(query, &shard, || marks::kin_of(call.node, &shard), || marks::family_of_key(call, &shard));
+        let (kin, of_mark) =
+            (|| marks::kin_of(call.node, &shard), || marks::family_of_key(call.node, &shard, &self.doubt));
+        let read = Query::new(query, &shard, kin, of_mark, call.routing.generation.takes_any_history());
         // A barrier is of one shard only.
         if self.asked.replace(shard.number()) != Some(shard.number()) || self.wait.query() != read.for_shard {
             self.wait = Wait::new(read.for_shard);
@@ -198,8 +206,11 @@ impl Waiter {
         }
         let refusal = match shard.ask(call.now, &mut self.wait) {
             Ok(Some(result)) => {
+                if let (DurabilityQuery::Sync(None), Err(refusal)) = (query, splits::check_client(call, &shard)) {
+                    return Some(End::Refused(refusal));
+                }
                 match read.judge(&shard, result) {
-                    Step::Done(result) => return Some(conclude(call, &shard, query, result)),
+                    Step::Done(result) => return Some(conclude(&shard, query, result)),
                     Step::Count(judging) => self.family = Some(Box::new(FamilyWait::new(judging))),
                 }
                 drop(shard);

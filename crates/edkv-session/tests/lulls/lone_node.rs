@@ -185,16 +185,16 @@ impl Node for LoneNode {
         self.shards_mastered(now)
     }
 
-    fn share(&self) -> Option<Vec<u32>> {
-        Some(self.slots().shards().collect())
-    }
-
     fn other_leader(&self, _: u32, _: Now) -> Option<NodeId> {
         None
     }
 
     fn led_elsewhere_since(&self, _: u32, _: Now) -> Option<Time> {
         None
+    }
+
+    fn has_seen_split(&self) -> bool {
+        false
     }
 
     fn kin_of(&self, _: u32) -> Option<Family> {

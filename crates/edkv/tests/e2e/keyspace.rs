@@ -204,12 +204,16 @@ fn a_count_over_all_nodes_has_every_key_or_fails() {
     let count_through_a_handover = || {
         let cluster = start(Options { shards: 1, ..losing() })?;
         Router::new(&cluster).call(&["ED.SET", "trip", "paid", "DURABLE"])?;
-        let count = |node| wait_for("an answer", || size(&mut cluster.node(node).connect()?));
+        let count = |node| crate::masters::lasting_answer(&mut cluster.node(node).connect()?, &["DBSIZE"]);
         let first = count("b0")?;
         crate::libraries::move_lead(&cluster, "b")?;
-        anyhow::Ok(first + count("a0")? + count("c0")?)
+        anyhow::Ok([first, count("a0")?, count("c0")?])
     };
-    assert!(count_through_a_handover().unwrap() == 1, "a count over all nodes misses a shard");
+    let replies = count_through_a_handover().unwrap();
+    let has_failed =
+        replies.iter().any(|reply| matches!(reply, Reply::Error(it) if it.to_string().contains("ED.DBSIZE")));
+    let total: Option<usize> = replies.iter().map(Reply::as_int::<usize>).sum();
+    assert!(has_failed || total == Some(1), "a count over all nodes misses a shard");
 }
 
 /// The lead moves to a node that has had its `FLUSHALL`, before the others get theirs.
@@ -287,7 +291,7 @@ fn a_lost_flush_is_undone_and_a_lost_key_is_never_listed() -> Result<()> {
     (0..cluster.file().shards).try_for_each(|shard| cluster.wait_for_leader(shard).map(drop))?;
     cluster.heal();
     cluster.wait_ready()?;
-    assert_eq!(BTreeSet::from_iter(names(&a0.call(&["KEYS", "*"])?)?), keys_of(&records));
+    assert_eq!(BTreeSet::from_iter(names(&a0.call(&["KEYS", "*", "LOCAL"])?)?), keys_of(&records));
     Ok(())
 }
 

@@ -51,12 +51,12 @@ fn is_warning(reply: &Reply) -> bool {
     matches!(reply, Reply::Error(error) if error.to_string().starts_with("ERR an old list of masters"))
 }
 
-/// Whether `node` takes a flush from a client that it has warned, once the last change of leader is no longer recent.
+/// Whether `node` takes a flush from a client that heeds its warning, once the last change of leader is no longer recent.
 pub(crate) fn takes_a_flush(node: &Node) -> Result<bool> {
     wait_for("a lasting answer to a flush", || {
         let mut connection = node.connect()?;
         let reply = connection.call(&["FLUSHALL"])?;
-        let reply = if is_warning(&reply) { connection.call(&["FLUSHALL"])? } else { reply };
+        let reply = if is_warning(&reply) { connection.call(&["FLUSHALL", "LOCAL"])? } else { reply };
         ensure!(reply == ok() || format!("{reply:?}").contains("leads no shard"), "{reply:?}");
         Ok(reply == ok())
     })
@@ -303,8 +303,41 @@ fn a_shard_that_has_been_counted_is_not_counted_again_by_its_next_leader() -> Re
     cluster.node("b0").restart().and_then(|()| move_every_lead(&cluster, "b0"))?;
     assert_eq!(size("b0")?.as_int().unwrap_or(0), 0);
 
-    let listed = names(&lasting_answer(&mut cluster.node("a0").connect()?, &["KEYS", "*"])?)?;
+    let listed = names(&lasting_answer(&mut cluster.node("a0").connect()?, &["ED.KEYS", "*"])?)?;
     assert_eq!((listed.len(), BTreeSet::from_iter(&listed).len()), (KEYS, KEYS));
+    Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn totals_work_again_a_minute_after_every_node_has_restarted_but_not_on_an_older_connection() -> Result<()> {
+    let cluster = filled(small())?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    a0.kill();
+    a0.start().and_then(|()| cluster.wait_ready())?;
+    let mut older = a0.connect()?;
+    older.call(&["PING"])?;
+    [b0, c0].iter().try_for_each(|node| node.restart().and_then(|()| cluster.wait_ready()))?;
+    std::thread::sleep(std::time::Duration::from_secs(60));
+    let ask_each =
+        |command: &[&str]| cluster.nodes().iter().map(|it| it.connect()?.call(command)).collect::<Result<Vec<_>>>();
+    let size = wait_for("a total", || {
+        ask_each(&["DBSIZE"])?.iter().map(Reply::as_int::<usize>).sum::<Option<usize>>().context("it is refused")
+    })?;
+    let listed = ask_each(&["KEYS", "*"])?.iter().map(names).collect::<Result<Vec<_>>>()?.concat();
+    assert_eq!([size, listed.len(), BTreeSet::from_iter(&listed).len()], [KEYS; 3]);
+    assert!(matches!(older.call(&["DBSIZE"])?, Reply::Error(_)));
+    Ok(())
+}
+
+/// The lead moves to a node that has had its flush.
+#[test]
+fn a_local_flush_of_each_node_deletes_every_key_or_fails() -> Result<()> {
+    let cluster = filled(Options { shards: 1, ..led_by_a0() })?;
+    let flush = |id| anyhow::Ok(lasting_answer(&mut cluster.node(id).connect()?, &["FLUSHALL", "LOCAL"])? == ok());
+    let (began, is_first_taken) = (std::time::Instant::now(), flush("b0")?);
+    move_every_lead(&cluster, "b0")?;
+    assert!(is_first_taken && (!flush("a0")? || began.elapsed().as_secs() >= 5), "both say OK, and the keys remain");
     Ok(())
 }
 
@@ -322,7 +355,7 @@ fn a_master_refuses_a_flush_that_may_be_meant_for_a_shard_that_it_has_lost() -> 
     let kept = keys_on(a0)?;
     assert!(takes_a_flush(b0)? && kept > 0);
     assert!(is_warning(&older.call(&["FLUSHALL"])?), "the list is as old as the connection");
-    assert_eq!(older.call(&["FLUSHALL"])?, ok());
+    assert_eq!(older.call(&["FLUSHALL", "LOCAL"])?, ok());
     assert_eq!((keys_on(a0)?, keys_on(b0)?), (kept, 0));
     Ok(())
 }
@@ -344,7 +377,7 @@ fn a_master_that_has_crashed_or_was_wiped_flushes_only_the_shards_that_it_leads(
 }
 
 /// Retries each refusal, as some libraries do.
-fn lasting_answer(connection: &mut Connection, command: &[&str]) -> Result<Reply> {
+pub(crate) fn lasting_answer(connection: &mut Connection, command: &[&str]) -> Result<Reply> {
     wait_for("a lasting answer", || {
         Some(connection.call(command)?).filter(|it| !is_refusal(it)).context("it is refused")
     })
@@ -396,13 +429,12 @@ fn a_flush_of_an_old_list_fails_although_a_process_like_it_has_been_warned() {
 
 /// The second flush has the same bytes as that of a program which has read the list again.
 #[test]
-#[should_panic(expected = "known issue: a repeated flush of an old list misses a shard")]
 fn a_flush_that_is_repeated_over_an_old_list_deletes_every_key_or_fails() {
     let (cluster, mut b0) = with_a_lead_given_back().unwrap();
     assert!(is_warning(&lasting_answer(&mut b0, &["FLUSHALL"]).unwrap()));
     let is_confirmed = lasting_answer(&mut b0, &["FLUSHALL"]).unwrap() == ok();
     let left = keys_on(cluster.node("a0")).unwrap();
-    assert!(!is_confirmed || left == 0, "known issue: a repeated flush of an old list misses a shard");
+    assert!(!is_confirmed || left == 0, "a repeated flush of an old list misses a shard");
 }
 
 /// Replaces `cluster` with a restored copy, at the same addresses.

@@ -134,6 +134,10 @@ impl edkv_session::Node for Node {
         self.placement().lineage(shard).any(|it| it == ancestor)
     }
 
+    fn has_seen_split(&self) -> bool {
+        self.nursery().has_seen_split()
+    }
+
     fn kin_of(&self, shard: u32) -> Option<Family> {
         Family::kin_of(&self.placement(), shard)
     }
@@ -179,10 +183,6 @@ impl edkv_session::Node for Node {
 
     fn shards_mastered(&self, _: Now) -> Vec<u32> {
         unreachable!("no simulated client sends a command without a key")
-    }
-
-    fn share(&self) -> Option<Vec<u32>> {
-        None
     }
 
     fn shards_covered(&self, now: Now) -> Vec<u32> {

@@ -14,6 +14,7 @@ pub struct Nursery {
     state: Mutex<State>,
     /// Whether there is any loan, so that a poll usually takes no lock.
     has_loans: AtomicBool,
+    has_seen_split: AtomicBool,
 }
 
 /// Each part is bounded by the number of shards.
@@ -46,6 +47,16 @@ impl Nursery {
         if state.newborns.is_empty() { Poll::Pending } else { Poll::Ready(()) }
     }
 
+    /// Whether any replica on this node may have a relative. Takes no lock.
+    #[inline]
+    pub fn has_seen_split(&self) -> bool {
+        self.has_seen_split.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn note_split(&self) {
+        self.has_seen_split.store(true, Ordering::Release);
+    }
+
     pub(crate) fn take_newborn(&self) -> Option<Shard> {
         self.state.lock().newborns.pop()
     }
@@ -56,6 +67,7 @@ impl Nursery {
 
     /// Makes `claim`, unless there is an earlier one. Returns that.
     pub(crate) fn try_claim(&self, shard: u32, claim: Claim) -> Option<Claim> {
+        self.note_split();
         let claims = &mut self.state.lock().claims;
         claims.get(&shard).copied().or_else(|| claims.insert(shard, claim))
     }

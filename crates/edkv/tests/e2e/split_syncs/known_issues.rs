@@ -1,95 +1,40 @@
-//! What a key or a receipt still covers wrongly. Each test is expected to fail.
+//! Whom a split leaves unserved. Each test is expected to fail.
+
+use edkv_cluster::AdminOp;
+use edkv_wire::META_GROUP;
 
 use super::*;
+use crate::support::{unhurried, wait_until};
 
-/// Checks a receipt that `take` gets through a key of one half, before a put is lost in the other.
-fn covers_the_other_half(take: fn(&mut Connection, &str) -> Result<Reply>) -> Result<bool> {
-    let (cluster, [fixed, .., trip]) = (one_shard()?, quarters());
-    part(&cluster, 1)?;
-    let mut node = cluster.node("b0").connect()?;
-    let from = receipt(&take(&mut node, &fixed)?)?;
-    lose_a_put(&cluster, &trip, 1)?;
-    Ok(is_lost(&sync(&mut node, &fixed, &from)?))
-}
-
-fn greet_without_families(node: &mut Connection) -> Result<()> {
-    node.call(&["ED.HOLD", "0"]).and_then(|_| node.call(&["ED.IDS"])).map(drop)
-}
-
+/// The parent waits for a follower that it cannot reach, until the meta group is down.
 #[test]
-#[should_panic(expected = "known issue: the sync misses the other half")]
-fn a_puts_receipt_through_a_fixed_key_covers_both_halves() {
-    let is_covered = covers_the_other_half(|node, key| node.call(&["ED.SET", key, "1"])).unwrap();
-    assert!(is_covered, "known issue: the sync misses the other half");
+#[should_panic(expected = "known issue: the child serves nobody")]
+fn a_child_serves_although_the_meta_group_has_gone_down_in_its_split() {
+    let put_to_the_child = || {
+        let cluster = start(unhurried(Options { shards: 2, nodes_per_zone: 2, ..losing() }))?;
+        let (leader, [.., kept, given]) = (cluster.home_node(1), quarters());
+        let follower = cluster.replicas(1).find(|it| it.id() != leader.id()).context("there are three")?;
+        cluster.change_network(|network| network.partition(leader.id(), follower.id()));
+        cluster.admin(&AdminOp::Split(3 * 4096))?;
+        for node in cluster.replicas(1) {
+            wait_until("the order", || Ok(node.placement()?.splitting.is_some()))?;
+        }
+        cluster.placement().holders(META_GROUP).for_each(|it| cluster.node(&it.id).kill());
+        cluster.heal();
+        let last_slot =
+            || anyhow::Ok(leader.connect()?.call(&["ED.SLOTS", &kept])?.as_array().and_then(|it| it[2].as_int()));
+        wait_until("the split", || Ok(last_slot()? == Some(3 * 4096 - 1)))?;
+        leader.connect()?.call(&["SET", &given, "1"])
+    };
+    assert!(put_to_the_child().unwrap() == ok(), "known issue: the child serves nobody");
 }
 
+/// Our clients of `5e345bc4` greet a node in this way.
 #[test]
-#[should_panic(expected = "known issue: the sync misses the other half")]
-fn a_mark_of_a_client_that_knows_no_families_covers_both_halves() {
-    let mark =
-        |node: &mut Connection, key: &str| greet_without_families(node).and_then(|()| node.call(&["ED.MARK", key]));
-    assert!(covers_the_other_half(mark).unwrap(), "known issue: the sync misses the other half");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the scan misses the other half")]
-fn a_scan_through_a_fixed_key_lists_both_halves_or_fails() {
-    let (cluster, [fixed, .., trip]) = (start(Options { shards: 1, ..single() }).unwrap(), quarters());
-    let mut node = cluster.node("a0").connect().unwrap();
-    let of_no_keys = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
-    assert_eq!(node.call(&["SET", &trip, "1"]).unwrap(), ok());
-    assert_ne!(node.call(&["ED.SCAN", &fixed, "0"]).unwrap(), of_no_keys);
-    split(&cluster, &["0"]).unwrap();
-    let page = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
-    assert_ne!(page, of_no_keys, "known issue: the scan misses the other half");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the sync misses the prefixed key")]
-fn a_mark_of_an_unnamed_library_covers_a_prefixed_key() {
-    let (cluster, [bare, .., prefixed]) = (start(Options { shards: 2, ..losing() }).unwrap(), quarters());
-    edkv(&cluster, &["home", "--shards", "0", "b"], "", 0).and_then(|_| cluster.wait_ready()).unwrap();
-    let mut node = cluster.node("b0").connect().unwrap();
-    let mark = receipt(&node.call(&["ED.MARK", &bare]).unwrap()).unwrap();
-    lose_a_put(&cluster, &prefixed, 1).unwrap();
-    assert!(is_lost(&sync(&mut node, &bare, &mark).unwrap()), "known issue: the sync misses the prefixed key");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the cut is reported again")]
-fn a_client_that_knows_no_families_hears_of_a_cut_once() {
-    let (cluster, [low, .., high]) = (one_shard().unwrap(), quarters());
-    let early = receipt(&cluster.node("a0").connect().unwrap().call(&["ED.MARK", &low]).unwrap()).unwrap();
-    part(&cluster, 1).and_then(|()| lose_a_put(&cluster, &high, 1)).unwrap();
-    let mut node = cluster.node("b0").connect().unwrap();
-    greet_without_families(&mut node).unwrap();
-    let mut sync_from = |from: &str| sync(&mut node, &low, from).unwrap();
-    let past_the_cut = resume(sync_from(&early)).unwrap();
-    let next = receipt(&sync_from(&past_the_cut)).unwrap();
-    assert!(!is_lost(&sync_from(&next)), "known issue: the cut is reported again");
-}
-
-/// A census needs a connection, a letter and a barrier, which take longer here than a mark waits.
-#[test]
-#[should_panic(expected = "known issue: the sync reports an earlier cut")]
-fn a_mark_skips_earlier_cuts_although_its_census_is_slow() {
-    let (cluster, [low, .., high]) = (one_shard().unwrap(), quarters());
-    part(&cluster, 1).and_then(|()| lose_a_put(&cluster, &high, 1)).unwrap();
-    let round_trip = std::time::Duration::from_millis(200);
-    cluster.change_network(|network| ["b", "c"].iter().for_each(|zone| network.set_round_trip("a", zone, round_trip)));
-    let mut node = cluster.node("b0").connect().unwrap();
-    let mark = receipt(&node.call(&["ED.MARK", &low]).unwrap()).unwrap();
-    assert!(!is_lost(&sync(&mut node, &low, &mark).unwrap()), "known issue: the sync reports an earlier cut");
-}
-
-#[test]
-#[should_panic(expected = "known issue: another shard fails the sync")]
-fn a_sync_of_ioredis_depends_only_on_its_keys_shard() {
-    let (cluster, [key, .., other]) = (start(Options { shards: 2, ..losing() }).unwrap(), quarters());
-    edkv(&cluster, &["home", "--shards", "0", "b"], "", 0).and_then(|_| cluster.wait_ready()).unwrap();
-    let mut node = cluster.node("b0").connect().unwrap();
-    assert_eq!(node.call(&["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]).unwrap(), ok());
-    let mark = receipt(&node.call(&["ED.MARK", &key]).unwrap()).unwrap();
-    lose_a_put(&cluster, &other, 1).unwrap();
-    assert!(!is_lost(&sync(&mut node, &key, &mark).unwrap()), "known issue: another shard fails the sync");
+#[should_panic(expected = "known issue: the client gets no mark")]
+fn a_client_that_computes_the_slots_goes_on_after_a_split() {
+    let cluster = start(Options { shards: 1, ..single() }).unwrap();
+    let mut old = cluster.node("a0").connect().unwrap();
+    old.call(&["ED.HOLD", "0"]).and_then(|_| old.call(&["ED.ID"])).and_then(|_| split(&cluster, &["0"])).unwrap();
+    assert!(receipt(&old.call(&["ED.MARK", "0"]).unwrap()).is_ok(), "known issue: the client gets no mark");
 }

@@ -1,7 +1,9 @@
 //! Marks, syncs and fates once a shard has been split, and its halves have different leaders.
 
 mod billing;
+mod fixed_keys;
 mod known_issues;
+mod prefixes;
 
 use anyhow::{Context, Result, bail};
 use edkv_client::{Client, Error, Receipt};
@@ -205,9 +207,7 @@ fn a_split_of_a_restored_shard_fails_no_sync() -> Result<()> {
     split(&restored, &["0"])?;
     let mut node = restored.node("a0").connect()?;
     let mark = receipt(&node.call(&["ED.MARK", &low])?)?;
-    // A slow census leaves the restore's own cut to be reported.
-    let first = sync(&mut node, &low, &mark)?;
-    let from = receipt(&first).or_else(|_| resume(first))?;
+    let from = receipt(&sync(&mut node, &low, &mark)?)?;
     split(&restored, &["1"])?;
     receipt(&sync(&mut node, &low, &from)?).map(drop)
 }

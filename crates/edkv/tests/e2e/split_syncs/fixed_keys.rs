@@ -1,0 +1,133 @@
+//! A program that keeps one key for each shard, and has not heard of a split.
+
+use super::*;
+
+/// Checks a receipt that `take` gets through a key of one half, before a put is lost in the other.
+fn covers_the_other_half(take: fn(&mut Connection, &str) -> Result<Reply>) -> Result<bool> {
+    let (cluster, [fixed, .., trip]) = (one_shard()?, quarters());
+    part(&cluster, 1)?;
+    let mut node = cluster.node("b0").connect()?;
+    let from = receipt(&take(&mut node, &fixed)?)?;
+    lose_a_put(&cluster, &trip, 1)?;
+    Ok(is_lost(&sync(&mut node, &fixed, &from)?))
+}
+
+fn greet_without_families(node: &mut Connection) -> Result<()> {
+    node.call(&["ED.HOLD", "0"]).and_then(|_| node.call(&["ED.IDS"])).map(drop)
+}
+
+#[test]
+fn a_puts_receipt_through_a_fixed_key_covers_both_halves() {
+    let is_covered = covers_the_other_half(|node, key| node.call(&["ED.SET", key, "1"])).unwrap();
+    assert!(is_covered, "the sync misses the other half");
+}
+
+#[test]
+fn a_mark_of_a_client_that_knows_no_families_covers_both_halves() {
+    let mark =
+        |node: &mut Connection, key: &str| greet_without_families(node).and_then(|()| node.call(&["ED.MARK", key]));
+    assert!(covers_the_other_half(mark).unwrap(), "the sync misses the other half");
+}
+
+#[test]
+fn a_scan_through_a_fixed_key_lists_both_halves_or_fails() {
+    let (cluster, [fixed, .., trip]) = (start(Options { shards: 1, ..single() }).unwrap(), quarters());
+    let mut node = cluster.node("a0").connect().unwrap();
+    let of_no_keys = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
+    assert_eq!(node.call(&["SET", &trip, "1"]).unwrap(), ok());
+    assert_ne!(node.call(&["ED.SCAN", &fixed, "0"]).unwrap(), of_no_keys);
+    split(&cluster, &["0"]).unwrap();
+    let page = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
+    assert_ne!(page, of_no_keys, "the scan misses the other half");
+}
+
+#[test]
+fn a_client_that_knows_no_families_hears_of_a_cut_once() {
+    let (cluster, [low, .., high]) = (one_shard().unwrap(), quarters());
+    let early = receipt(&cluster.node("a0").connect().unwrap().call(&["ED.MARK", &low]).unwrap()).unwrap();
+    part(&cluster, 1).and_then(|()| lose_a_put(&cluster, &high, 1)).unwrap();
+    let mut node = cluster.node("b0").connect().unwrap();
+    greet_without_families(&mut node).unwrap();
+    let mut sync_from = |from: &str| sync(&mut node, &low, from).unwrap();
+    let past_the_cut = resume(sync_from(&early)).unwrap();
+    let next = receipt(&sync_from(&past_the_cut)).unwrap();
+    assert!(!is_lost(&sync_from(&next)), "the cut is reported again");
+}
+
+/// A census needs a connection, a letter and a barrier, which take longer here than a mark waits.
+#[test]
+fn a_mark_skips_earlier_cuts_although_its_census_is_slow() {
+    let (cluster, [low, .., high]) = (one_shard().unwrap(), quarters());
+    part(&cluster, 1).and_then(|()| lose_a_put(&cluster, &high, 1)).unwrap();
+    let round_trip = std::time::Duration::from_millis(200);
+    cluster.change_network(|network| ["b", "c"].iter().for_each(|zone| network.set_round_trip("a", zone, round_trip)));
+    let mut node = cluster.node("b0").connect().unwrap();
+    let mark = receipt(&node.call(&["ED.MARK", &low]).unwrap()).unwrap();
+    assert!(!is_lost(&sync(&mut node, &low, &mark).unwrap()), "the sync reports an earlier cut");
+}
+
+#[test]
+fn a_mark_in_a_transaction_covers_both_halves() -> Result<()> {
+    let mark = |node: &mut Connection, key: &str| {
+        node.call(&["MULTI"]).and_then(|_| node.call(&["INCR", key])).and_then(|_| node.call(&["ED.MARK", key]))?;
+        node.call(&["EXEC"])
+    };
+    assert!(covers_the_other_half(mark)?);
+    Ok(())
+}
+
+#[test]
+fn a_mark_through_the_name_of_another_stream_covers_both_halves() -> Result<()> {
+    assert!(covers_the_other_half(|node, key| node.call(&["ED.MARK", &format!("feed:{{{key}}}:{:016x}", 7)]))?);
+    Ok(())
+}
+
+#[test]
+fn a_new_receipt_skips_the_other_halfs_earlier_cut_and_keeps_its_fate() -> Result<()> {
+    let (cluster, [low, .., high]) = (one_shard()?, quarters());
+    part(&cluster, 1).and_then(|()| lose_a_put(&cluster, &high, 1))?;
+    let (mut node, mut old) = (cluster.node("b0").connect()?, cluster.node("b0").connect()?);
+    greet_without_families(&mut old)?;
+    for (client, command) in [(&mut node, &["ED.SET", &low, "1"][..]), (&mut old, &["ED.MARK", &low])] {
+        let from = receipt(&crate::masters::lasting_answer(client, command)?)?;
+        receipt(&sync(client, &low, &from)?)?;
+        assert_eq!(client.call(&["ED.FATE", &low, &from])?.as_str(), Some("DURABLE"));
+        let forged = from.parse().map(|it: Receipt| Receipt { index: it.index + 1000, ..it })?;
+        assert!(is_rejected(&client.call(&["ED.FATE", &low, &forged.to_string()])?));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replica_serves_a_read_after_the_receipt_of_a_put_to_a_half() -> Result<()> {
+    let (cluster, [low, .., high]) =
+        (start(Options { shards: 1, has_replica_addresses: true, ..losing() })?, quarters());
+    split(&cluster, &["0"])?;
+    let put = receipt(&cluster.node("a0").connect()?.call(&["ED.SET", &low, "1"])?)?;
+    let mut replica = crate::replica_reads::open_replica(&cluster, cluster.node("c0"))?;
+    assert_eq!(replica.call(&["ED.AFTER", &put])?, ok());
+    let mut ask = |command: &[&str]| crate::masters::lasting_answer(&mut replica, command);
+    assert_eq!([ask(&["GET", &low])?, ask(&["GET", &high])?], [crate::support::bulk("1"), Reply::Nil]);
+    assert!(is_rejected(&ask(&["ED.SCAN", &low, "0"])?));
+    assert_eq!(crate::keyspace::page(&ask(&["ED.SCAN", &low, "0", "SHARD"])?)?.1, [low]);
+    Ok(())
+}
+
+#[test]
+fn a_scan_or_a_feed_of_a_half_needs_a_caller_that_knows_of_the_last_split() -> Result<()> {
+    let (cluster, [fixed, ..]) = (start(Options { shards: 1, ..crate::client_feed::with_feed(single()) })?, quarters());
+    let mut node = cluster.node("a0").connect()?;
+    let commands = [&["ED.FEED", &fixed][..], &["ED.SCAN", &fixed, "0", "MATCH", "shard"]];
+    for goal in ["2", "4"] {
+        split(&cluster, &["--to", goal])?;
+        for command in commands {
+            assert!(is_rejected(&node.call(command)?), "{command:?}");
+            assert!(node.call(&[command, &["SHARD"]].concat())?.as_array().is_some(), "{command:?}");
+        }
+        node.call(&["ED.SLOTS", &fixed])?;
+        for command in commands {
+            assert!(node.call(command)?.as_array().is_some(), "{command:?}");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! A library that adds a prefix to the keys of plain commands, and not to those of marks and syncs.
+
+use super::*;
+
+/// `b0` leads the lower shard, and `a0` the higher.
+fn two_shards() -> Result<Cluster> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    edkv(&cluster, &["home", "--shards", "0", "b"], "", 0).and_then(|_| cluster.wait_ready())?;
+    Ok(cluster)
+}
+
+fn connect_as(cluster: &Cluster, library: &str) -> Result<Connection> {
+    let mut node = cluster.node("b0").connect()?;
+    assert!(library.is_empty() || node.call(&["CLIENT", "SETINFO", "LIB-NAME", library])? == ok());
+    Ok(node)
+}
+
+fn in_lower_shard(name: fn(u32) -> String) -> String {
+    (0..).map(name).find(|key| edkv_wire::slot(key.as_bytes()) < 8192).expect("half of all keys are")
+}
+
+#[test]
+fn a_mark_of_an_unnamed_library_covers_a_prefixed_key() -> Result<()> {
+    let (cluster, [bare, .., prefixed]) = (two_shards()?, quarters());
+    let mut node = connect_as(&cluster, "")?;
+    let mark = receipt(&node.call(&["ED.MARK", &bare])?)?;
+    lose_a_put(&cluster, &prefixed, 1)?;
+    assert!(is_lost(&sync(&mut node, &bare, &mark)?), "the sync misses the prefixed key");
+    assert!(is_lost(&node.call(&["ED.SYNC", &bare, "TIMEOUT", "60000"])?));
+    Ok(())
+}
+
+#[test]
+fn a_sync_of_ioredis_depends_only_on_its_keys_shard() -> Result<()> {
+    let (cluster, [key, next, _, other]) = (two_shards()?, quarters());
+    let mut node = connect_as(&cluster, "ioredis")?;
+    let mark = receipt(&node.call(&["ED.MARK", &key])?)?;
+    node.call(&["GET", &key])?;
+    let later = receipt(&node.call(&["ED.MARK", &next])?)?;
+    lose_a_put(&cluster, &other, 1)?;
+    receipt(&sync(&mut node, &key, &mark)?)?;
+    receipt(&sync(&mut node, &next, &later)?).map(drop)
+}
+
+#[test]
+fn only_a_plain_command_on_a_key_of_the_same_stem_shows_that_ioredis_adds_no_prefix() -> Result<()> {
+    let (cluster, [.., prefixed]) = (two_shards()?, quarters());
+    let (whole, bare) = (in_lower_shard(|it| format!("app:trip:{it}")), in_lower_shard(|it| format!("trip:{it}")));
+    assert_eq!(connect_as(&cluster, "")?.call(&["SET", &bare, "of another program"])?, ok());
+    let mut node = connect_as(&cluster, "ioredis")?;
+    node.call(&["ED.MARK", &whole]).and_then(|_| node.call(&["GET", &whole]))?;
+    let mark = receipt(&node.call(&["ED.MARK", &bare])?)?;
+    node.call(&["ED.GET", &bare])?;
+    lose_a_put(&cluster, &prefixed, 1)?;
+    assert!(is_lost(&sync(&mut node, &bare, &mark)?));
+    Ok(())
+}
+
+/// Each command has a connection of its own, as with a pool.
+#[test]
+fn a_stored_key_or_a_hash_tag_keeps_an_unnamed_clients_sync_to_one_shard() -> Result<()> {
+    let (cluster, [stored, .., other]) = (two_shards()?, quarters());
+    let (call, keys) =
+        (|words: &[&str]| connect_as(&cluster, "")?.call(words), [stored, in_lower_shard(|it| format!("{{{it}}}"))]);
+    let marks = [receipt(&call(&["ED.MARK", &keys[0]])?)?, receipt(&call(&["ED.MARK", &keys[1]])?)?];
+    assert_eq!(call(&["SET", &keys[0], "1"])?, ok());
+    lose_a_put(&cluster, &other, 1)?;
+    keys.iter()
+        .zip(marks)
+        .try_for_each(|(key, mark)| receipt(&sync(&mut connect_as(&cluster, "")?, key, &mark)?).map(drop))
+}
+
+/// The nodes that survive have seen the same as from billing that syncs another client's put to the bare key.
+#[test]
+#[should_panic(expected = "known issue: the sync misses the prefixed key")]
+fn a_mark_of_an_unnamed_library_covers_a_prefixed_key_although_the_bare_key_is_stored() {
+    let is_covered = || {
+        let (cluster, [bare, .., prefixed]) = (two_shards()?, quarters());
+        assert_eq!(connect_as(&cluster, "")?.call(&["SET", &bare, "of another program"])?, ok());
+        let mut node = connect_as(&cluster, "")?;
+        let mark = receipt(&node.call(&["ED.MARK", &bare])?)?;
+        lose_a_put(&cluster, &prefixed, 1)?;
+        anyhow::Ok(is_lost(&sync(&mut node, &bare, &mark)?))
+    };
+    assert!(is_covered().unwrap(), "known issue: the sync misses the prefixed key");
+}
