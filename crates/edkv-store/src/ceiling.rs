@@ -69,6 +69,10 @@ impl Ceiling {
     }
 
     fn time_for_ids(&mut self, now_ms: u64) -> Option<u64> {
+        // A restore or a recovery may have lost the ceilings of later leaders, so the band also rises with the clock.
+        if self.in_use.is_none() {
+            self.floor = self.floor.max(now_ms);
+        }
         let since = self.in_use.filter(|&(_, until)| now_ms <= until).map_or(now_ms, |(since, _)| since.min(now_ms));
         self.in_use = Some((since, now_ms.saturating_add(IN_USE_MS)));
         // If commits are slower than the renewals, ids fall behind the clock. Waiting would starve them.

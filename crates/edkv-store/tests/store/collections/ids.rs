@@ -52,6 +52,21 @@ fn no_lost_id_is_given_again_when_the_clock_reaches_an_explicit_id() {
     assert!(add(&mut leader) > Some(next));
 }
 
+#[test]
+fn no_id_is_given_again_by_a_shard_that_has_gone_back_to_a_backup() {
+    let ids_after_restore = |now_ms| {
+        let mut leader = Leader::new();
+        leader.context.now_ms = now_ms;
+        leader.run("XADD jobs 9000000000000-7 f v");
+        assert_eq!(add(&mut leader), None);
+        leader.expire_all();
+        leader.commit_all();
+        [(); 30].map(|()| add(&mut leader).unwrap())
+    };
+    let (lost, next) = (ids_after_restore(1_000_000_000), ids_after_restore(1_000_005_000));
+    assert!(next[0] > lost[29], "{next:?} after {lost:?}");
+}
+
 /// Commits `first`, and then adds entries through failovers. Runs `after_commits` now and then.
 fn check_that_ids_rise(first: &str, after_commits: &str) {
     let (mut leader, mut follower, random) = (Leader::new(), Store::new(2), &mut Rng::with_seed(1));
