@@ -5,7 +5,7 @@
 //! the same in every release. The last frame counts the chunks, so a truncated file is detected.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 
 use edkv_cluster::ClusterId;
@@ -69,7 +69,7 @@ impl Writer {
             key_bytes: 0,
             version: Version::FIRST,
         };
-        writer.put(writer.start(), &Frame::Label(label))?;
+        writer.put(start(writer.version), &Frame::Label(label))?;
         Ok(writer)
     }
 
@@ -87,15 +87,8 @@ impl Writer {
     /// Writes the last frame, flushes the file, and gives it its name. Returns the size of the chunks.
     pub fn finish(mut self) -> io::Result<u64> {
         self.put(Vec::new(), &Frame::End { chunks: self.chunks })?;
-        self.file.write_at(0, &self.start())?;
+        self.file.write_at(0, &start(self.version))?;
         self.temp_file.publish(&self.directory, &*self.file).map(|()| self.key_bytes)
-    }
-
-    /// The file's first bytes. Their length is fixed, so that they can be rewritten once the version is known.
-    fn start(&self) -> Vec<u8> {
-        let mut bytes = MAGIC.to_vec();
-        framing::encode(&self.version.0.to_le_bytes(), &mut bytes);
-        bytes
     }
 
     /// Appends `bytes`, and then `frame`.
@@ -112,6 +105,22 @@ impl Drop for Writer {
     fn drop(&mut self) {
         self.temp_file.discard(&self.directory);
     }
+}
+
+/// A file's first bytes. Their length is fixed, so that they can be rewritten once the version is known.
+fn start(version: Version) -> Vec<u8> {
+    let mut bytes = MAGIC.to_vec();
+    framing::encode(&version.0.to_le_bytes(), &mut bytes);
+    bytes
+}
+
+/// Makes the finished file at `path` ask for `version` at least.
+pub fn raise_version(path: &Path, version: Version) -> io::Result<()> {
+    if Reader::open(path)?.version() >= version {
+        return Ok(());
+    }
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(&start(version)).and_then(|()| file.sync_data())
 }
 
 /// Writes `export` to a file in `directory`, and returns the path. The file is named after its receipt, so it never

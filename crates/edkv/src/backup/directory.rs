@@ -41,6 +41,8 @@ pub(crate) struct Directory {
     /// The latest rule for durable keys that any file has.
     pub(crate) rule: Option<DurableRule>,
     pub(crate) users: Users,
+    /// Whether there is no manifest, although a file is of a version whose backups all have one.
+    pub(crate) has_lost_manifest: bool,
     /// The durable users that the files name, if there is no manifest. Any other users are then missing too.
     pub(crate) missing_users: Vec<String>,
     /// What the operator must know of the users, if anything.
@@ -97,6 +99,7 @@ impl Directory {
         let of_users = if users.version > 0 { Version::THIRD } else { Version::FIRST };
         Ok(Self {
             users,
+            has_lost_manifest: moment.is_none() && found.iter().any(|file| file.version >= Version::THIRD),
             missing_users: named_users.map(str::to_owned).collect(),
             doubt_of_users,
             missing: (0..oldest.shards).filter(|shard| !files.contains_key(shard)).collect(),
@@ -127,9 +130,10 @@ impl Directory {
 
     /// Fails if the backup, which is in `directory`, is known to have lost its users.
     pub(crate) fn check_has_users(&self, directory: &Path) -> Result<()> {
+        let such_as = if self.missing_users.is_empty() { "" } else { ", such as " };
         ensure!(
-            self.missing_users.is_empty(),
-            "{} lacks its {}, and so the cluster's users, such as {}. Copy that file in from another backup of that \
+            !self.has_lost_manifest,
+            "{} lacks its {}, and so the cluster's users{such_as}{}. Copy that file in from another backup of that \
              cluster, or pass --allow-missing-users to go on without the users",
             directory.display(),
             manifest::NAME,

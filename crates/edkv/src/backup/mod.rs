@@ -25,7 +25,8 @@ use bytesize::ByteSize;
 use edkv_client::Client;
 use edkv_cluster::Placement;
 use edkv_log::{Disk, RealDisk, TempFile};
-use edkv_server::backup::EXTENSION;
+use edkv_server::backup::{self, EXTENSION};
+use edkv_wire::Version;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -69,8 +70,16 @@ pub(crate) fn check_finished(directory: &Path) -> Result<()> {
 
 /// Adds the users to the files of `edkv inspect --export`, which are of no one moment, and makes `directory` durable.
 pub(crate) fn finish_export(directory: &Path, placement: &Placement) -> Result<()> {
-    manifest::save(directory, Some(&Moment::of(placement, unix_ms(), Vec::new())))?;
+    finish(directory, &Moment::of(placement, unix_ms(), Vec::new()))?;
     Ok(RealDisk::existing(directory.join(".."))?.sync()?)
+}
+
+/// Saves the manifest. If that holds users, each file first asks for their version, which shows that a manifest is due.
+fn finish(directory: &Path, moment: &Moment) -> Result<()> {
+    if moment.users.version > 0 {
+        backup::list(directory)?.iter().try_for_each(|file| backup::raise_version(file, Version::THIRD))?;
+    }
+    manifest::save(directory, Some(moment))
 }
 
 fn verify(path: &Path) -> Result<Report> {
@@ -82,10 +91,11 @@ fn verify(path: &Path) -> Result<Report> {
         "bytes": backup.bytes,
         "cluster_id": backup.cluster_id().to_string(),
         "missing_shards": backup.missing,
+        "missing_manifest": backup.has_lost_manifest,
         "missing_users": backup.missing_users,
         "shards_of_other_moments": backup.of_other_moments,
     });
-    let exit = if backup.missing.is_empty() && backup.missing_users.is_empty() { Exit::Done } else { Exit::Degraded };
+    let exit = if backup.missing.is_empty() && !backup.has_lost_manifest { Exit::Done } else { Exit::Degraded };
     Ok(Report { exit, text: line(text), advice: backup.caveat(), json })
 }
 
@@ -132,7 +142,7 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
     let patching = stream::iter(copies).map(|(copy, point)| copy.finish(point, unix_ms));
     let files: Vec<_> = patching.buffered(PATCHES_AT_ONCE).try_collect().await?;
     let (count, bytes) = (files.len(), files.iter().map(|file| file.bytes).sum());
-    manifest::save(&temp_dir, Some(&Moment::of(&placement, unix_ms, files.iter().map(|file| file.as_of).collect())))?;
+    finish(&temp_dir, &Moment::of(&placement, unix_ms, files.iter().map(|file| file.as_of).collect()))?;
 
     let (parent, size) = (RealDisk::existing(temp_dir.join(".."))?, HumanBytes(bytes));
     let (exit, directory, text) = if missing.is_empty() {

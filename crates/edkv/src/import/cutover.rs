@@ -2,6 +2,9 @@
 //!
 //! The record is a digest of where every shard's log ended, and every node keeps it. If any log has grown since, the cluster
 //! is *in use*. An expiry or an election counts too, since the import cannot tell those from a write.
+//!
+//! A cluster may have lost the record, or have had its cutover on a build that kept none. So the keys of a cluster with no
+//! record count as the application's too, unless an import has found that cluster empty.
 
 use std::time::Duration;
 
@@ -15,6 +18,10 @@ use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
 
 /// The digest that stands for no finished import.
 const NONE: u64 = 0;
+/// The record of a cluster that an import has found empty, and that has had no last import yet.
+const BEGUN: [u64; 2] = [0, 1];
+/// The record of a restored cluster. No logs have this digest, so the cluster is in use.
+const RESTORED: [u64; 2] = [1, 1 << 33];
 /// How often a node is asked whether it has saved the record.
 const POLL_EVERY: Duration = Duration::from_millis(10);
 
@@ -23,6 +30,11 @@ pub(super) struct Cutover<'a> {
     time_limit: Duration,
     /// A serial number and a digest. Of two records, the one with the higher number holds.
     record: [u64; 2],
+}
+
+/// Tells later imports that the cluster's keys are from a backup.
+pub(crate) async fn note_restore(client: &Client, time_limit: Duration) -> Result<()> {
+    Cutover { client, time_limit, record: RESTORED }.exchange().await.map(drop)
 }
 
 impl<'a> Cutover<'a> {
@@ -37,12 +49,22 @@ impl<'a> Cutover<'a> {
         self.record[0] > 0
     }
 
-    pub(super) async fn has_been_used_since(&self) -> Result<bool> {
-        Ok(self.record[1] != NONE && self.record[1] != self.digest().await?)
+    /// Whether nothing says who has written the cluster's keys.
+    pub(super) fn is_unknown(&self) -> bool {
+        self.record < BEGUN
     }
 
-    /// Call this before the import's first write, or an import that was interrupted could not be run again.
-    pub(super) async fn forget(&mut self) -> Result<()> {
+    pub(super) async fn has_been_used_since(&self) -> Result<bool> {
+        Ok(self.was_reached() && self.record[1] != NONE && self.record[1] != self.digest().await?)
+    }
+
+    /// Records that every key is an import's. Call this before the import's first write, or an import that was interrupted
+    /// could not be run again.
+    pub(super) async fn begin(&mut self) -> Result<()> {
+        if !self.was_reached() {
+            self.record = BEGUN;
+            return self.exchange().await.map(drop);
+        }
         if self.record[1] == NONE { Ok(()) } else { self.replace(NONE).await }
     }
 

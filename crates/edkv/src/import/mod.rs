@@ -31,6 +31,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use self::cutover::Cutover;
+pub(crate) use self::cutover::note_restore;
 use self::pass::{Findings, Pass};
 use self::pipeline::{RateFlags, RateLimit};
 use self::source::{Source, SourceFlags};
@@ -79,7 +80,7 @@ struct Policy {
     delete: bool,
     // Off by default, so that a last import which is run again undoes no synced write. Turn it on if the cluster has only had a
     // rehearsal's writes, or to add another source. See journal/1240-the-cutover-is-recorded.md.
-    /// Change a cluster that has been used since an import with --replace and --delete had finished
+    /// Change a cluster that is in use: it has keys that no import wrote, or has had writes since the last import
     #[arg(long)]
     undo_later_writes: bool,
 }
@@ -176,12 +177,31 @@ async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &
     if !undoes_every_write && cutover.has_been_used_since().await? {
         return run_passes(source, target, policy, !policy.undo_later_writes).await;
     }
-    cutover.forget().await?;
+    if !undoes_every_write && cutover.is_unknown() && has_keys(target).await.map_err(Fault::into_error)? {
+        return run_passes(source, target, policy, (policy.replace || policy.delete) && !policy.undo_later_writes)
+            .await;
+    }
+    cutover.begin().await?;
     let summary = run_passes(source, target, policy, false).await?;
     if cutover.was_reached() || (is_last && summary.is_whole()) {
         cutover.record().await?;
     }
     Ok(summary)
+}
+
+async fn has_keys(target: &Target) -> Result<bool, Fault> {
+    let mut interruptions = 0;
+    for shard in 0..target.client.shard_count() {
+        let mut cursor = Some(b"0".to_vec());
+        while let Some(at) = &cursor {
+            match target.scan(shard, at, b"*").await {
+                Ok((_, keys)) if !keys.is_empty() => return Ok(true),
+                Err(Fault::Interrupted(_)) if interruptions < MAX_PASSES => interruptions += 1,
+                step => cursor = step?.0,
+            }
+        }
+    }
+    Ok(false)
 }
 
 async fn run_passes(source: &Source, target: &Target, policy: &Policy, is_in_use: bool) -> Result<Summary> {
@@ -286,7 +306,7 @@ impl Summary {
         }
         if is_in_use && !skipped.is_empty() {
             advice += &format!(
-                "\nerror: edkv has been used since its last import finished, so nothing was changed. Standard output names \
+                "\nerror: edkv has been used for more than imports, so nothing was changed. Standard output names \
                  the {} keys that would change. To give up edkv's own writes to them, add --undo-later-writes.",
                 skipped.len()
             );

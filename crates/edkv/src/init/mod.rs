@@ -143,7 +143,7 @@ async fn init(
     let ClusterFile { name, shards, .. } = file;
     match outcome {
         Outcome::Created(id) => {
-            wait_until_serving(file, credentials, args.wait)
+            wait_until_serving(file, credentials, backup.is_some(), args.wait)
                 .await
                 .map_err(|error| not_seen_serving(name, id, &error))?;
             let source = backup.map(|backup| format!(", from {backup}")).unwrap_or_default();
@@ -176,9 +176,10 @@ async fn init(
             "Start the rest of that cluster, or move the node's data directory away.",
         ),
         Outcome::Emptied(node) => refused(
-            format!("node {node} has an empty data directory, which belonged to a cluster since the machine booted"),
+            format!("node {node} has an empty data directory, which has belonged to a cluster"),
             "No cluster was made. If the nodes' volumes are only unmounted, mount them. If the data is gone, restore a backup \
-             with --from. To start again with no keys, delete the `*.member` file in each node's --runtime-dir.",
+             with --from. To start again with no keys, delete `*.member` in each node's --runtime-dir and --state-dir \
+             (by default, beside its cluster file).",
         ),
         Outcome::TooOld(node, needed) => refused(
             format!("node {node} runs a build without cluster version {needed}, which this init needs"),
@@ -248,7 +249,12 @@ async fn create(nodes: &mut Nodes, backup: Option<&Backup>, resharder: Resharder
     nodes.send(resharder.finish()).await
 }
 
-async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, time_limit: Duration) -> Result<()> {
+async fn wait_until_serving(
+    file: &ClusterFile,
+    credentials: Credentials,
+    is_restored: bool,
+    time_limit: Duration,
+) -> Result<()> {
     let (mut pause, mut serves_since) = (PAUSE.0, None);
     let waiting = async {
         loop {
@@ -261,6 +267,10 @@ async fn wait_until_serving(file: &ClusterFile, credentials: Credentials, time_l
                 return Err(LockedOut(why.clone()).into());
             }
             if let Ok(client) = connected {
+                // A login may lack the right. The cluster's keys are then still guarded, as those of no import.
+                if is_restored {
+                    drop(crate::import::note_restore(&client, READY_GRACE).await);
+                }
                 let cluster_status = ClusterStatus::take(&client, time_limit).await;
                 let serves = cluster_status.groups().all(|group| cluster_status.leader(group).is_some());
                 let has_waited = serves && serves_since.get_or_insert_with(Instant::now).elapsed() >= READY_GRACE;

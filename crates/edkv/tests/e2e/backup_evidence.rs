@@ -123,18 +123,16 @@ fn users_that_are_damaged_or_missing_are_not_restored_in_silence() -> Result<()>
 }
 
 #[test]
-#[should_panic(expected = "known issue: the backup passes for whole")]
 fn a_backup_that_has_lost_its_manifest_does_not_verify_although_no_user_is_durable() {
     let cluster = start(single()).unwrap();
     change(&mut cluster.node("a0").connect().unwrap(), "SETUSER maps on >pw +@read ~map:*").unwrap();
     edkv(&cluster, &["backup", "saved"], "", 0).unwrap();
     fs::remove_file(cluster.dir().join("saved/manifest.json")).unwrap();
     let output = cluster.tool(&["backup", "--verify", "saved"]).unwrap().output().unwrap();
-    assert!(!output.status.success(), "known issue: the backup passes for whole");
+    assert!(!output.status.success(), "the backup passes for whole");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the import undoes a synced write")]
 fn the_last_import_undoes_no_write_in_a_restored_cluster() {
     let ((source, _), cluster) = (with_records(single()).unwrap(), start(single()).unwrap());
     let last = ["import", "--replace", "--delete", "--from", &address(&source, "a0")];
@@ -144,7 +142,32 @@ fn the_last_import_undoes_no_write_in_a_restored_cluster() {
     let (restored, _) = restore(&cluster, "saved", &[], 0).unwrap();
     restored.tool(&last).unwrap().output().unwrap();
     let fare = Router::new(&restored).call(&["GET", "fare"]).unwrap();
-    assert_ne!(fare, Reply::Nil, "known issue: the import undoes a synced write");
+    assert_ne!(fare, Reply::Nil, "the import undoes a synced write");
+}
+
+#[test]
+fn a_plain_import_brings_no_deleted_key_back_to_a_restored_cluster() -> Result<()> {
+    let ((source, _), (cluster, _)) = (with_records(single())?, with_records(single())?);
+    assert_eq!(Router::new(&cluster).call(&["DEL", "record:0"])?, Reply::Int(1));
+    edkv(&cluster, &["backup", "saved"], "", 0)?;
+    let (restored, _) = restore(&cluster, "saved", &[], 0)?;
+    let output = restored.tool(&["import", "--from", &address(&source, "a0")])?.output()?;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("record:0"), "{output:?}");
+    assert_eq!(Router::new(&restored).call(&["GET", "record:0"])?, Reply::Nil);
+    Ok(())
+}
+
+/// As after a cutover on a build that kept no record of it.
+#[test]
+fn an_import_deletes_no_key_of_a_cluster_that_no_import_has_found_empty() -> Result<()> {
+    let ((source, _), (cluster, _)) = (with_records(single())?, with_records(single())?);
+    let (mut router, from) = (Router::new(&cluster), address(&source, "a0"));
+    router.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
+    edkv(&cluster, &["import", "--from", &from], "", 0)?;
+    let output = cluster.tool(&["import", "--replace", "--delete", "--from", &from])?.output()?;
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("fare"), "{output:?}");
+    assert_ne!(router.call(&["GET", "fare"])?, Reply::Nil);
+    Ok(())
 }
 
 #[test]
