@@ -5,6 +5,8 @@
 //! *refounded*: a copy of the placement gets a new cluster id. Versions are compared only within one cluster, so two
 //! recoveries need no order.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, Placement, RemovedNode, ShardPlacement};
@@ -12,6 +14,9 @@ use crate::{ClusterId, Placement, RemovedNode, ShardPlacement};
 /// How far the version rises at a refounding. Logs hold versions, such as that of the feed's setting, and the lost meta
 /// group may have made some that no running node has.
 pub(crate) const FOUNDING_STEP: u64 = 1_000_000;
+/// A refounding's date is up to this many milliseconds after the last, even if the clocks say less. The span is random, so
+/// that two refoundings of one parent have different dates.
+const DATE_SPREAD_MS: u64 = 1 << 20;
 
 /// The history of a group that the placement allows to run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +30,8 @@ pub struct History {
     pub revision: u64,
 }
 
-/// The placement from which a cluster was refounded.
+/// The placement from which a cluster was refounded. The entry comes once more, before, for each other cluster's refounding
+/// that the recovery [knew of](Placement::replacing), with that one's date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founding {
     /// Its cluster id.
@@ -33,7 +39,7 @@ pub struct Founding {
     /// Its version.
     pub version: u64,
     /// When the cluster was refounded, in Unix milliseconds by most of its nodes' clocks, and later than every refounding
-    /// that the recovery knew of. It says only which of two clusters stops when they meet, and never whose keys are kept.
+    /// that the recovery knew of. It names the refounding when two clusters meet, and never says whose keys are kept.
     pub at: u64,
 }
 
@@ -132,7 +138,7 @@ impl Placement {
         let version = self.version + FOUNDING_STEP;
         let mut next = Self { cluster_id: id, version, ..self.clone() };
         next.ids.push(id);
-        let at = self.foundings.last().map_or(0, |it| it.at).saturating_add(1);
+        let at = date_after(self.foundings.last().map_or(0, |it| it.at), id);
         next.foundings.push(Founding { parent: self.cluster_id, version: self.version, at });
         next.meta_group = self.meta_group.opened(History::of(id, version));
         next.shards.iter_mut().chain([&mut next.meta_group]).for_each(|placed| placed.revision = version);
@@ -146,6 +152,20 @@ impl Placement {
     pub fn dated(mut self, unix_ms: u64) -> Self {
         self.foundings.last_mut().into_iter().for_each(|it| it.at = it.at.max(unix_ms));
         self
+    }
+
+    /// This [refounded](Self::refounded) placement, as the successor of the refoundings with these [dates](Founding::at) too.
+    pub fn replacing(mut self, dates: &BTreeSet<u64>) -> Self {
+        let Some(own) = self.foundings.pop() else { return self };
+        let others = Vec::from_iter(dates.iter().filter(|&&at| !self.knows_refounding(at)));
+        self.foundings.extend(others.into_iter().map(|&at| Founding { at, ..own }).chain([own]));
+        let date = dates.last().map_or(0, |&at| date_after(at, self.cluster_id));
+        self.dated(date)
+    }
+
+    /// Whether the refounding with the [date](Founding::at) `at` made this cluster, or was known to one that did.
+    pub fn knows_refounding(&self, at: u64) -> bool {
+        self.foundings.iter().any(|it| it.at == at)
     }
 
     /// The [date](Founding::at) of the latest refounding whose meta group has worked, or 0 if there is none.
@@ -173,16 +193,34 @@ impl Placement {
     /// Whether this placement holds everything that `cluster` had decided by `version`.
     pub fn includes(&self, cluster: ClusterId, version: u64) -> bool {
         let is_late_enough = |known| version <= known || mutant::on("adopt-any-descendant");
-        let mut known =
-            self.foundings.iter().map(|it| (it.parent, it.version)).chain([(self.cluster_id, self.version)]);
-        known.any(|(id, known)| id == cluster && is_late_enough(known))
+        self.ancestry().any(|(id, known)| id == cluster && is_late_enough(known))
+    }
+
+    /// The latest version that both placements include, unless they are of different inits.
+    pub fn last_version_shared_with(&self, other: &Self) -> Option<u64> {
+        let shared = |(id, version): (ClusterId, u64)| Some(other.ancestry().find(|it| it.0 == id)?.1.min(version));
+        self.ancestry().filter_map(shared).max()
+    }
+
+    /// The first version of the refounding of `parent` that this placement descends from, if there is one.
+    pub fn first_version_after(&self, parent: ClusterId) -> Option<u64> {
+        self.foundings.iter().find(|it| it.parent == parent).map(|it| it.version + FOUNDING_STEP)
+    }
+
+    /// Each cluster that this one descends from, and then itself, with the last version that this placement includes.
+    fn ancestry(&self) -> impl Iterator<Item = (ClusterId, u64)> {
+        self.foundings.iter().map(|it| (it.parent, it.version)).chain([(self.cluster_id, self.version)])
+    }
+
+    /// The cluster and the version of the last decision that a meta group has made for this placement.
+    pub fn last_decision(&self) -> (ClusterId, u64) {
+        self.unestablished().last().map_or((self.cluster_id, self.version), |it| (it.parent, it.version))
     }
 
     /// Whether this placement holds everything that a meta group has decided for `other`. Before its cluster is
     /// established, a placement holds only what its parent had.
     pub fn covers(&self, other: &Self) -> bool {
-        let decided = other.unestablished().last().map(|it| (it.parent, it.version));
-        let (cluster, version) = decided.unwrap_or((other.cluster_id, other.version));
+        let (cluster, version) = other.last_decision();
         self.includes(cluster, version)
     }
 
@@ -199,4 +237,8 @@ impl Placement {
     pub fn unnamed_groups(&self) -> impl Iterator<Item = u32> {
         self.groups().filter(|(_, placed)| placed.history == History::default()).map(|(group, _)| group)
     }
+}
+
+fn date_after(at: u64, id: ClusterId) -> u64 {
+    at.saturating_add(1 + id.0 % DATE_SPREAD_MS)
 }

@@ -1,50 +1,102 @@
-//! The member file, which shows that a data directory has belonged to a cluster since the machine booted.
+//! The member file, in which a machine remembers the cluster that a data directory has belonged to.
 //!
-//! A directory whose volume is not mounted looks like one that was never used. So a node that belongs to a cluster
-//! leaves a file beside its [freshness marker](crate::FreshnessMarker). The marker itself would not do: an init
-//! that is cancelled leaves one too.
+//! A directory whose volume is not mounted looks like one that was never used, and an earlier cluster's disk looks as good
+//! as the present one's. So a node that belongs to a cluster leaves a file outside its data directory. One copy is beside
+//! the [freshness marker](crate::FreshnessMarker), and the other outlasts a reboot. The node can do without either.
 //!
 //! The file also holds lines that the node must not forget if its disk is lost, or replaced by an old copy.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use rustix::fs::{Mode, OFlags};
 
 use crate::disk::open_in_memory;
 
+/// Begins each line that names the cluster. The last such line holds.
+const CLUSTER: &str = "cluster ";
+
 /// The member file of one node and data directory, which may not exist.
+#[derive(Clone)]
 pub struct MemberFile {
-    directory: PathBuf,
+    runtime_dir: PathBuf,
+    state_dir: PathBuf,
     name: String,
 }
 
 impl MemberFile {
-    /// The file in `directory` for `node` and the path `data`, which need not exist.
-    pub fn of(directory: &Path, node: &str, data: &Path) -> Self {
+    /// The file for `node` and the path `data`, which need not exist. The copy in `state_dir` outlasts a reboot.
+    pub fn of(runtime_dir: &Path, state_dir: &Path, node: &str, data: &Path) -> Self {
         let data: PathBuf = std::path::absolute(data).as_deref().unwrap_or(data).components().collect();
         let place = crc32fast::hash(&[node.as_bytes(), data.as_os_str().as_bytes()].concat());
-        Self { directory: directory.to_owned(), name: format!("{place:08x}.member") }
+        Self { runtime_dir: runtime_dir.into(), state_dir: state_dir.into(), name: format!("{place:08x}.member") }
     }
 
-    /// Creates the file. Fails where a freshness marker could not be kept either.
+    /// Creates the copy in memory. Fails where a freshness marker could not be kept either.
     pub fn create(&self) -> io::Result<()> {
-        open_in_memory(&self.directory, &self.name).map(drop)
+        open_in_memory(&self.runtime_dir, &self.name).map(drop)
     }
 
-    /// The file's lines, or none if it cannot be read. Creates the file.
+    /// The lines of the copies that can be read. Creates the copy in memory.
     pub fn lines(&self) -> Vec<String> {
-        let bytes = open_in_memory(&self.directory, &self.name).and_then(|file| file.read_all()).unwrap_or_default();
-        String::from_utf8_lossy(&bytes).lines().map(str::to_owned).collect()
+        let in_memory = open_in_memory(&self.runtime_dir, &self.name).and_then(|file| file.read_all());
+        [self.read_lasting(), in_memory].into_iter().flatten().flat_map(|bytes| lines_of(&bytes)).collect()
     }
 
-    /// Adds `lines`, each with its line end, to the file.
+    /// Adds `lines`, each with its line end, to both copies.
     pub fn append(&self, lines: &str) -> io::Result<()> {
-        let file = open_in_memory(&self.directory, &self.name)?;
-        file.write_at(file.size()?, lines.as_bytes())
+        let file = open_in_memory(&self.runtime_dir, &self.name);
+        let in_memory = file.and_then(|file| file.write_at(file.size()?, lines.as_bytes()));
+        // A power cut may have left half a line.
+        self.open_lasting(OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE)?
+            .write_all(format!("\n{lines}").as_bytes())?;
+        in_memory
     }
 
-    /// Whether the file exists.
-    pub fn exists(&self) -> bool {
-        self.directory.join(&self.name).exists()
+    /// The cluster that was noted last.
+    pub fn cluster(&self) -> Option<String> {
+        cluster_in(&self.lines())
     }
+
+    /// Notes the node's cluster durably, unless that is no news.
+    pub fn note_cluster(&self, cluster: &str) -> io::Result<()> {
+        let (lasting, all) = (lines_of(&self.read_lasting().unwrap_or_default()), self.lines());
+        if [&lasting, &all].iter().all(|lines| cluster_in(lines).as_deref() == Some(cluster)) {
+            return Ok(());
+        }
+        let missing = String::from_iter(all.iter().filter(|_| lasting.is_empty()).map(|line| format!("{line}\n")));
+        let appended = self.append(&format!("{missing}{CLUSTER}{cluster}\n"));
+        let flushed = self.open_lasting(OFlags::RDONLY).and_then(|file| file.sync_data());
+        appended.and(flushed).and(File::open(&self.state_dir).and_then(|directory| directory.sync_all()))
+    }
+
+    /// Whether either copy exists.
+    pub fn exists(&self) -> bool {
+        self.runtime_dir.join(&self.name).exists() || self.open_lasting(OFlags::RDONLY).is_ok()
+    }
+
+    fn read_lasting(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.open_lasting(OFlags::RDONLY)?.read_to_end(&mut bytes).map(|_| bytes)
+    }
+
+    /// Other users may be able to write in the directory, so their files and links do not count.
+    fn open_lasting(&self, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::open(self.state_dir.join(&self.name), flags, Mode::RUSR | Mode::WUSR)?);
+        let found = file.metadata()?;
+        let is_own = found.uid() == rustix::process::geteuid().as_raw() && found.nlink() == 1;
+        if is_own { Ok(file) } else { Err(io::Error::other(format!("{} is not this user's own", self.name))) }
+    }
+}
+
+fn lines_of(bytes: &[u8]) -> Vec<String> {
+    String::from_utf8_lossy(bytes).lines().map(str::to_owned).collect()
+}
+
+fn cluster_in(lines: &[String]) -> Option<String> {
+    lines.iter().rev().find_map(|line| line.strip_prefix(CLUSTER)).map(str::to_owned)
 }

@@ -35,6 +35,10 @@ pub(crate) struct Args {
     /// but not a reboot [default: /dev/shm/edkv-UID]
     #[arg(long, value_name = "DIR")]
     runtime_dir: Option<PathBuf>,
+    /// A directory that is not on the data's volume, where the machine remembers its cluster through a reboot [default:
+    /// the one that holds the cluster file, or else the one that holds the data directory]
+    #[arg(long, value_name = "DIR", env = "EDKV_STATE_DIR")]
+    state_dir: Option<PathBuf>,
     // Off by default. With it, a machine that is restored with its memory counts as rebooted, even with no witness. Off
     // because it has been tried only with a file in the device's place, and an operator must grant access to the device
     // anyway. Turn it on wherever machines are snapshotted with their memory. See journal/723-asking-the-hypervisor.md.
@@ -140,6 +144,7 @@ fn serve(args: Args, allocator: edkv_allocator::Allocator) -> Result<()> {
     if let Some(Err(error)) = watchdog.is_some().then(crate::memory_holder::start) {
         tracing::warn!("no memory holder, so a crash here would be reported only once the memory is freed: {error}");
     }
+    let neighbour = std::path::absolute(args.cluster.as_ref().unwrap_or(&args.data))?;
     let origin = match args.cluster {
         Some(path) => Origin::File(Box::new(ClusterFile::load(path)?)),
         None => Origin::Join(args.join),
@@ -152,6 +157,7 @@ fn serve(args: Args, allocator: edkv_allocator::Allocator) -> Result<()> {
         security: args.security.load(&args.node)?,
         node: args.node,
         data: args.data,
+        state_dir: args.state_dir.unwrap_or_else(|| neighbour.parent().unwrap_or(&neighbour).into()),
         runtime_dir: args.runtime_dir.unwrap_or_else(|| format!("/dev/shm/edkv-{}", geteuid().as_raw()).into()),
         vmclock: args.vmclock.map(|path| edkv_server::VmClock { path, on_restore: start_again_as_restored }),
         listen_client: args.listen_client,

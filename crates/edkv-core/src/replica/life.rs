@@ -46,8 +46,9 @@ impl Life {
                 "this node has lost its latest placement, and must get it from another: start or reconnect the missing nodes"
             }
             Self::AwaitsId => {
-                "this node's cluster lacks the `id` in its cluster file, so the node neither serves nor votes: connect it \
-                 to the recovered nodes, or correct the file"
+                "this node's cluster lacks the `id` in its cluster file, or that of the cluster which the machine was in \
+                 last, so the node neither serves nor votes: check the disk, and connect the node to the recovered nodes. \
+                 To go on with this disk, correct the file, or delete `*.member` in --runtime-dir and --state-dir"
             }
             Self::Replaced => "the shard has a new history, so this replica's keys are being set aside",
         })

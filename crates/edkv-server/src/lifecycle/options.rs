@@ -22,6 +22,8 @@ pub struct Options {
     pub data: PathBuf,
     /// A directory on tmpfs, for the freshness marker.
     pub runtime_dir: PathBuf,
+    /// A directory that outlasts a reboot and is not on the data's volume, for the member file.
+    pub state_dir: PathBuf,
     /// Where the hypervisor reports that the machine was restored from a snapshot.
     pub vmclock: Option<crate::vmclock::VmClock>,
     /// Where to listen for clients, if not on the cluster file's address.

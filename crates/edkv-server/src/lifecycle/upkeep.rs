@@ -31,9 +31,14 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
         host.cluster.watchwords.renew(&placement, clock::entropy);
         // Like the freshness marker, this file may be deleted under a running node.
         drop(member_file.create());
+        let (founding, member_file) = (placement.last_decision().0, member_file.clone());
+        if host.cluster.desk.awaited_id(&placement).is_none() {
+            drop(spawn_blocking(move || member_file.note_cluster(&founding.to_string())).await);
+        }
         drop(spawn_blocking(move || save_small_files(host.cluster, &disk)).await);
-        let removal = placements.wait_for(|latest| latest.removed.len() > placement.removed.len());
-        tokio::select! { _ = removal => {}, () = host.cluster.imported.offered.notified() => {}, () = sleep(SAVE_EVERY) => {} }
+        let news =
+            placements.wait_for(|it| it.removed.len() > placement.removed.len() || it.last_decision().0 != founding);
+        tokio::select! { _ = news => {}, () = host.cluster.imported.offered.notified() => {}, () = sleep(SAVE_EVERY) => {} }
     }
 }
 

@@ -1,7 +1,7 @@
 //! A cluster's id keeps an operator's mistakes with disks and machines from losing synced data.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -30,16 +30,15 @@ fn elsewhere(node: &Node) -> PathBuf {
     node.data_dir().with_extension("unmounted")
 }
 
+pub(crate) fn member_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    Ok(paths.into_iter().filter(|path| path.extension().is_some_and(|it| it == "member")).collect())
+}
+
+/// Has every machine forget that it was in a cluster.
 pub(crate) fn delete_member_files(cluster: &Cluster) -> Result<()> {
-    for node in cluster.nodes() {
-        for entry in fs::read_dir(node.runtime_dir())? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|it| it == "member") {
-                fs::remove_file(path)?;
-            }
-        }
-    }
-    Ok(())
+    let mut directories = cluster.nodes().iter().map(Node::runtime_dir).chain([cluster.dir().to_owned()]);
+    directories.try_for_each(|directory| Ok(member_files(&directory)?.iter().try_for_each(fs::remove_file)?))
 }
 
 #[test]
@@ -91,6 +90,7 @@ fn a_disk_of_an_earlier_cluster_of_the_same_file_is_refused_named_and_left_alone
 fn a_shard_whose_every_disk_is_wiped_stays_down_even_through_an_init() -> Result<()> {
     let cluster = start(Options { nodes_per_zone: 2, ..small() })?;
     Router::new(&cluster).save(&Records::small(0..100))?;
+    let placement = cluster.current_placement()?;
     let (victims, key): (Vec<&Node>, _) = (cluster.replicas(0).collect(), key_for_shard(0, 6));
     victims.iter().for_each(|node| node.kill());
     victims.iter().try_for_each(|node| node.wipe_disk().and_then(|()| node.start()))?;
@@ -100,7 +100,7 @@ fn a_shard_whose_every_disk_is_wiped_stays_down_even_through_an_init() -> Result
 
     // A recovery of other shards admits these nodes.
     for node in &victims {
-        let placement = Arc::new(cluster.placement().clone());
+        let placement = Arc::new(placement.clone());
         let seen = wait_for("the node to listen", || ask_newcomer(node, &Request::Describe))?;
         ensure!(matches!(seen, Stage::Emptied { .. }), "it is {seen}");
         ask_newcomer(node, &Request::Join { seen, placement })?;
@@ -202,15 +202,14 @@ fn an_init_makes_no_cluster_on_nodes_whose_volumes_are_not_mounted() -> Result<(
 }
 
 #[test]
-#[should_panic(expected = "known issue: the init makes an empty cluster")]
 fn an_init_makes_no_cluster_on_rebooted_nodes_whose_volumes_are_not_mounted() {
     let cluster = start(single()).unwrap();
     let a0 = cluster.node("a0");
     Router::new(&cluster).save(&Records::small(0..10)).and_then(|()| cluster.stop_all()).unwrap();
     fs::rename(a0.data_dir(), elsewhere(a0)).unwrap();
-    delete_member_files(&cluster).and_then(|()| start_listening(&[a0])).unwrap();
+    a0.delete_marker().and_then(|()| start_listening(&[a0])).unwrap();
     let output = cluster.tool(&["init", "--cluster=cluster.toml"]).unwrap().output().unwrap();
-    assert_eq!(output.status.code(), Some(1), "known issue: the init makes an empty cluster");
+    assert_eq!(output.status.code(), Some(1), "the init makes an empty cluster");
 }
 
 #[test]
@@ -415,6 +414,22 @@ fn an_old_disk_keeps_what_its_machine_knew_of_newer_nodes_through_a_reboot() -> 
     old.stop().and_then(|()| old.delete_marker())?;
     start_listening(&[old])?;
     let refusal = edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 1)?;
+    assert!(refusal.contains("--rule-out 'a1'"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn a_machine_that_boots_with_an_old_disk_tells_a_recovery_of_the_newer_nodes() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..single() })?;
+    let old = cluster.node("a0");
+    let path = old.data_dir().join("identity");
+    let identity = fs::read(&path)?;
+    cluster.add_node("a").and_then(|_| cluster.wait_ready())?;
+    cluster.kill_all();
+    old.wipe_disk().and_then(|()| old.delete_marker())?;
+    fs::create_dir_all(old.data_dir()).and_then(|()| fs::write(path, identity))?;
+    start_listening(&[old])?;
+    let refusal = edkv(&cluster, &["recover", "--yes", "--empty", "--timeout=60s"], 1)?;
     assert!(refusal.contains("--rule-out 'a1'"), "{refusal}");
     Ok(())
 }

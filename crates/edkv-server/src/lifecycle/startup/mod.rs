@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_cluster::{NodeEntry, Placement};
+use edkv_cluster::{ClusterId, NodeEntry, Placement};
 use edkv_core::bootstrap::{self, Answer, ENOUGH_ANSWERS, Newcomer, Shortfall, Stage, Volume, needed_of};
 use edkv_log::{Disk, FreshnessMarker, Log, MemberFile, Owner, Preload, RealDisk, Recovered};
 use edkv_secure::PeerTls;
@@ -66,7 +66,7 @@ struct Unsealed {
 
 impl Directories {
     pub(crate) fn of(options: &Options) -> Self {
-        let member_file = MemberFile::of(&options.runtime_dir, &options.node, &options.data);
+        let member_file = MemberFile::of(&options.runtime_dir, &options.state_dir, &options.node, &options.data);
         Self { data: options.data.clone(), runtime: options.runtime_dir.clone(), member_file }
     }
 
@@ -83,6 +83,10 @@ impl Directories {
 
 impl Volume for Directories {
     fn disk(&self, create: bool) -> io::Result<Arc<dyn Disk>> {
+        // An empty directory is about to get a cluster, which may be a restored one. That must outlast a crash.
+        if create && self.member_file.exists() {
+            drop(self.member_file.note_cluster("undecided"));
+        }
         Ok(Arc::new(if create { RealDisk::create(&self.data) } else { RealDisk::existing(&self.data) }?))
     }
 
@@ -116,10 +120,26 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
         let unsealed = Unsealed { options, directories, newcomer, heard, addresses, dialled, sealed, replying };
         Arc::new(unsealed).run(listeners).await?;
     }
-    // If the runtime directory cannot be used, opening the log warns of that.
-    drop(directories.member_file.create());
     let placement = directories.disk(false).and_then(|disk| bootstrap::load_placement(&*disk)).map_err(unusable)?;
-    placement.ok_or_else(|| unusable(io::Error::other("it was emptied while the node was starting")))
+    let placement =
+        placement.ok_or_else(|| unusable(io::Error::other("it was emptied while the node was starting")))?;
+    if required_id(options, &placement).is_none_or(|id| placement.ids.contains(&id))
+        && let Err(error) = directories.member_file.note_cluster(&placement.last_decision().0.to_string())
+    {
+        tracing::warn!(
+            "cannot keep the member file in {}: {error}. After a reboot, an unmounted volume would pass for a new node's; \
+             pass --state-dir, or put the `id` line in the cluster file",
+            options.state_dir.display()
+        );
+    }
+    Ok(placement)
+}
+
+/// The id that the node's cluster must have: the cluster file's, or else that of a cluster which this machine has been in,
+/// and which the disk's `placement` knows nothing of.
+pub(crate) fn required_id(options: &Options, placement: &Placement) -> Option<ClusterId> {
+    let remembered = || Directories::of(options).member_file.cluster()?.parse().ok();
+    options.required_id().or_else(|| remembered().filter(|id| !placement.ids.contains(id)))
 }
 
 /// The cluster's name, if the cluster file or the peer certificate gives one.
