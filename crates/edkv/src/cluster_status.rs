@@ -1,6 +1,6 @@
 //! Collecting every node's `ED.STATUS`, and deriving each shard's state from the replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -290,7 +290,13 @@ impl ClusterStatus {
                     .into(),
             );
         }
-        if !self.outsiders.is_empty() {
+        if !self.outsiders.is_empty() && self.holders.is_empty() {
+            problems.push(
+                "Recoveries have left the nodes in several clusters, and nothing shows which is in use, so this report \
+                 counts no replica. Name one with `--cluster-id`. `edkv recover` lists them."
+                    .into(),
+            );
+        } else if !self.outsiders.is_empty() {
             problems.push(format!(
                 "A recovery has left {} in another cluster than the other nodes, and this report counts none of their \
                  replicas. If this lasts, run `edkv recover`, which shows how to bring them together.",
@@ -343,18 +349,19 @@ impl ClusterStatus {
     }
 }
 
-/// The nodes that a refounding has parted from the cluster: the part that has the id `named`, or else the largest, or else
-/// the later. The machines that a recovery gave up may well be the most.
+/// The nodes outside the cluster that has the `named` id, and that descends from every other such cluster. If there is no
+/// such cluster, that is every node, since no count shows which of two rivals is in use.
 fn outsiders(nodes: &[Node], named: Option<&str>) -> Vec<String> {
-    let founded = || nodes.iter().filter_map(|node| node.status.as_ref()).filter(|it| it.founding_id.is_some());
-    let mut parts = BTreeMap::<_, (bool, usize, u64)>::new();
-    for status in founded() {
-        let (is_named, size, version) = parts.entry(&status.founding_id).or_default();
-        *is_named |= status.cluster_ids.iter().any(|id| Some(id.as_str()) == named);
-        (*size, *version) = (*size + 1, status.placement_version.max(*version));
+    let founded = || nodes.iter().flat_map(|node| &node.status).filter_map(|it| Some((it.founding_id.as_deref()?, it)));
+    let mut parts = BTreeMap::<&str, BTreeSet<&str>>::new();
+    for (id, status) in founded() {
+        parts.entry(id).or_default().extend(status.cluster_ids.iter().map(String::as_str).chain([id]));
     }
-    let ours = parts.into_iter().max_by_key(|&(_, rank)| rank).map(|(id, _)| id);
-    founded().filter(|it| Some(&it.founding_id) != ours).map(|it| it.node.clone()).collect()
+    if let Some(named) = named.filter(|named| parts.values().any(|ids| ids.contains(named))) {
+        parts.retain(|_, ids| ids.contains(named));
+    }
+    let ours = parts.iter().find(|(_, ids)| parts.keys().all(|other| ids.contains(other))).map(|(&id, _)| id);
+    founded().filter(|&(id, _)| Some(id) != ours).map(|(_, it)| it.node.clone()).collect()
 }
 
 /// The advice that a group's condition alone gives, if no replica serves the group.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use edkv_cluster::{ClusterId, Node, Placement, RecoveryStep};
 
 use super::request::{Description, Step};
+use super::returned_rules::ReturnedRules;
 use super::seeding::Seeding;
 use super::survey::{Nodes, Outcomes};
 use super::view::View;
@@ -105,8 +106,10 @@ impl<E: Environment> Command<E> {
         // A node that knows none of the running members refuses them all, and its replicas may complete a quorum. So may
         // an outsider's.
         self.nodes.spread_placement().await;
-        self.adopt_outsiders().await?;
+        let given_up = self.nodes.placements_of_outsiders();
+        self.adopt_outsiders(&given_up).await?;
         self.await_settling().await?;
+        self.return_rules(&given_up).await?;
         self.find_empty_nodes().await;
         let plan = self.options.plan(&self.nodes.view)?;
         let groups = if let Plan::Recover { groups, .. } = &plan { &groups[..] } else { &[] };
@@ -121,6 +124,7 @@ impl<E: Environment> Command<E> {
         }
         if groups.iter().any(|planned| planned.group == META_GROUP) {
             self.refound(groups).await?;
+            self.return_rules(&given_up).await?;
         }
         self.recover_shards(groups.iter().filter(|planned| planned.group != META_GROUP).collect()).await?;
         self.await_voters().await;
@@ -132,8 +136,14 @@ impl<E: Environment> Command<E> {
         if environment.confirm(&view.with_logged_rules(), plan).await { Ok(()) } else { Err(Problem::NotConfirmed) }
     }
 
-    /// Moves the nodes that are in another cluster to this one, if the operator agrees.
-    async fn adopt_outsiders(&mut self) -> Result<(), Problem> {
+    /// Takes up the rules of the placements that are `given_up`, unless that must wait for the meta group's recovery.
+    async fn return_rules(&mut self, given_up: &[Placement]) -> Result<(), Problem> {
+        let must_wait = self.nodes.view.quorum_status(META_GROUP).is_stuck();
+        if must_wait { Ok(()) } else { self.nodes.return_rules(given_up).await }
+    }
+
+    /// Moves the nodes that are in another cluster to this one, if the operator agrees. They forget the placements `given_up`.
+    async fn adopt_outsiders(&mut self, given_up: &[Placement]) -> Result<(), Problem> {
         let view = &self.nodes.view;
         if view.outsiders.is_empty() {
             return Ok(());
@@ -148,10 +158,11 @@ impl<E: Environment> Command<E> {
             let shards = replaced.map(|it| it.shard).filter(|&group| group != META_GROUP);
             (view.name(node).to_owned(), shards.collect())
         };
-        let plan =
-            Plan::Adopt { nodes: view.outsiders.iter().map(losses).collect(), rules: self.nodes.rules_of_outsiders() };
+        let rules = given_up.iter().flat_map(|it| Vec::from_iter(ReturnedRules::of(it, &view.placement).in_words()));
+        let plan = Plan::Adopt { nodes: view.outsiders.iter().map(losses).collect(), rules: rules.collect() };
         let steps = adoptions(&view.outsiders, &view.placement, None);
         self.confirm(&plan).await?;
+        self.return_rules(given_up).await?;
         for ((node, group), outcome) in self.nodes.take_steps(steps).await {
             match outcome {
                 Some(Ok(_)) => self.adopted.push(self.nodes.view.name(node).to_owned()),
@@ -225,10 +236,8 @@ impl<E: Environment> Command<E> {
         let stopped = |group| view.nodes_of(group).intersection(&running).copied().collect();
         self.options.check_no_quorum_is_left(view, &Vec::from_iter(plan.iter().map(|it| it.group)), stopped)?;
         let numbers = view.nodes.values().map(|node| node.numbers).max().unwrap_or(0);
-        let successors = view.nodes.values().filter_map(|node| node.successor.as_ref());
-        let dates = successors.map(|it| it.charter.established_at).chain(self.nodes.dates_of_others());
-        let date = dates.map(|at| at.saturating_add(1)).fold(view.unix_ms(self.nodes.environment.unix_ms()), u64::max);
-        let placement = view.with_logged_rules().refounded(id, numbers).dated(date);
+        let (known, now) = (self.nodes.dates_of_others(), view.unix_ms(self.nodes.environment.unix_ms()));
+        let placement = view.with_logged_rules().refounded(id, numbers).replacing(&known).dated(now);
         let steps = adoptions(&view.nodes, &placement, Some(view.seed(META_GROUP, id, &running)));
         self.pending.insert(META_GROUP);
         let outcomes = self.nodes.take_steps(steps).await;

@@ -234,7 +234,8 @@ fn established(parent: &Placement, id: u64, unix_ms: u64) -> Placement {
 #[test]
 fn a_node_stops_only_for_a_members_later_refounding_of_its_own_cluster_that_has_worked() {
     let first = Node::new().placement();
-    let (earlier, later) = (established(&first, 7, 100), established(&first, 8, 200));
+    let earlier = established(&first, 7, 100);
+    let later = first.refounded(ClusterId(8), 1).replacing(&[100].into()).establish().unwrap();
     let abandoned = first.refounded(ClusterId(9), 1).dated(300);
     let by_a_slow_clock = established(&later, 10, 50);
     for (old, new) in [(&*first, &earlier), (&earlier, &later), (&abandoned, &earlier), (&later, &by_a_slow_clock)] {
@@ -245,11 +246,10 @@ fn a_node_stops_only_for_a_members_later_refounding_of_its_own_cluster_that_has_
 }
 
 #[test]
-#[should_panic(expected = "known issue: the given-up cluster runs on")]
 fn a_given_up_refounding_stops_although_most_clocks_have_gone_back_since() {
     let first = Node::new().placement();
     let (given_up, in_use) = (established(&first, 7, 200), established(&first, 8, 100));
-    assert!(stops(&given_up, "a0", &in_use), "known issue: the given-up cluster runs on");
+    assert!(stops(&given_up, "a0", &in_use), "the given-up cluster runs on");
 }
 
 #[test]

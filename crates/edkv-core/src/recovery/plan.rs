@@ -10,6 +10,9 @@ use super::StepError;
 use super::quorum_status::{is_majority, recency};
 use super::view::View;
 
+/// The doubt about a node that does not answer.
+const DOWN: &str = "down";
+
 // `source` is `Replica` by default, since the others give up synced puts. Each lets a recovery go on that would be refused.
 // No gain was measured. When to set it, and its journal entry, are beside its flags in crates/edkv/src/recovery/recover.rs.
 /// What the operator asked for.
@@ -24,6 +27,8 @@ pub struct Options {
     /// The ids of nodes that, on the operator's word, hold nothing that the placement does not show, or will never run with
     /// their disks again.
     pub ruled_out: BTreeSet<String>,
+    /// The ids of silent nodes whose synced puts the operator gives up.
+    pub given_up: BTreeSet<String>,
 }
 
 /// Where a new history's keys come from.
@@ -45,7 +50,7 @@ pub enum Plan {
     Adopt {
         /// Each node, with the shards whose keys it will set aside.
         nodes: Vec<(String, Vec<u32>)>,
-        /// The users and settings of which only those nodes know a change.
+        /// The changes of users and settings that only those nodes know of, and that are made again.
         rules: BTreeSet<String>,
     },
     /// No group changes. Empty nodes get the cluster's id.
@@ -89,6 +94,10 @@ pub enum Problem {
     Stranger(String, String),
     /// The placement may lack a move of this group to these nodes, which do not answer, and could complete a quorum.
     MayHaveMoved(u32, Vec<String>),
+    /// The nodes with these ids do not answer, and may hold the only copy of synced puts of these groups.
+    MayHoldMore(BTreeSet<String>, BTreeSet<u32>),
+    /// The meta group did not commit the users and settings that a node of another cluster knows.
+    RulesNotTaken,
     /// An earlier recovery has replaced the cluster with the one that has this id. This node was in it, and does not answer.
     Superseded(ClusterId, String),
     /// The operator named a shard that does not exist.
@@ -190,9 +199,22 @@ impl Options {
         } else if !groups.iter().any(|it| it.source == self.source || it.history.is_closed()) {
             Err(Problem::SourceUnused)
         } else {
+            self.check_no_disk_is_only_down(view, &groups)?;
             let silent = view.placement.nodes.iter().filter(|node| !view.has_answered(node.number));
             Ok(Plan::Recover { groups, silent: silent.map(|node| node.id.clone()).collect() })
         }
+    }
+
+    /// Fails if a majority may have synced a put that no running replica has, and one of that majority may still have it.
+    fn check_no_disk_is_only_down(&self, view: &View, groups: &[Planned]) -> Result<(), Problem> {
+        let (mut nodes, mut at_risk) = (BTreeSet::new(), BTreeSet::new());
+        for planned in groups.iter().filter(|it| it.doubts.len() > view.placement.copies() / 2) {
+            for (id, _) in planned.doubts.iter().filter(|(id, why)| *why == DOWN && !self.given_up.contains(id)) {
+                nodes.insert(id.clone());
+                at_risk.insert(planned.group);
+            }
+        }
+        if nodes.is_empty() { Ok(()) } else { Err(Problem::MayHoldMore(nodes, at_risk)) }
     }
 
     /// Fails if any of `groups` could have a quorum without its `stopped` nodes, as far as any running node has a sign of one.
@@ -254,7 +276,7 @@ impl Options {
         let is_chosen = !is_meta_group && (best.is_none() || self.shards.contains(&group));
 
         let doubt = |node: u32| match view.replicas(group).find(|&(number, _)| number == node) {
-            None if !view.has_answered(node) => Some("down"),
+            None if !view.has_answered(node) => Some(DOWN),
             Some((_, it)) if it.history.is_some() && best.is_none_or(|(_, best)| best.history != it.history) => {
                 Some("another history")
             }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::desk::Adoption;
+use super::returned_rules::ReturnedRules;
 use super::rules::LoggedRules;
 use super::{Seed, Successor, known_version, may_adopt};
 use crate::rebalance::{Host, submit_recovery_step, unlisted_descendants};
@@ -31,7 +32,7 @@ pub struct Request {
 pub(super) enum Body {
     /// Asks for a [`Description`]. Holds the version of each cluster's placement that the command has.
     Describe(BTreeMap<ClusterId, u64>),
-    /// Gives the node a later placement of its cluster.
+    /// Gives the node a later placement of its cluster, or another cluster's, whose [rules](ReturnedRules) it is to take up.
     Learn(Box<Placement>),
     /// Steps to take, each with its group.
     Steps(Vec<(u32, Step)>),
@@ -181,6 +182,7 @@ impl Request {
                 Answer::Description(Box::new(Description { strangers: strangers(), ..described }))
             }
             Body::Learn(later) => {
+                ReturnedRules::of(later, &placement).with_consent().submit(host, &placement);
                 placement.replaced_by(Placement::clone(later)).into_iter().for_each(|later| host.learn(later));
                 Answer::Steps(Vec::new())
             }

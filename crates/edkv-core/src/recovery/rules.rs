@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use edkv_acl::{Entry, Users, UsersChange};
-use edkv_cluster::Placement;
+use edkv_acl::{Users, UsersChange};
+use edkv_cluster::{KeyPatterns, Placement};
 use edkv_wire::{META_GROUP, Version};
 use serde::{Deserialize, Serialize};
 
+use super::request::Description;
 use crate::rebalance::last_logged_placement;
 use crate::replica::Shard;
 
@@ -45,9 +46,18 @@ impl LoggedRules {
             .then_some(logged)
     }
 
+    /// `placement`, with any later users and rule for durable keys that the logs of its `nodes` hold.
+    pub(super) fn added_to<'a>(placement: &Placement, nodes: impl Iterator<Item = &'a Description>) -> Placement {
+        let texts = nodes.flat_map(|node| &node.replicas).filter_map(|it| it.logged_rules.as_deref());
+        let logged = BTreeSet::from_iter(texts).into_iter().filter_map(|text| serde_json::from_str(text).ok());
+        let mut placement = placement.clone();
+        Self::add_all(&Vec::from_iter(logged), &mut placement);
+        placement
+    }
+
     /// Gives `placement` the latest users among `logged`. Every key and user that a later rule makes durable becomes so too.
     /// No pattern is taken away, since the end of a log may never have committed.
-    pub(super) fn add_all(logged: &[Self], placement: &mut Placement) {
+    fn add_all(logged: &[Self], placement: &mut Placement) {
         if placement.cluster_version < Version::THIRD {
             return;
         }
@@ -60,13 +70,7 @@ impl LoggedRules {
 
     fn add_to(&self, placement: &mut Placement) {
         let Placement { settings, users, durable_keys_version, .. } = placement;
-        let patterns = || self.patterns.split_whitespace();
-        let others = settings.durable_keys.as_str().split_whitespace().filter(|&it| patterns().all(|own| own != it));
-        // Together they may be over the setting's limit.
-        if let Ok(both) = Vec::from_iter(patterns().chain(others)).join(" ").parse().or_else(|_| self.patterns.parse())
-        {
-            settings.durable_keys = both;
-        }
+        settings.durable_keys = united_patterns(&self.patterns, &settings.durable_keys);
         let names = || self.durable_users.split_whitespace();
         let made_durable = |name: &str| {
             let mut entry = users.get(name).filter(|it| !it.user.is_durable && self.version > users.version)?.clone();
@@ -86,16 +90,9 @@ impl LoggedRules {
     }
 }
 
-/// The users and the setting that a node with the placement `given_up` changes by adopting `adopted`, in words.
-pub(super) fn rules_given_up(given_up: &Placement, adopted: &Placement) -> BTreeSet<String> {
-    // Each number is one more than the placement version that made the change.
-    let is_unknown = |version: u64| !adopted.includes(given_up.cluster_id, version.saturating_sub(1));
-    let rules = |entry: &Entry| (entry.user.clone(), entry.retired.clone());
-    let differs = |name: &&str| given_up.users.get(name).map(rules) != adopted.users.get(name).map(rules);
-    let names = given_up.users.iter().chain(adopted.users.iter()).map(|(name, _)| name);
-    let users =
-        names.filter(differs).filter(|_| is_unknown(given_up.users.version)).map(|name| format!("the user {name}"));
-    let patterns = &given_up.settings.durable_keys;
-    let is_lost = is_unknown(given_up.durable_keys_version) && *patterns != adopted.settings.durable_keys;
-    users.chain(is_lost.then(|| format!("durable_keys = {:?}", patterns.as_str()))).collect()
+/// The patterns of both rules, or only the `later` ones if together they are over the setting's limit.
+pub(super) fn united_patterns(later: &str, earlier: &KeyPatterns) -> KeyPatterns {
+    let others = earlier.as_str().split_whitespace().filter(|&it| later.split_whitespace().all(|own| own != it));
+    let both = Vec::from_iter(later.split_whitespace().chain(others)).join(" ");
+    both.parse().or_else(|_| later.parse()).unwrap_or_else(|_| earlier.clone())
 }

@@ -1,7 +1,8 @@
 //! How the machines that a refounding gave up come to stop, even if they know too much to follow it by themselves.
 //!
-//! A node that refuses a peer of another cluster shows its own [`Charter`]. A node that is shown a later one than its own,
-//! of the same first id, by one of its own members, is *superseded*. It neither serves nor votes until it is in another
+//! A node that refuses a peer of another cluster shows its own [`Charter`]. A node that is shown one of the same first id, by
+//! one of its own members, is *superseded*, unless its own refounding knew of that one. So two refoundings that knew nothing
+//! of each other both stop: only clocks could order them. A superseded node neither serves nor votes until it is in another
 //! cluster. The news is saved, and gossip spreads it. No key is touched, so news of a mistaken recovery costs only time.
 
 use std::io;
@@ -25,7 +26,7 @@ pub struct Charter {
     pub(super) established_at: u64,
 }
 
-/// The news that a later cluster has taken the place of a node's own.
+/// The news that another cluster may have taken the place of a node's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Successor {
     /// The cluster that is superseded.
@@ -60,9 +61,10 @@ impl Charter {
 
 impl Successor {
     fn supersedes(&self, placement: &Placement) -> bool {
+        let at = self.charter.established_at;
         self.of == placement.cluster_id
             && self.charter.first_id == placement.first_id()
-            && self.charter.established_at > placement.established_at()
+            && (at > placement.established_at() || !placement.knows_refounding(at))
             && !mutant::on("serve-beside-a-successor")
     }
 }

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use edkv_cluster::{ClusterId, Placement};
+use edkv_wire::META_GROUP;
 
 use super::request::{Answer, Body, Description, Request, Step};
-use super::rules::rules_given_up;
+use super::returned_rules::ReturnedRules;
+use super::rules::LoggedRules;
 use super::view::View;
 use super::{Environment, Problem, StepError};
 
@@ -99,15 +101,37 @@ impl<E: Environment> Nodes<E> {
         self.view.sort(nodes);
     }
 
-    /// When each of the other clusters that the run has met was [established](Placement::established_at).
-    pub(super) fn dates_of_others(&self) -> impl Iterator<Item = u64> {
-        self.others.values().map(Placement::established_at)
+    /// The [dates](edkv_cluster::Founding::at) of the refoundings of other clusters that the run or a node has met.
+    pub(super) fn dates_of_others(&self) -> BTreeSet<u64> {
+        let successors = self.view.nodes.values().filter_map(|node| node.successor.as_ref());
+        let foundings = self.others.values().flat_map(|other| &other.foundings);
+        foundings.map(|it| it.at).chain(successors.map(|it| it.charter.established_at)).collect()
     }
 
-    /// The users and settings that the outsiders would give up by joining the cluster, in words.
-    pub(super) fn rules_of_outsiders(&self) -> BTreeSet<String> {
-        let placements = self.view.outsiders.values().filter_map(|outsider| self.others.get(&outsider.cluster));
-        placements.flat_map(|given_up| rules_given_up(given_up, &self.view.placement)).collect()
+    /// The outsiders' placements, each with the rules that their logs hold.
+    pub(super) fn placements_of_outsiders(&self) -> Vec<Placement> {
+        let with_rules = |other: &Placement| {
+            let mut members = self.view.outsiders.values().filter(|it| it.cluster == other.cluster_id).peekable();
+            members.peek().is_some().then(|| LoggedRules::added_to(other, members))
+        };
+        self.others.values().filter_map(with_rules).collect()
+    }
+
+    /// Has the meta group take up the [rules](ReturnedRules) of each of `others`, and waits until that is durable.
+    pub(super) async fn return_rules(&mut self, others: &[Placement]) -> Result<(), Problem> {
+        for other in others {
+            let deadline = self.environment.elapsed() + self.step_timeout;
+            while !ReturnedRules::of(other, &self.view.placement).with_consent().is_empty() {
+                if self.environment.elapsed() >= deadline {
+                    return Err(Problem::RulesNotTaken);
+                }
+                let holders = self.view.nodes_of(META_GROUP).into_iter();
+                self.call(holders.map(|node| (node, Body::Learn(Box::new(other.clone())))).collect()).await;
+                self.environment.pause(POLL_INTERVAL).await;
+                self.poll().await?;
+            }
+        }
+        Ok(())
     }
 
     /// Refreshes the view, and fails if no node of the cluster answers.

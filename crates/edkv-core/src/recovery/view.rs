@@ -45,11 +45,7 @@ impl View {
 
     /// The placement, with any later users and rule for durable keys that a replica's log holds.
     pub(super) fn with_logged_rules(&self) -> Placement {
-        let texts = self.nodes.values().flat_map(|node| &node.replicas).filter_map(|it| it.logged_rules.as_deref());
-        let logged = BTreeSet::from_iter(texts).into_iter().filter_map(|text| serde_json::from_str(text).ok());
-        let mut placement = self.placement.clone();
-        LoggedRules::add_all(&Vec::from_iter(logged), &mut placement);
-        placement
+        LoggedRules::added_to(&self.placement, self.nodes.values())
     }
 
     pub(super) fn groups(&self) -> impl Iterator<Item = u32> {

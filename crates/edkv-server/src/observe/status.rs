@@ -72,7 +72,8 @@ impl StatusReporter {
         let (node, id) = (successor.node, successor.charter.latest_id);
         Some(format!(
             "a recovery has replaced this node's cluster with {id}, which {node} is in, so this node neither serves nor \
-             votes: bring it in with `edkv recover --cluster-id {id}`"
+             votes: if your clients use that cluster, bring this node in with `edkv recover --cluster-id {id}`, and otherwise \
+             run `edkv recover` for advice"
         ))
     }
 

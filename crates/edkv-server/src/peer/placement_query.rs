@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch, later_placement};
 use edkv_core::rebalance::LeaderInfo;
-use edkv_core::recovery::follow_refounding;
+use edkv_core::recovery::{follow_refounding, take_returned_rules};
 use edkv_secure::names::resolve;
 use edkv_secure::{PeerTls, Stream};
 use edkv_wire::{Unsupported, Versions};
@@ -184,11 +184,20 @@ pub(crate) async fn follow_refoundings(host: LocalHost) {
         let later = answers.into_iter().filter(|it| it.placement.established_at() > own.established_at());
         let foreign = BTreeSet::from_iter(later.map(|it| it.node).chain(host.cluster.foreign_callers.recent()));
         let members = foreign.iter().filter_map(|id| own.node_named(id));
-        let asking = members.map(|member| ask_for_charter(host.cluster, ed_raft::NodeId(member.number)));
         // These end by themselves, and a silent member must not delay the next query.
-        asking.for_each(|asking| drop(tokio::spawn(asking)));
+        members.for_each(|member| drop(tokio::spawn(meet_outsider(host, member.clone()))));
         tokio::time::sleep(ANSWERS_LAST).await;
     }
+}
+
+/// Asks a member of another cluster for its charter, and for the rules that it knows.
+async fn meet_outsider(host: LocalHost, member: edkv_cluster::Node) {
+    ask_for_charter(host.cluster, ed_raft::NodeId(member.number)).await;
+    let Cluster { me, name, peer_tls, .. } = host.cluster;
+    // The outsider may know no later id.
+    let id = Some(host.cluster.placement().first_id());
+    let query = PlacementQuery { node: &me.id, cluster: Some(name), id, tls: peer_tls.as_ref() };
+    take_returned_rules(&host, &query.ask_some([&member.peer], 1).await.answers);
 }
 
 /// The queries that this node makes when an unknown node dials it.

@@ -57,6 +57,12 @@ pub(crate) struct Args {
     /// when it needs this
     #[arg(long, value_name = "NODES", value_delimiter = ',')]
     rule_out: Vec<String>,
+    // Empty by default. Lets a recovery go on without a silent node that may have the only copy of synced puts. Use it once
+    // that node's disk is known to be gone. See journal/bugs/1560-a-recovery-passed-over-a-disk-that-was-down.md.
+    /// Silent nodes whose disks are gone for good. Synced puts that only they have are lost. The command says when it
+    /// needs this
+    #[arg(long, value_name = "NODES", value_delimiter = ',')]
+    give_up: Vec<String>,
     // Off by default. Lets a script recover. Off because a recovery may lose synced puts, so somebody should read the
     // plan first. Use it only once that loss is accepted.
     /// Do not ask for confirmation
@@ -96,8 +102,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             (None, false) => Source::Replica,
         };
         let shards = args.shards.iter().cloned().flatten().collect();
-        let ruled_out = args.rule_out.iter().cloned().collect();
-        let options = Options { shards, source, cluster_id: args.remote.cluster_id, ruled_out };
+        let [ruled_out, given_up] = [&args.rule_out, &args.give_up].map(|ids| ids.iter().cloned().collect());
+        let options = Options { shards, source, cluster_id: args.remote.cluster_id, ruled_out, given_up };
         let given = identify(&client, &args.remote.addr, &placement).await;
         if args.remote.cluster_id.is_none() {
             check_no_other_cluster(&client, &placement, &given).await?;

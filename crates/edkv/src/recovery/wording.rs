@@ -33,8 +33,8 @@ const ADOPTING: &str = "\
 An earlier recovery has left these nodes in another cluster. They will join this one, and forget the placement that they have.
 Each saves its keys of the shards shown in its data directory, and is rebuilt. PUTS THAT ONLY THEY CONFIRMED ARE LOST.";
 
-const RULES_GIVEN_UP: &str = "\
-They know of changes that this cluster lacks, which may be revocations. Make these changes again afterwards:";
+const RETURNED_RULES: &str = "\
+They know of changes that this cluster lacks, which may be revocations. These are made again:";
 
 const ONLY_ADMITTING: &str = "\
 No shard has lost its quorum, and none will change. But some nodes wait with empty disks, and this gives them the cluster's id,
@@ -50,7 +50,7 @@ pub(super) fn warning(placement: &Placement, plan: &Plan, files: &Files) -> Stri
             };
             let mut text = format!("{ADOPTING}\n\n{}", table(&["NODE", "GIVES UP"], nodes.iter().map(row)));
             if !rules.is_empty() {
-                text += &format!("\n\n{RULES_GIVEN_UP} {}.", Vec::from_iter(rules.iter().cloned()).join(", "));
+                text += &format!("\n\n{RETURNED_RULES}\n- {}", Vec::from_iter(rules.iter().cloned()).join("\n- "));
             }
             return text;
         }
@@ -197,8 +197,9 @@ fn describe_problem(problem: &Problem) -> String {
         }
         Problem::LacksId(id, None) => format!("no node that answers is of a cluster with the id {id}"),
         Problem::LacksId(id, Some(node)) => format!(
-            "the cluster file of {node} names the id {id}, which this cluster lacks. Start a node that has it. If none \
-             is left, take the `id` line out of the file and restart {node}"
+            "the cluster file or the member file of {node} names the id {id}, which this cluster lacks. Start a node that \
+             has it. If none is left, take the `id` line out of the cluster file, delete `*.member` in --runtime-dir and \
+             --state-dir, and restart {node}"
         ),
         Problem::Stranger(node, stranger) => format!(
             "{stranger} is calling {node}, whose placement lacks it, so the cluster may be running on later nodes. Add the \
@@ -212,8 +213,20 @@ fn describe_problem(problem: &Problem) -> String {
             name(group),
             nodes.join(",")
         ),
+        Problem::MayHoldMore(nodes, groups) => format!(
+            "this would destroy any synced writes to {} that are only on the disks of {nodes}, which may just be down. \
+             Start {nodes}, or move each data directory to a running machine. If those disks are gone for good, pass \
+             `--give-up '{nodes}'`",
+            group_names(groups),
+            nodes = Vec::from_iter(nodes.iter().cloned()).join(",")
+        ),
+        Problem::RulesNotTaken => {
+            "the meta group has not taken the changes of users and settings. Check `edkv status`, \
+            finish any upgrade with `edkv upgrade finalize`, and run this again"
+                .into()
+        }
         Problem::Superseded(id, node) => format!(
-            "an earlier recovery has replaced this cluster with {id}, which may be serving on {node}. Add the address of \
+            "another recovery has founded the cluster {id}, which may be serving on {node}. Add the address of \
              {node} to --addr, and pass `--cluster-id {id}`. If that recovery was a mistake, stop its nodes for good, and \
              pass `--rule-out '{node}'`"
         ),

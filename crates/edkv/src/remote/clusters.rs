@@ -54,9 +54,16 @@ impl Clusters {
         Err(Failure::new(Exit::BadInput, &why, next))
     }
 
-    /// The id and the addresses of the cluster that has the most addresses.
-    pub(super) fn commonest(&self) -> Option<(u64, &[String])> {
-        let (&id, addresses) = self.0.iter().max_by_key(|(_, addresses)| addresses.len())?;
-        Some((id, addresses))
+    /// The addresses of the cluster that has the most addresses.
+    pub(super) fn commonest(&self) -> Option<&Vec<String>> {
+        self.0.values().max_by_key(|addresses| addresses.len())
+    }
+
+    /// The id and the addresses of the latest cluster, if it also has more addresses than any other. An id begins with
+    /// its date.
+    pub(super) fn latest_and_commonest(&self) -> Option<(u64, &[String])> {
+        let mut clusters = self.0.iter();
+        let (&id, addresses) = clusters.next_back()?;
+        clusters.all(|(_, others)| others.len() < addresses.len()).then_some((id, addresses))
     }
 }

@@ -96,9 +96,9 @@ impl Remote {
             }
             let majority = self.addr.len() / 2 + 1;
             let clusters = Clusters::until(&client, &self.addr, SEED_TIMEOUT, majority).await;
-            match clusters.commonest().filter(|(_, seeds)| seeds.len() >= majority) {
+            match clusters.commonest().filter(|seeds| seeds.len() >= majority) {
                 // The seeds that answered first may have been of another cluster.
-                Some((_, seeds)) if seeds.len() < self.addr.len() => {
+                Some(seeds) if seeds.len() < self.addr.len() => {
                     return work(Client::connect_with(seeds, options).await?).await;
                 }
                 Some(_) => {}
@@ -148,7 +148,7 @@ impl Remote {
     }
 
     /// Like [`Self::run`], for a command that shows a cluster's nodes. If `--addr` names several clusters and there is
-    /// no `--cluster-id`, it shows the one that most of the addresses are of.
+    /// no `--cluster-id`, it shows the latest if most of the addresses are of that one, and otherwise refuses.
     pub(crate) fn observe(
         &self,
         work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
@@ -157,12 +157,15 @@ impl Remote {
             if self.cluster_id.is_some() {
                 return work(client).await;
             }
-            match Clusters::at(&client, &self.addr, SEED_TIMEOUT).await.commonest() {
+            let clusters = Clusters::at(&client, &self.addr, SEED_TIMEOUT).await;
+            match clusters.latest_and_commonest() {
                 Some((id, seeds)) if client.seed_cluster_id() != Some(id) => {
-                    work(Client::connect_with(seeds, options).await?).await
+                    return work(Client::connect_with(seeds, options).await?).await;
                 }
-                _ => work(client).await,
+                Some(_) => {}
+                None => clusters.check_single(MIXED_ADDRESSES)?,
             }
+            work(client).await
         })
     }
 }

@@ -193,7 +193,7 @@ fn recover_at_once(cluster: Cluster) -> Result<()> {
     wait_until("a0 to hold every key", || has_caught_up(cluster.node("a0")))?;
     cluster.node("c0").kill();
     wipe(&[cluster.node("b0")])?;
-    let printed = edkv(&cluster, &["recover", "--yes"], "", 0)?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--give-up=c0"], "", 0)?;
     assert!(printed.contains("Recovered: shards 0-5 and the meta group"), "{printed}");
     router.check(&records)
 }
@@ -208,15 +208,15 @@ fn three_nodes_of_five_are_enough() -> Result<()> {
     a0.kill();
     wipe(&[b0, c0])?;
     start_listening(&[a0])?;
-    edkv(&cluster, &["recover", "--yes"], "", 0)?;
+    edkv(&cluster, &["recover", "--yes", "--give-up=d0,e0"], "", 0)?;
     router.check(&records)?;
     router.save(&Records::small(50..100))?;
     start_listening(&[d0, e0])?;
     cluster.wait_ready()
 }
 
-/// Recovers from `c0`, while `a0` is down with the only copy of the synced key `fare`. Returns that put's receipt.
-fn recover_while_the_best_disk_is_down(cluster: &Cluster) -> Result<String> {
+/// Is refused a recovery from `c0`, while `a0` is down with the only copy of the synced key `fare`. Returns that put's receipt.
+fn try_to_recover_while_the_best_disk_is_down(cluster: &Cluster) -> Result<String> {
     let (mut router, [b0, c0]) = (Router::new(cluster), ["b0", "c0"].map(|id| cluster.node(id)));
     router.save(&Records::small(0..50))?;
     c0.kill();
@@ -227,25 +227,26 @@ fn recover_while_the_best_disk_is_down(cluster: &Cluster) -> Result<String> {
     b0.wipe_disk()?;
     start_listening(&[b0, c0])?;
     wait_for_advice(cluster, "Start a0")?;
-    assert!(edkv(cluster, &["recover", "--yes"], "", 0)?.contains("a0 (down)"));
+    let refusal = edkv(cluster, &["recover", "--yes"], "", 1)?;
+    assert!(refusal.contains("shards 0-5 and the meta group") && refusal.contains("--give-up 'a0'"), "{refusal}");
     Ok(only_on_two)
 }
 
 #[test]
-#[should_panic(expected = "known issue: the synced put is only set aside")]
 fn a_recovery_keeps_a_synced_put_whose_disk_was_only_down() {
     let cluster = start(led_by_a0()).unwrap();
-    recover_while_the_best_disk_is_down(&cluster).unwrap();
+    try_to_recover_while_the_best_disk_is_down(&cluster).unwrap();
     cluster.node("a0").start().and_then(|()| cluster.wait_ready()).unwrap();
     let fare = Router::new(&cluster).call(&["GET", "fare"]).unwrap();
-    assert_eq!(fare, bulk("1250 cents"), "known issue: the synced put is only set aside");
+    assert_eq!(fare, bulk("1250 cents"), "the synced put is only set aside");
 }
 
 #[test]
 fn a_replica_that_returns_after_a_recovery_confirms_nothing_and_its_keys_are_set_aside() -> Result<()> {
     let cluster = start(led_by_a0())?;
     let (mut router, [a0, b0, c0]) = (Router::new(&cluster), ["a0", "b0", "c0"].map(|id| cluster.node(id)));
-    let only_on_two = recover_while_the_best_disk_is_down(&cluster)?;
+    let only_on_two = try_to_recover_while_the_best_disk_is_down(&cluster)?;
+    assert!(edkv(&cluster, &["recover", "--yes", "--give-up=a0"], "", 0)?.contains("a0 (down)"));
     assert_eq!(router.call(&["GET", "fare"])?, Reply::Nil);
     let marks = router.mark_all()?;
 
@@ -312,7 +313,7 @@ fn a_backup_replaces_the_keys_of_a_named_shard_only_once_they_are_set_aside() ->
     a0.delete_marker()?;
     start_listening(&[a0, b0])?;
 
-    let restore = ["recover", "--yes", "--shards=0", "--from=monday"];
+    let restore = ["recover", "--yes", "--give-up=c0", "--shards=0", "--from=monday"];
     let (path, aside) = (cluster.dir().join("monday/shard-00000.backup"), cluster.dir().join("whole"));
     std::fs::copy(&path, &aside)?;
     std::fs::File::options().write(true).open(&path)?.set_len(aside.metadata()?.len() - 1)?;
@@ -350,7 +351,8 @@ fn a_recovery_outlasts_a_restart_of_a_seeded_node_that_had_rebooted() -> Result<
     b0.delete_marker()?;
     start_listening(&[b0])?;
     cluster.change_network(|network| network.isolate(&["a0"]));
-    let mut recovery = Process(cluster.tool(&["recover", "--yes", "--wait=30s", "--timeout=60s"])?.spawn()?);
+    let mut recovery =
+        Process(cluster.tool(&["recover", "--yes", "--give-up=c0", "--wait=30s", "--timeout=60s"])?.spawn()?);
     wait_until("the new history to begin", || Ok(meta_group(a0)?.is_recovered && meta_group(b0)?.is_recovered))?;
     b0.kill();
     start_listening(&[b0])?;
@@ -365,12 +367,12 @@ fn a_refounding_that_is_interrupted_is_finished_by_the_next_run_whichever_nodes_
     let cluster = stuck_on_a0_and_b0()?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
     cluster.change_network(|network| network.isolate(&["a0"]));
-    let printed = edkv(&cluster, &["recover", "--yes", "--wait=0s"], "", 5)?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--give-up=c0", "--wait=0s"], "", 5)?;
     assert!(printed.contains("recovery of the meta group is pending") && printed.contains("again"), "{printed}");
 
     cluster.kill_all();
     start_listening(&[b0, c0])?;
-    edkv(&cluster, &["recover", "--yes", "--timeout=60s"], "", 0)?;
+    edkv(&cluster, &["recover", "--yes", "--give-up=a0", "--timeout=60s"], "", 0)?;
     let (mut router, records) = (Router::new(&cluster), Records::small(0..100));
     router.check(&Records::small(0..50)).and_then(|()| router.save(&records))?;
     cluster.admin(&AdminOp::Pace(4))?;
@@ -386,7 +388,7 @@ fn a_refounding_that_is_interrupted_is_finished_by_the_next_run_whichever_nodes_
 fn a_run_that_finds_a_pending_recovery_finished_gives_its_id() -> Result<()> {
     let (cluster, shard, ids) = with_one_stuck_shard()?;
     cluster.change_network(|network| network.partition(&ids[0], &ids[1]));
-    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--wait=0s"], "", 5)?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--wait=0s", "--give-up", &ids[2]], "", 5)?;
     assert!(printed.contains("does not serve yet") && !printed.contains("id = "), "{printed}");
     cluster.heal();
     let placement = cluster.wait_for_leader(shard)?.placement()?;
@@ -400,9 +402,9 @@ fn a_run_that_finds_a_pending_recovery_finished_gives_its_id() -> Result<()> {
     Ok(())
 }
 
-/// The meta group works, and a shard on other nodes has lost its quorum. Returns the shard, and its two nodes that have
-/// rebooted. The third is down.
-fn with_one_stuck_shard() -> Result<(Cluster, u32, [String; 2])> {
+/// The meta group works, and a shard on other nodes has lost its quorum. Returns the shard, and its nodes. Two have
+/// rebooted, and the third is down.
+fn with_one_stuck_shard() -> Result<(Cluster, u32, [String; 3])> {
     let cluster = start(Options { nodes_per_zone: 2, ..small() })?;
     Router::new(&cluster).save(&Records::small(0..50))?;
     let placement = cluster.placement();
@@ -412,7 +414,7 @@ fn with_one_stuck_shard() -> Result<(Cluster, u32, [String; 2])> {
     nodes.iter().for_each(|node| node.kill());
     nodes[..2].iter().try_for_each(|node| node.delete_marker())?;
     start_listening(&nodes[..2])?;
-    let ids = [0, 1].map(|place| nodes[place].id().to_owned());
+    let ids = [0, 1, 2].map(|place| nodes[place].id().to_owned());
     Ok((cluster, shard, ids))
 }
 
@@ -420,11 +422,11 @@ fn with_one_stuck_shard() -> Result<(Cluster, u32, [String; 2])> {
 fn a_recovery_goes_no_further_than_a_close_that_is_not_on_disk_and_shows_as_pending_until_it_is_run_again() -> Result<()>
 {
     let (cluster, shard, ids) = with_one_stuck_shard()?;
-    let [one, other] = ids.each_ref().map(|id| cluster.node(id));
+    let [one, other, _] = ids.each_ref().map(|id| cluster.node(id));
     let replica = || one.status()?.replicas.into_iter().find(|it| it.shard == shard).context("it has no replica");
     let (old_history, only) = (replica()?.history, format!("--shards={shard}"));
     other.set_flushes(Flushes::Hung)?;
-    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=2s", &only], "", 5)?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=2s", &only, "--give-up", &ids[2]], "", 5)?;
     assert!(printed.contains("needs 2 of its nodes") && printed.contains("is pending"), "{printed}");
     other.set_flushes(Flushes::Normal)?;
 
@@ -467,7 +469,7 @@ fn a_recovery_waits_for_a_leader_that_has_lost_its_quorum_to_step_down() -> Resu
     wipe(&[b0])?;
     wait_until("a0's lease to run out", || Ok(a0.serving()?.is_empty()))?;
 
-    edkv(&cluster, &["recover", "--yes"], "", 0)?;
+    edkv(&cluster, &["recover", "--yes", "--give-up=c0"], "", 0)?;
     assert_eq!(a0.serving()?.len(), cluster.file().shards as usize);
     router.check(&records)
 }
@@ -535,7 +537,7 @@ fn a_recovery_does_not_serve_on_two_nodes_of_a_move() -> Result<()> {
     a0.delete_marker()?;
     cluster.change_network(|network| network.isolate(&["a1"]));
     start_listening(&[a0, a1, b0])?;
-    edkv(&cluster, &["recover", "--yes", "--shards=0", "--wait=5s"], "", 5)?;
+    edkv(&cluster, &["recover", "--yes", "--give-up=c0", "--shards=0", "--wait=5s"], "", 5)?;
 
     // The new history has a1, b0 and c0 as its voters, so a0 and b0 are no quorum of either history.
     wait_until("the new history to spread", || Ok(b0.status()?.replicas[0].is_recovered))?;
@@ -579,7 +581,7 @@ fn a_recovery_does_not_wait_for_a_node_that_a_shard_is_leaving_or_that_is_down()
     cluster.node("c0").kill();
     router.save(&records)?;
     wipe(&[cluster.node("b0"), cluster.node("c0")])?;
-    edkv(&cluster, &["recover", "--yes", "--wait=1h"], "", 0)?;
+    edkv(&cluster, &["recover", "--yes", "--give-up=a1", "--wait=1h"], "", 0)?;
     router.check(&records)
 }
 
@@ -595,7 +597,7 @@ fn a_node_that_the_old_meta_group_had_removed_goes_on_once_the_cluster_is_recove
     cluster.kill_all();
     b0.wipe_disk()?;
     start_listening(&[a0, b0])?;
-    edkv(&cluster, &["recover", "--yes", "--rule-out=a1"], "", 0)?;
+    edkv(&cluster, &["recover", "--yes", "--give-up=c0", "--rule-out=a1"], "", 0)?;
 
     b0.kill();
     start_listening(&[c0])?;

@@ -1,6 +1,7 @@
 //! Machines that return after the cluster has gone on without them, and that are a quorum by themselves.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -10,18 +11,24 @@ use edkv_lab::{Cluster, Node, Options, PATIENCE, wait_for, wait_until};
 use edkv_wire::key_for_shard;
 use edkv_wire::status::LifeStatus;
 
-use crate::identity::delete_member_files;
+use crate::identity::{delete_member_files, member_files};
 use crate::init::{edkv, start_empty};
-use crate::recovery::{confirms_a_put, start_listening};
+use crate::recovery::{confirms_a_put, lose_majority, start_listening};
 use crate::settings::{at_addresses_of, restart_with};
-use crate::support::{Records, Router, address, bulk, holds_within, single, small, start};
+use crate::support::{Records, Router, address, bulk, holds_within, impatient, single, small, start};
 
 fn ever_confirm_a_put(nodes: &[&Node]) -> bool {
     wait_until("a durable put", || Ok(nodes.iter().any(|node| confirms_a_put(node, 0)))).is_ok()
 }
 
+/// The copy of the member file that outlasts a reboot. The machines of a test share its directory.
+fn lasting_member_file(cluster: &Cluster, node: &Node) -> Result<PathBuf> {
+    let in_memory = member_files(&node.runtime_dir())?.pop().context("the node has no member file")?;
+    Ok(cluster.dir().join(in_memory.strip_prefix(node.runtime_dir())?))
+}
+
 /// The shards have moved from `a0`, which was down, to `a1`. Now only `a0` and an empty `c0` run, cut off from the rest.
-fn with_a1_in_no_placement(is_c0_rebooted: bool) -> Result<Cluster> {
+fn with_a1_in_no_placement(is_c0_new: bool) -> Result<Cluster> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     let [a0, a1, b0, c0] = ["a0", "a1", "b0", "c0"].map(|id| cluster.node(id));
     a0.kill();
@@ -31,7 +38,8 @@ fn with_a1_in_no_placement(is_c0_rebooted: bool) -> Result<Cluster> {
     ensure!(ever_confirm_a_put(&[a1, b0]), "a1 and b0 are no quorum");
     cluster.kill_all();
     c0.wipe_disk()?;
-    if is_c0_rebooted {
+    if is_c0_new {
+        fs::remove_file(lasting_member_file(&cluster, c0)?)?;
         c0.delete_marker()?;
     }
     for (one, other) in [("a0", "a1"), ("a0", "b0"), ("c0", "a1"), ("c0", "b0")] {
@@ -85,10 +93,10 @@ fn check_that_the_id_stops(cluster: &Cluster, nodes: &[&Node], id: ClusterId) ->
 
 #[test]
 fn a_node_that_a_recovery_has_never_heard_of_confirms_nothing_once_the_new_id_is_named() -> Result<()> {
-    for is_c0_rebooted in [false, true] {
-        let cluster = with_a1_in_no_placement(is_c0_rebooted)?;
-        // Unless it has rebooted, c0 remembers a1, and the operator wrongly rules that out.
-        let flags: &[&str] = if is_c0_rebooted { &[] } else { &["--rule-out=a1"] };
+    for is_c0_new in [false, true] {
+        let cluster = with_a1_in_no_placement(is_c0_new)?;
+        // Unless it is a new machine, c0 remembers a1, and the operator wrongly rules that out.
+        let flags: &[&str] = if is_c0_new { &["--give-up=b0"] } else { &["--give-up=b0", "--rule-out=a1"] };
         let (id, old_quorum) = (recover_with(&cluster, flags)?, ["a1", "b0"].map(|id| cluster.node(id)));
         assert!(confirm_a_put_for(&cluster, &[cluster.node("a0")], id)?);
         start_listening(&old_quorum)?;
@@ -102,17 +110,20 @@ fn a_node_that_a_recovery_has_never_heard_of_confirms_nothing_once_the_new_id_is
 }
 
 #[test]
-#[should_panic(expected = "known issue: the old history confirms a put")]
-fn a_node_that_a_recovery_has_never_heard_of_keeps_no_old_history_alive() {
-    let cluster = with_a1_in_no_placement(true).unwrap();
-    let old_quorum = ["a1", "b0"].map(|id| cluster.node(id));
-    recover(&cluster).and_then(|_| start_listening(&old_quorum)).unwrap();
-    assert!(!ever_confirm_a_put(&old_quorum), "known issue: the old history confirms a put");
+fn a_node_that_a_recovery_has_never_heard_of_keeps_no_old_history_alive() -> Result<()> {
+    let cluster = with_a1_in_no_placement(true)?;
+    let refusal = edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 1)?;
+    assert!(refusal.contains("--give-up 'b0'"), "{refusal}");
+    let [old_quorum, others] = [["a1", "b0"], ["a0", "c0"]].map(|ids| ids.map(|id| cluster.node(id)));
+    start_listening(&old_quorum)?;
+    assert!(ever_confirm_a_put(&old_quorum) && !others.iter().any(|node| confirms_a_put(node, 0)));
+    assert!(others[0].placement()?.foundings.is_empty());
+    Ok(())
 }
 
 /// Checks that a recovery refuses because of `a1`, which may be a quorum with `b0`.
 fn assert_that_a_recovery_counts_a1(cluster: &Cluster) {
-    let output = cluster.tool(&["recover", "--yes", "--timeout=60s"]).unwrap().output().unwrap();
+    let output = cluster.tool(&["recover", "--yes", "--timeout=60s", "--give-up=b0"]).unwrap().output().unwrap();
     assert!(!output.status.success(), "known issue: the recovery goes ahead");
     assert!(String::from_utf8_lossy(&output.stderr).contains("a1"), "{output:?}");
 }
@@ -139,7 +150,9 @@ async fn recover_and_bring_back(
     meanwhile: impl AsyncFnOnce(ClusterId) -> Result<()>,
 ) -> Result<ClusterId> {
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
-    let machines = || [b0, c0].into_iter().flat_map(|node| [node.data_dir(), node.runtime_dir()]);
+    let lasting = [lasting_member_file(cluster, b0)?, lasting_member_file(cluster, c0)?];
+    let machines =
+        || [b0, c0].into_iter().flat_map(|node| [node.data_dir(), node.runtime_dir()]).chain(lasting.clone());
     a0.kill();
     ensure!(ever_confirm_a_put(&[b0, c0]), "b0 and c0 are no quorum");
     cluster.kill_all();
@@ -150,8 +163,8 @@ async fn recover_and_bring_back(
     meanwhile(id).await?;
 
     cluster.kill_all();
-    machines()
-        .try_for_each(|path| fs::remove_dir_all(&path).and_then(|()| fs::rename(path.with_extension("old"), path)))?;
+    machines().filter(|path| path.is_dir()).try_for_each(fs::remove_dir_all)?;
+    machines().try_for_each(|path| fs::rename(path.with_extension("old"), path))?;
     start_listening(&[b0, c0]).map(|()| id)
 }
 
@@ -221,7 +234,7 @@ async fn a_cluster_that_a_mistaken_recovery_has_stopped_goes_on_with_all_its_key
     let records = Records::small(0..20);
     let (cluster, _) = with_superseded_machines(&records).await?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
-    recover_with(&cluster, &["--rule-out=a0"])?;
+    recover_with(&cluster, &["--rule-out=a0", "--give-up=a0"])?;
     let placement = b0.placement()?;
     assert!(placement.shards.iter().all(|it| it.history.id == Some(placement.first_id())), "the receipts are void");
     start_listening(&[a0])?;
@@ -243,14 +256,19 @@ async fn machines_that_were_given_up_in_a_recovery_confirm_nothing_once_the_new_
 }
 
 #[tokio::test]
-async fn the_status_of_a_named_cluster_counts_no_machine_that_its_recovery_gave_up() -> Result<()> {
+async fn the_status_counts_no_machine_that_a_recovery_gave_up() -> Result<()> {
     let cluster = start(small())?;
     let id = recover_and_bring_back(&cluster, async |_| Ok(())).await?;
     ensure!(ever_confirm_a_put(&["b0", "c0"].map(|id| cluster.node(id))), "nothing can have told them of the recovery");
     cluster.change_network(|network| network.isolate(&["a0"]));
     start_listening(&[cluster.node("a0")])?;
-    let printed = edkv(&cluster, &["status", "--timeout=60s", &format!("--cluster-id={id}")], 6)?;
-    assert!(printed.contains("0 of 6 shards serve") && printed.contains("has left b0 and c0 in another"), "{printed}");
+    for flag in ["--nodes", &format!("--cluster-id={id}")] {
+        let printed = edkv(&cluster, &["status", "--timeout=60s", flag], 6)?;
+        assert!(
+            printed.contains("0 of 6 shards serve") && printed.contains("has left b0 and c0 in another"),
+            "{printed}"
+        );
+    }
     Ok(())
 }
 
@@ -302,7 +320,8 @@ async fn a_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same
         let client = Client::connect_with([address(&cluster, "a0")], options).await?;
         anyhow::ensure!(client.get_durable("trip").await?.value.is_none(), "the new cluster is not empty");
 
-        node.stop().and_then(|()| node.restore_disk()).and_then(|()| node.start())?;
+        node.stop().and_then(|()| node.restore_disk()).and_then(|()| delete_member_files(&cluster))?;
+        node.start()?;
         wait_until("the earlier cluster to serve", || Ok(node.serving()?.len() == 6))?;
         Ok(client.get_durable("trip").await.ok().and_then(|answer| answer.value))
     };
@@ -324,7 +343,7 @@ async fn a_client_that_keeps_to_its_cluster_writes_nothing_to_a_later_one_at_the
 }
 
 /// A cluster whose node is back on the disk of an earlier one, which has the key `trip`. Returns the later id too.
-fn with_an_earlier_cluster_back() -> Result<(Cluster, String)> {
+fn with_an_earlier_cluster_back(is_same_machine: bool) -> Result<(Cluster, String)> {
     let cluster = start(single())?;
     let node = cluster.node("a0");
     Router::new(&cluster).call(&["ED.SET", "trip", "earlier", "DURABLE"])?;
@@ -333,29 +352,66 @@ fn with_an_earlier_cluster_back() -> Result<(Cluster, String)> {
     cluster.init(&[])?;
     let id = node.placement()?.cluster_id.to_string();
 
-    node.stop().and_then(|()| node.restore_disk()).and_then(|()| node.start())?;
-    wait_until("the earlier cluster to serve", || Ok(node.serving()?.len() == 6))?;
+    node.stop().and_then(|()| node.restore_disk())?;
+    if is_same_machine { node.delete_marker() } else { delete_member_files(&cluster) }?;
+    node.start()?;
+    wait_until("the earlier cluster to serve or to wait", || {
+        Ok(node.status()?.replicas.iter().filter(|it| it.serving || it.life == LifeStatus::Waiting).count() == 6)
+    })?;
     Ok((cluster, id))
 }
 
-#[tokio::test]
+fn reads_the_earlier_key(is_same_machine: bool) -> bool {
+    let (cluster, _) = with_an_earlier_cluster_back(is_same_machine).unwrap();
+    let mut connection = impatient(cluster.node("a0")).unwrap();
+    connection.call(&["GET", "trip"]).unwrap() == bulk("earlier")
+}
+
+#[test]
+fn a_new_client_with_no_id_reads_nothing_from_an_earlier_cluster() {
+    assert!(!reads_the_earlier_key(true));
+}
+
+#[test]
 #[should_panic(expected = "known issue: the client reads the earlier cluster's key")]
-async fn a_new_client_with_no_id_reads_nothing_from_an_earlier_cluster() {
-    let (cluster, _) = with_an_earlier_cluster_back().unwrap();
-    let options = edkv_client::Options { timeout: PATIENCE, reply_timeout: PATIENCE, ..Default::default() };
-    let client = Client::connect_with([address(&cluster, "a0")], options).await.unwrap();
-    let value = client.get_durable("trip").await.unwrap().value;
-    assert!(value.is_none(), "known issue: the client reads the earlier cluster's key");
+fn a_new_client_with_no_id_reads_nothing_from_an_earlier_clusters_own_machines() {
+    assert!(!reads_the_earlier_key(false), "known issue: the client reads the earlier cluster's key");
+}
+
+/// No disk is left that knows of the recovery, and no marker.
+#[test]
+fn recovered_machines_that_boot_with_their_old_disks_serve_nothing() -> Result<()> {
+    let cluster = start(small())?;
+    cluster.stop_all()?;
+    cluster.nodes().iter().try_for_each(Node::save_disk)?;
+    lose_majority(&cluster)?;
+    let id = recover(&cluster).and_then(|_| cluster.current_placement())?.cluster_id.to_string();
+    for node in cluster.nodes() {
+        wait_until("its note", || Ok(fs::read_to_string(lasting_member_file(&cluster, node)?)?.contains(&id)))?;
+    }
+    cluster.kill_all();
+    cluster.nodes().iter().try_for_each(|node| node.restore_disk().and_then(|()| node.delete_marker()))?;
+    start_listening(&Vec::from_iter(cluster.nodes()))?;
+    let is_waiting =
+        |node: &Node| Ok(node.status()?.replicas.iter().filter(|it| it.life == LifeStatus::Waiting).count() == 6);
+    cluster.nodes().iter().try_for_each(|node| wait_until("the node to wait", || is_waiting(node)))
 }
 
 #[tokio::test]
 async fn a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_same_address() -> Result<()> {
-    let (cluster, id) = with_an_earlier_cluster_back()?;
+    let (cluster, id) = with_an_earlier_cluster_back(false)?;
     let options = edkv_client::Options { cluster_id: Some(id.clone()), reply_timeout: PATIENCE, ..Default::default() };
     let refusal = Client::connect_with([address(&cluster, "a0")], options).await.err().map(|error| error.to_string());
     assert!(refusal.as_ref().is_some_and(|it| it.contains("does not know")), "{refusal:?}");
     assert!(!edkv(&cluster, &["get", "trip", "--cluster-id", &id], 6)?.contains("earlier"));
     Ok(())
+}
+
+/// Recovers from `source`, beside a node that is made `empty`. The third node is down.
+fn recover_alone(cluster: &Cluster, source: &Node, empty: &Node) -> Result<ClusterId> {
+    cluster.kill_all();
+    empty.wipe_disk().and_then(|()| empty.delete_marker())?;
+    start_listening(&[source, empty]).and_then(|()| recover_with(cluster, &["--give-up=b0,c0"]))
 }
 
 /// The cluster is recovered from `a0` three times, and `abandoned` runs. Then `a0` is lost and `b0` is stopped. A recovery
@@ -364,20 +420,14 @@ async fn a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_
 fn with_an_abandoned_recovery(abandoned: impl FnOnce(&Cluster) -> Result<()>) -> Result<(Cluster, ClusterId)> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
-    let recover = |source: &Node, empty: &Node| {
-        cluster.kill_all();
-        empty.wipe_disk()?;
-        empty.delete_marker()?;
-        start_listening(&[source, empty]).and_then(|()| recover(&cluster))
-    };
-    (0..3).try_for_each(|_| recover(a0, b0).map(drop))?;
+    (0..3).try_for_each(|_| recover_alone(&cluster, a0, b0).map(drop))?;
     abandoned(&cluster)?;
     let version = wait_for("b0 to save the placement", || {
         let (version, saved) = (b0.placement()?.version, fs::read_to_string(b0.data_dir().join("cluster_meta"))?);
         ensure!(version >= cluster.current_placement()?.version && saved.contains(&version.to_string()), "it has not");
         Ok(version)
     })?;
-    let id = recover(c0, a0)?;
+    let id = recover_alone(&cluster, c0, a0)?;
     let pace = ["ED.PLACE", &serde_json::to_string(&AdminOp::Pace(7))?];
     wait_until("a new pace", || {
         [a0, c0].iter().try_for_each(|node| node.connect()?.call(&pace).map(drop))?;
@@ -394,7 +444,8 @@ fn a_node_that_returns_from_an_abandoned_recovery_undoes_nothing() -> Result<()>
     let (mut router, records, b0) = (Router::new(&cluster), Records::small(0..50), cluster.node("b0"));
     router.save(&records)?;
     start_listening(&[b0])?;
-    let status = edkv(&cluster, &["status", "--timeout=60s"], 7)?;
+    await_stops(&cluster)?;
+    let status = edkv(&cluster, &["status", "--timeout=60s", &format!("--cluster-id={id}")], 6)?;
     assert!(status.contains("A recovery has left b0 in another cluster"), "{status}");
     let refusal = edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 1)?;
     assert!(refusal.contains(&format!("{id} on a0, c0")) && refusal.contains("--cluster-id"), "{refusal}");
@@ -421,26 +472,29 @@ fn a_member_goes_on_although_an_abandoned_recovery_with_a_higher_version_had_rem
     Ok(())
 }
 
-/// The cluster is recovered from `a0`, and then from `c0`, which knows nothing of that. A spare lends the operator its clock.
+/// The cluster is recovered from `a0`, and then from `c0`, which knows nothing of that.
 #[test]
-fn a_given_up_refounding_stops_although_the_operators_clock_has_gone_back_since() -> Result<()> {
-    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
-    let [a0, b0, c0, spare] = ["a0", "b0", "c0", "a1"].map(|id| cluster.node(id));
-    for (source, empty, clock_offset) in [(a0, b0, 86_400), (c0, a0, -86_400)] {
-        cluster.kill_all();
-        empty.wipe_disk().and_then(|()| empty.delete_marker())?;
-        start_listening(&[source, empty])?;
-        let mut recover = cluster.tool(&["recover", "--yes", "--timeout=60s"])?;
-        spare.set_clock_offset(clock_offset).and_then(|()| spare.preload_into(&mut recover))?;
-        let output = recover.output()?;
-        ensure!(output.status.success(), "{output:?}");
-    }
-    start_listening(&[b0])?;
-    let has_stopped = |node: &Node| node.data_dir().join("successor").exists();
-    wait_until("the clusters to meet", || Ok([a0, b0, c0].into_iter().any(has_stopped)))?;
-    assert_eq!([a0, b0, c0].map(has_stopped), [false, true, false]);
-    assert!(ever_confirm_a_put(&[a0, c0]));
-    Ok(())
+fn two_refoundings_that_know_nothing_of_each_other_both_stop_until_the_operator_names_one() -> Result<()> {
+    let cluster = start(small())?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    let id = recover_alone(&cluster, a0, b0).and_then(|_| recover_alone(&cluster, c0, a0))?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
+    router.save(&records)?;
+    let marks = router.mark_all()?;
+    start_listening(&[b0]).and_then(|()| await_stops(&cluster))?;
+    wait_until("every replica to stop", || Ok(!cluster.nodes().iter().any(|node| confirms_a_put(node, 0))))?;
+    let status = edkv(&cluster, &["status", "--timeout=60s"], 6)?;
+    assert!(status.contains("nothing shows which is in use"), "{status}");
+
+    recover_with(&cluster, &[&format!("--cluster-id={id}")])?;
+    cluster.wait_ready()?;
+    router.check(&records).and_then(|()| router.sync_from(&marks))
+}
+
+fn await_stops(cluster: &Cluster) -> Result<()> {
+    wait_until("both clusters to stop", || {
+        Ok(cluster.nodes().iter().all(|it| it.data_dir().join("successor").exists()))
+    })
 }
 
 /// `a0` and `b0` get old disks from before the shards left them. The other nodes keep only their placement.

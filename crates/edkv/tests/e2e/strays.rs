@@ -72,7 +72,7 @@ fn a_recovery_does_not_give_an_empty_node_to_the_earlier_cluster() -> Result<()>
         assert!(refusal.contains("different clusters") && is_empty(&b0.data_dir()), "{refusal}");
     }
     c0.stop()?;
-    edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--give-up=c0"], 0)?;
     assert_eq!(wait_for("b0 to join", || b0.placement())?.cluster_id, a0.placement()?.cluster_id);
     Ok(())
 }

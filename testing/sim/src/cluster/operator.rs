@@ -138,6 +138,7 @@ impl Cluster {
             }
             // The operator's word may be false, so the nodes run on.
             Problem::MayHaveMoved(_, nodes) => self.established.ruled_out.extend(nodes.iter().cloned()),
+            Problem::MayHoldMore(nodes, _) => self.established.given_up.extend(nodes.iter().cloned()),
             Problem::Superseded(_, node) => _ = self.established.ruled_out.insert(node.clone()),
             Problem::LacksId(..) => self.name_in_files(None, 100),
             _ => {}

@@ -114,8 +114,8 @@ pub(super) fn restore(harness: &mut Harness) -> Result<()> {
 
 /// Most disks are lost, and a node whose log is ahead of the survivor's is down. That node returns after the recovery.
 pub(super) fn recover(harness: &mut Harness) -> Result<()> {
-    let (cluster, recover) = (harness.cluster, ["recover", "--yes"]);
     let [survivor, blank @ .., absent] = harness.nodes() else { anyhow::bail!("this takes three nodes or more") };
+    let (cluster, recover) = (harness.cluster, ["recover", "--yes", "--give-up", absent.id()]);
     let early = DurablePuts::make(cluster, "early")?;
     wait_for("the survivor to hold them", || early.check_held_by(survivor))?;
     harness.isolate(&[survivor]);

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use edkv_cluster::Placement;
 use edkv_lab::{Cluster, Node, Options};
 use edkv_wire::META_GROUP;
 
@@ -192,8 +193,8 @@ fn a_recovery_keeps_the_changes_that_only_the_last_nodes_log_holds() -> Result<(
     cluster.nodes().iter().try_for_each(|node| await_users(node, "[billing default]"))
 }
 
-/// Recovers without `c0`, which alone knows the tighter rules, and then brings `c0` in. Returns what that printed too.
-fn adopt_a_node_with_later_rules() -> Result<(Cluster, String)> {
+/// Recovers without `c0`, which alone knows the tighter rules.
+fn recover_without_the_later_rules() -> Result<Cluster> {
     let cluster = with_two_users()?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
     a0.stop()?;
@@ -203,26 +204,55 @@ fn adopt_a_node_with_later_rules() -> Result<(Cluster, String)> {
     })?;
     cluster.kill_all();
     b0.wipe_disk().and_then(|()| start_listening(&[a0, b0]))?;
-    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--give-up=c0"], 0)?;
     assert!(printed.contains("goes on with durable_keys = \"\""), "{printed}");
+    Ok(cluster)
+}
 
+/// Brings `c0` in, while only the command can reach it. Returns what that printed.
+fn adopt_c0(cluster: &Cluster) -> Result<String> {
+    cluster.change_network(|network| network.isolate(&["c0"]));
+    start_listening(&[cluster.node("c0")])?;
+    let id = format!("--cluster-id={}", cluster.node("a0").placement()?.latest_id());
+    edkv(cluster, &["recover", "--yes", "--timeout=60s", &id], 0)
+}
+
+fn await_the_tighter_rules(cluster: &Cluster) -> Result<()> {
+    wait_until("the tighter rules", || {
+        let Placement { users, settings, .. } = cluster.node("a0").placement()?;
+        Ok(users.get("eve").is_none()
+            && users.durable_names() == "billing"
+            && settings.durable_keys.as_str() == "trip:*")
+    })
+}
+
+#[test]
+fn a_revocation_returns_with_the_node_that_knew_of_it() -> Result<()> {
+    let cluster = recover_without_the_later_rules()?;
+    let printed = adopt_c0(&cluster)?;
+    let changes = "- durable_keys = \"trip:*\"\n- the user billing is changed\n- the user eve is deleted";
+    assert!(printed.contains(changes), "{printed}");
+    await_the_tighter_rules(&cluster)
+}
+
+#[test]
+fn a_node_that_joins_through_its_cluster_file_brings_its_revocations() -> Result<()> {
+    let cluster = recover_without_the_later_rules()?;
+    let (c0, id) = (cluster.node("c0"), cluster.node("a0").placement()?.cluster_id);
+    fs::write(cluster.file_path(), format!("id = \"{id}\"\n{}", cluster.file().to_toml()))?;
     start_listening(&[c0])?;
-    let id = format!("--cluster-id={}", a0.placement()?.latest_id());
-    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", &id], 0)?;
-    Ok((cluster, printed))
+    wait_until("c0 to join", || Ok(c0.placement()?.cluster_id == id))?;
+    await_the_tighter_rules(&cluster)
 }
 
 #[test]
-#[should_panic(expected = "known issue: the revocation stays undone")]
-fn a_revocation_returns_with_the_node_that_knew_of_it() {
-    let (cluster, _) = adopt_a_node_with_later_rules().unwrap();
-    let users = cluster.node("a0").placement().unwrap().users;
-    assert!(users.get("eve").is_none(), "known issue: the revocation stays undone");
-}
-
-#[test]
-fn a_node_that_missed_a_recovery_gives_up_no_later_rule_in_silence() -> Result<()> {
-    let (_cluster, printed) = adopt_a_node_with_later_rules()?;
-    assert!(printed.contains("durable_keys = \"trip:*\", the user billing, the user eve."), "{printed}");
+fn a_user_that_both_clusters_have_changed_is_switched_off_and_a_new_one_is_kept() -> Result<()> {
+    let cluster = recover_without_the_later_rules()?;
+    let mut admin = cluster.node("a0").connect()?;
+    change(&mut admin, "SETUSER billing >second").and_then(|()| change(&mut admin, "SETUSER maps on >pw"))?;
+    assert!(adopt_c0(&cluster)?.contains("the user billing IS SWITCHED OFF"));
+    await_the_tighter_rules(&cluster)?;
+    let users = cluster.node("a0").placement()?.users;
+    assert_eq!(["billing", "maps"].map(|name| users.get(name).map(|it| it.user.is_on)), [Some(false), Some(true)]);
     Ok(())
 }
