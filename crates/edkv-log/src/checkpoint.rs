@@ -175,7 +175,7 @@ impl Reader {
         reader.read(expected.len(), &mut found)?;
         if found != expected {
             let mut start = vec![0; reader.size.min(MAX_HEADER_BYTES) as usize];
-            reader.file.read_at(0, &mut start)?;
+            reader.file.salvage_at(0, &mut start)?;
             file_header::refuse_newer(MAGIC, &start)?;
         }
         reader.require(found == expected)?;
@@ -199,7 +199,7 @@ impl Reader {
     fn read(&mut self, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
         self.require(length as u64 <= self.size - self.offset)?;
         buffer.resize(length, 0);
-        self.file.read_at(self.offset, buffer)?;
+        self.file.salvage_at(self.offset, buffer)?;
         self.offset += length as u64;
         Ok(())
     }

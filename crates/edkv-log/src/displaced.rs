@@ -4,6 +4,9 @@
 //! flushes that the marker saw, and so has a known loss when it is put back. But it has lost nothing of a group for which
 //! those flushes held only [minor records](crate::Batch::minor_record). So the marker keeps its record of the displaced
 //! disk, and notes each group that has had any other entry since. If none has, there is no loss at all.
+//!
+//! A reboot takes the marker's record of the right disk. The first start after one therefore lists the disk that it finds
+//! instead. If that is an old copy or a blank volume, the right disk has all its flushes.
 
 use serde::{Deserialize, Serialize};
 

@@ -49,6 +49,7 @@ mod ancestors;
 mod batch;
 mod catalog;
 mod checkpoint;
+mod confirmed;
 mod disk;
 mod displaced;
 mod error;

@@ -11,6 +11,7 @@ use crate::aligned::AlignedBuffer;
 use crate::batch::Entry;
 use crate::catalog::Catalog;
 use crate::checkpoint::Checkpoint;
+use crate::confirmed::ConfirmedEnd;
 use crate::disk::{Disk, Lock};
 use crate::displaced::Displaced;
 use crate::maintenance::Preallocated;
@@ -69,6 +70,7 @@ pub struct Log {
     disk: Reserve,
     marker: FreshnessMarker,
     displaced: Displaced,
+    confirmed: ConfirmedEnd,
     options: Options,
     /// Set by the last space review.
     limits: Limits,
@@ -147,7 +149,7 @@ impl Log {
     pub(crate) fn new(
         disk: Reserve,
         (lock, owner_file): (Lock, OwnerFile),
-        (marker, displaced): (FreshnessMarker, Displaced),
+        (marker, displaced, confirmed): (FreshnessMarker, Displaced, ConfirmedEnd),
         options: Options,
         head: Head,
         closed: VecDeque<Closed>,
@@ -160,6 +162,7 @@ impl Log {
             disk,
             marker,
             displaced,
+            confirmed,
             options,
             limits: Limits::usual(options),
             head_start: head.end.position,
@@ -179,7 +182,7 @@ impl Log {
         }
     }
 
-    /// Appends the batches, flushes once, and updates the freshness marker. The write is atomic: after a crash, either
+    /// Appends the batches, flushes them together, and records the new end. The write is atomic: after a crash, either
     /// all the batches are in the log or none is. If all the batches are empty, nothing is written, unless a frame is
     /// needed to free a segment.
     ///
@@ -223,13 +226,16 @@ impl Log {
             }
         }
         self.flush_frame(next, !has_data && mutant::on("marker-ignores-votes"))?;
+        if has_data {
+            self.confirmed.flush(self.head.marker_record())?;
+        }
         self.standing.confirm(self.head.end.position, has_data)?;
         self.poisoned = false;
         Ok(())
     }
 
-    /// Makes the record of the log's end durable, as the next write would. Call this when no write has come for a while.
-    /// Until then, damage to the last frame would pass for a torn write after a power cut.
+    /// Makes the segment's end mark durable, as the next write would. Call this when no write has come for a while.
+    /// Until then, a power cut leaves only the file `confirmed` to show that the last frame was flushed.
     pub fn rest(&mut self) -> Result<()> {
         if !self.poisoned && std::mem::take(&mut self.has_unflushed_mark) {
             self.head.segment.file.sync().inspect_err(|_| self.poisoned = true)?;

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
+use crate::confirmed::ConfirmedEnd;
 use crate::disk::Disk;
 use crate::displaced::{Displaced, Spared};
 use crate::log::{Closed, Head};
@@ -35,6 +36,9 @@ const MAX_RECENT_SETS: u32 = 2;
 
 /// For how many losses in a row the owner file keeps what they have left alone.
 const MAX_SPARING_LOSSES: usize = 1024;
+
+/// The record of a blank directory.
+const NO_FLUSH: MarkerRecord = MarkerRecord { run: 0, end: 0 };
 
 /// A repair copies records in frames of about this size.
 const REPAIR_FRAME_BYTES: usize = 1 << 20;
@@ -66,14 +70,15 @@ pub fn open_with(
     let lock = disk.lock()?.ok_or(Error::Locked)?;
     marker.refuse_newer()?;
     let mut scan = Scan::take(&*disk, Some(owner), host)?;
+    let is_doubtful = marker.may_be_rolled_back() || scan.owner_file.as_ref().is_some_and(|file| !file.has_marker);
     // A write that failed halfway can spoil a sector too, but then the marker shows that the write was not confirmed.
-    if marker.may_be_rolled_back() || !matches!(Verdict::reach(&scan, marker.read()), Verdict::Current) {
+    if is_doubtful || !matches!(Verdict::reach(&scan, marker.read()), Verdict::Current) {
         scan.damage.extend(scan.damaged_end.take());
     }
     let mut displaced = marker.displaced();
     let spared = spared(&scan, &displaced).unwrap_or_default();
     let verdict = match Verdict::reach(&scan, marker.read()) {
-        Verdict::Current if marker.may_be_rolled_back() => Verdict::Unconfirmed,
+        Verdict::Current if is_doubtful => Verdict::Unconfirmed,
         // The disks in this one's place stored only minor records, which a reboot may forget too.
         Verdict::Lost(_) if spared.first().is_some_and(|loss| loss.written.is_empty()) => Verdict::Unconfirmed,
         verdict => verdict,
@@ -87,7 +92,9 @@ pub fn open_with(
     match marker.read() {
         Some(record) if !holds(&scan, record) => displaced.push(record),
         Some(record) if !displaced.is_empty() => note_unmarked(&*disk, &scan, record, &mut displaced)?,
-        _ => {}
+        Some(_) => {}
+        // Without a marker, this disk may have displaced any disk that has all its flushes.
+        None => displaced.push(last_record(&scan)),
     }
     let finding = verdict.describe(&marker, owner_file.repairing);
     let is_warning = marker.absence().is_some()
@@ -98,6 +105,7 @@ pub fn open_with(
     owner_file.write(&*disk)?;
     let head = publish_head(&*disk, &scan, &owner_file, run, rng.u64(..))?;
     let closed = clear_out(&*disk, &scan, &head, owner_file.repairing)?;
+    let confirmed = ConfirmedEnd::create(&*disk)?;
     owner_file.end = head.end.position;
     scan.set_aside = owner_file.repairing.take();
     owner_file.write(&*disk)?;
@@ -106,7 +114,8 @@ pub fn open_with(
 
     let preallocated = Preallocated::new(owner.clone(), rng, head.segment.number + 1);
     let (incarnation, loss, spared) = (owner_file.incarnation, owner_file.loss, owner_file.spared.clone());
-    let log = Log::new(reserve, (lock, owner_file), (marker, displaced), options, head, closed, preallocated);
+    let log =
+        Log::new(reserve, (lock, owner_file), (marker, displaced, confirmed), options, head, closed, preallocated);
     Ok((log, Recovered { incarnation, loss, spared, finding, is_warning, disk, scan }))
 }
 
@@ -119,14 +128,22 @@ pub fn is_blank(disk: &dyn Disk) -> Result<bool> {
 pub fn erase(disk: &dyn Disk) -> Result<()> {
     let _lock = disk.lock()?.ok_or(Error::Locked)?;
     let names = Name::list(disk)?;
+    ConfirmedEnd::remove(disk)?;
     names.iter().try_for_each(|name| disk.remove(&name.to_string()))?;
     Ok(if names.is_empty() { Ok(()) } else { disk.sync() }?)
+}
+
+/// The last flush that the directory has.
+fn last_record(scan: &Scan) -> MarkerRecord {
+    scan.owner_file.as_ref().map_or(NO_FLUSH, |file| MarkerRecord { run: file.run, end: scan.end.position })
 }
 
 /// Whether the directory has every flush that `record` records, or had before any damage.
 fn holds(scan: &Scan, record: MarkerRecord) -> bool {
     let is_reached = |file: &OwnerFile| record.run == file.run && record.end <= scan.end.position;
-    scan.owner_file.as_ref().is_some_and(|file| is_reached(file) || file.ancestors.include(record))
+    scan.owner_file
+        .as_ref()
+        .is_some_and(|file| record == NO_FLUSH || is_reached(file) || file.ancestors.include(record))
 }
 
 /// Notes the groups that the log has beyond `record`. A crash kept that flush from the marker, but it counts from now on.

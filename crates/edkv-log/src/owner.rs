@@ -39,7 +39,7 @@ pub(crate) struct OwnerFile {
     /// The random id of the last run. Every start is a new run, so two diverged copies of a directory are never
     /// mistaken for each other, even if their logs have the same length.
     pub(crate) run: u64,
-    /// Whether that run had a freshness marker.
+    /// Whether that run had a freshness marker, and had no sign that the marker went back in time.
     pub(crate) has_marker: bool,
     pub(crate) ancestors: Ancestors,
     /// The marker's record when that run started. If the marker still holds this record, the run crashed before `open`
@@ -68,7 +68,7 @@ impl OwnerFile {
 
     /// Returns `None` if the file is damaged.
     pub(crate) fn read(disk: &dyn Disk) -> Result<Option<OwnerFile>> {
-        let bytes = disk.open(&Name::Owner.to_string())?.read_all()?;
+        let bytes = disk.open(&Name::Owner.to_string())?.salvage_all()?;
         match file_header::format_of(MAGIC, &bytes) {
             Some(FIRST_FORMAT) => Ok(migration::read_owner_file(&bytes)),
             _ => Ok(file_header::unwrap_in(THIRD_FORMAT, MAGIC, &bytes)?.map(|(file, _)| file)),

@@ -17,8 +17,10 @@ use parking_lot::Mutex;
 
 use crate::batch::Entry;
 use crate::catalog::{Catalog, GroupCatalog};
+use crate::confirmed::ConfirmedEnd;
 use crate::disk::Disk;
 use crate::index::{RecordIndex, RecordList};
+use crate::marker::MarkerRecord;
 use crate::name::Name;
 use crate::owner::OwnerFile;
 use crate::preload::{self, Preload, Preloaded, Verified};
@@ -61,6 +63,8 @@ impl Scan {
         if let Some((found, expected)) = found.zip(expected).filter(|(found, expected)| found != expected) {
             return Err(Error::WrongOwner { found: found.clone(), expected: expected.clone() });
         }
+        // Before the segments, which a running log may extend during an inspection.
+        let confirmed = ConfirmedEnd::read(disk)?;
         let numbers =
             names.iter().filter_map(|name| if let Name::Segment(number) = name { Some(*number) } else { None });
         let numbers = Vec::from_iter(numbers);
@@ -72,7 +76,7 @@ impl Scan {
         let end = end.unwrap_or_default();
         let mut scan =
             Scan { names, owner_file, segments, end, catalog, records, preloaded, set_aside, damage, damaged_end };
-        scan.check_owner_file();
+        scan.check_owner_file(confirmed);
         scan.check_tail();
         let segments = std::mem::take(&mut scan.segments);
         let chains = chains(&segments);
@@ -109,7 +113,7 @@ impl Scan {
         self.segments.iter().rev().find_map(|segment| Some((segment, segment.last_frame.as_ref()?)))
     }
 
-    fn check_owner_file(&mut self) {
+    fn check_owner_file(&mut self, confirmed: Option<MarkerRecord>) {
         let damage = match &self.owner_file {
             None if self.is_blank() => return,
             None => "the owner file is missing or damaged".to_owned(),
@@ -118,6 +122,9 @@ impl Scan {
             }
             Some(file) if file.end > self.end.position => {
                 "the log is shorter than it was at the last start or stop".to_owned()
+            }
+            Some(file) if confirmed.is_some_and(|it| it.run == file.run && it.end > self.end.position) => {
+                "the log has lost its end, which was confirmed".to_owned()
             }
             Some(_) => return,
         };

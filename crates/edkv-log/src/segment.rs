@@ -203,7 +203,7 @@ impl Segment {
             bytes.reserve_exact(size + size / 16);
         }
         bytes.resize(size, 0);
-        file.read_at(0, bytes)?;
+        file.salvage_at(0, bytes)?;
         let header = match file_header::format_of(MAGIC, bytes) {
             Some(FIRST_FORMAT) => migration::read_segment_header(bytes),
             _ => file_header::unwrap_in::<Header>(THIRD_FORMAT, MAGIC, bytes)?,
@@ -220,7 +220,7 @@ impl Segment {
             let is_sealed = segment.last_frame.as_ref().is_some_and(|frame| frame.sealed);
             if !is_sealed && next.start < segment.size as usize {
                 let mut sectors = vec![0; next.end.min(segment.size as usize) - next.start];
-                segment.has_damaged_end = match file.read_at(next.start as u64, &mut sectors) {
+                segment.has_damaged_end = match file.salvage_at(next.start as u64, &mut sectors) {
                     // A running log has trimmed the file during an inspection.
                     Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => false,
                     read => read.map(|()| !segment.layout.damaged_sectors(next.start, &sectors).is_empty())?,

@@ -91,6 +91,13 @@ impl Standing {
         self.close()
     }
 
+    /// [Closes](Self::close) the log, and makes the next start count as a reboot. The freshness marker may have gone back
+    /// in time with the disk.
+    pub fn close_in_doubt(&self) -> io::Result<()> {
+        self.0.state.lock().file.has_marker = false;
+        self.close()
+    }
+
     /// Makes every later write fail, and records on the disk where the log ends. A start can then tell a damaged end
     /// from a torn write, even after a reboot has taken the freshness marker.
     pub fn close(&self) -> io::Result<()> {

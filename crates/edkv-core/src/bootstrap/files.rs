@@ -21,8 +21,6 @@ use super::migration::OldIdentity;
 
 const IDENTITY: &str = "identity";
 const CLUSTER_META: &str = "cluster_meta";
-/// After this many failed reads of a file, the fault counts as lasting.
-const READS_OF_A_BAD_SECTOR: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Identity {
@@ -89,19 +87,12 @@ pub(crate) fn save_adoption(disk: &dyn Disk, node: NodeId, placement: &Placement
 /// Reads a file that a node can do without. A damaged file counts as missing. A read that fails is an error, since the
 /// node would otherwise forget what the file says, and write over it.
 pub fn load_hint<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
-    load::<T, T>(disk, name)
+    open(disk, name)?.map_or(Ok(None), |file| decode::<T, T>(&file.read_all()?, name))
 }
 
-/// Like [`load_hint`], but a file whose every read fails has a bad sector, and counts as damaged.
+/// Like [`load_hint`], but a file with a bad sector counts as damaged.
 pub fn load_hint_despite_bad_sector<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
-    let Some(file) = open(disk, name)? else { return Ok(None) };
-    match (1..READS_OF_A_BAD_SECTOR).fold(file.read_all(), |read, _| read.or_else(|_| file.read_all())) {
-        Ok(bytes) => decode::<T, T>(&bytes, name),
-        Err(error) => {
-            tracing::warn!("the file `{name}` in the data directory is damaged: {error}");
-            Ok(None)
-        }
-    }
+    load::<T, T>(disk, name)
 }
 
 /// Replaces a file for [`load_hint`].
@@ -111,7 +102,8 @@ pub fn save_hint(disk: &dyn Disk, name: &str, placement: &Placement, hint: &impl
 
 /// `Old` is what the file held in the old layout.
 fn load<T: DeserializeOwned, Old: DeserializeOwned + Into<T>>(disk: &dyn Disk, name: &str) -> io::Result<Option<T>> {
-    open(disk, name)?.map_or(Ok(None), |file| decode::<T, Old>(&file.read_all()?, name))
+    let Some(file) = open(disk, name)? else { return Ok(None) };
+    decode::<T, Old>(&file.read_all().or_else(|_| file.salvage_all())?, name)
 }
 
 fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<Box<dyn File>>> {

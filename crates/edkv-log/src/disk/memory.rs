@@ -50,6 +50,8 @@ struct Inode {
     bytes: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Range<usize>>,
+    /// Every read of this byte fails.
+    bad_byte: Option<usize>,
 }
 
 /// A file creation, a deletion, or both at once (a rename).
@@ -118,6 +120,12 @@ impl MemDisk {
         self.0.lock().fails_every_read = true;
     }
 
+    /// Fails every later read of the byte at `offset` in the file that is now called `name`, as a bad sector does.
+    pub fn fail_reads_of(&self, name: &str, offset: usize) {
+        let State { names, inodes, .. } = &mut *self.0.lock();
+        inodes.entry(names[name]).and_modify(|inode| inode.bad_byte = Some(offset));
+    }
+
     /// Limits the total size of the files. A write that would pass `bytes` is partial, and fails. `None` removes the
     /// limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
@@ -157,7 +165,7 @@ impl MemDisk {
     /// Creates or replaces a file durably, bypassing the log. Tests use this to inject arbitrary damage.
     pub fn put_file(&self, name: &str, bytes: Vec<u8>) {
         let mut state = self.0.lock();
-        state.add(name, Inode { durable: bytes.clone(), bytes, unsynced: Vec::new() });
+        state.add(name, Inode { durable: bytes.clone(), bytes, unsynced: Vec::new(), bad_byte: None });
         state.sync_names();
     }
 
@@ -344,7 +352,11 @@ impl File for MemFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let (mut state, offset) = (self.disk.0.lock(), offset as usize);
-        if let Some(reads) = state.reads_left.take().or(state.fails_every_read.then_some(0)) {
+        let bad_byte = self.inode(&mut state)?.bad_byte;
+        if state.fails_every_read || bad_byte.is_some_and(|it| (offset..offset + buffer.len()).contains(&it)) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "a simulated sector is bad"));
+        }
+        if let Some(reads) = state.reads_left.take() {
             state.reads_left =
                 Some(reads.checked_sub(1).ok_or_else(|| io::Error::other("a simulated read has failed"))?);
         }

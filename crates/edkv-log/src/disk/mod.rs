@@ -14,6 +14,13 @@ pub use memory::MemDisk;
 pub use real::RealDisk;
 pub(crate) use real::open_in_memory;
 
+/// After this many failed reads, a sector counts as bad.
+const READS_OF_A_BAD_SECTOR: usize = 5;
+/// Linux reads whole pages, so one bad sector costs this much.
+const PAGE_BYTES: usize = 4096;
+/// What a bad sector reads as. Zeros would pass for a sector that was never written.
+const NOISE: u8 = 0xa5;
+
 /// An exclusive lock on a directory, released on drop.
 pub type Lock = Box<dyn Any + Send + Sync>;
 
@@ -64,7 +71,7 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// The file's length in bytes.
     fn size(&self) -> io::Result<u64>;
-    /// Fills `buffer` from `offset` on. Fails if the file ends first.
+    /// Fills `buffer` from `offset` on. Fails if the file ends first. A bad sector gives [`io::ErrorKind::InvalidData`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes `bytes` at `offset`. After an error, any part of the bytes may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -95,5 +102,28 @@ pub trait File: Send + Sync {
         let mut bytes = vec![0; self.size()? as usize];
         self.read_at(0, &mut bytes)?;
         Ok(bytes)
+    }
+
+    /// Like [`read_at`](Self::read_at), but a bad sector reads as noise. The caller's checksums then find it damaged.
+    fn salvage_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let is_final = |read: &io::Result<()>| !read.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::InvalidData);
+        if let Some(read) = Some(self.read_at(offset, buffer)).filter(is_final) {
+            return read;
+        }
+        while !buffer.is_empty() {
+            let (page, rest) = buffer.split_at_mut(buffer.len().min(PAGE_BYTES - offset as usize % PAGE_BYTES));
+            match (0..READS_OF_A_BAD_SECTOR).map(|_| self.read_at(offset, page)).find(is_final) {
+                Some(read) => read?,
+                None => page.fill(NOISE),
+            }
+            (offset, buffer) = (offset + page.len() as u64, rest);
+        }
+        Ok(())
+    }
+
+    /// [Salvages](Self::salvage_at) the whole file.
+    fn salvage_all(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.size()? as usize];
+        self.salvage_at(0, &mut bytes).map(|()| bytes)
     }
 }

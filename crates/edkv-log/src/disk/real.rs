@@ -19,6 +19,9 @@ const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// A multiple of nearly every device's sectors, and the size of nearly every file system's blocks.
 const BLOCK_BYTES: usize = 4096;
 
+/// How Linux reports bytes that the medium has lost, or that fail the device's or the file system's own checksum.
+const BAD_SECTOR_ERRORS: [Errno; 5] = [Errno::IO, Errno::NODATA, Errno::ILSEQ, Errno::BADMSG, Errno::UCLEAN];
+
 /// A real directory. Error messages name the operation and the path.
 ///
 /// If another directory appears at the same path, as when a volume is mounted late, every operation fails. That
@@ -214,7 +217,11 @@ impl File for RealFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(context("read", &self.path))
+        let classify = |error: io::Error| match Errno::from_io_error(&error) {
+            Some(errno) if BAD_SECTOR_ERRORS.contains(&errno) => io::Error::new(io::ErrorKind::InvalidData, error),
+            _ => error,
+        };
+        self.file.read_exact_at(buffer, offset).map_err(classify).map_err(context("read", &self.path))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -175,7 +175,7 @@ fn three_flushes(fixture: &mut Fixture) -> (Vec<usize>, Vec<u8>) {
     (ends, before_last)
 }
 
-/// The power fails before the end mark of the last flush is durable.
+/// The power fails before any record of the last flush is durable.
 #[test]
 fn without_a_marker_one_bad_flush_at_the_end_is_a_torn_tail_and_two_are_damage() {
     let harms: [fn(&mut [u8]); 2] = [|frame| *frame.last_mut().unwrap() ^= 1, |frame| frame.fill(0)];
@@ -184,6 +184,7 @@ fn without_a_marker_one_bad_flush_at_the_end_is_a_torn_tail_and_two_are_damage()
         let (ends, before_last) = three_flushes(&mut fixture);
         fixture.reboot(0);
         let (name, mut bytes) = fixture.disk.files().pop_last().unwrap();
+        fixture.disk.remove("confirmed").unwrap();
         bytes[..before_last.len()].copy_from_slice(&before_last);
         ends.windows(2).rev().take(bad).for_each(|frame| harm(&mut bytes[frame[0]..frame[1]]));
         fixture.disk.put_file(&name, bytes);
@@ -241,13 +242,12 @@ fn a_spoilt_sector_beyond_what_the_marker_records_is_no_loss() {
 
 /// Every sector is as it was before the flush, just as if the power had failed before the write.
 #[test]
-#[should_panic(expected = "known issue: the damage passes for a torn write")]
 fn damage_to_the_last_flush_before_a_power_cut_is_a_known_loss() {
     let mut fixture = Fixture::after(&[]);
     let (_, before_last) = three_flushes(&mut fixture);
     fixture.reboot(0);
     fixture.disk.put_file(&names(&fixture, "segment")[0], before_last);
-    assert!(fixture.open().unwrap().loss.is_some(), "known issue: the damage passes for a torn write");
+    assert!(fixture.open().unwrap().loss.is_some(), "the damage passes for a torn write");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The log under crashes, damage and stale disks, through its public interface.
 
+mod bad_sectors;
 mod crashes;
 mod damage;
 mod fixture;

@@ -260,11 +260,54 @@ fn a_machine_that_is_rolled_back_with_no_witness_is_a_new_incarnation() {
     assert_ne!(verdict(&mut fixture), CURRENT, "known issue: a snapshot passes for the present");
 }
 
+/// The reboot has taken the marker's record of the right disk.
+#[test]
+fn a_disk_that_was_displaced_at_a_reboot_loses_only_the_groups_that_were_written_since() {
+    for (is_blank, is_written) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut fixture = started();
+        let wrong = if is_blank { MemDisk::new() } else { fixture.disk.copy() };
+        fixture.put();
+        fixture.reboot(0);
+        let right = std::mem::replace(&mut fixture.disk, wrong);
+        fixture.start().unwrap();
+        fixture.log().standing().close_as_accused("a0").unwrap();
+        assert_eq!(verdict(&mut fixture), LOST);
+        if is_written {
+            fixture.steps(&[Step::Record(7, 5), Step::Flush]);
+        }
+        fixture.disk = right;
+        let recovered = fixture.start().unwrap();
+        assert_eq!(recovered.loss.is_some(), is_written);
+        assert_eq!([0, 7].map(|group| recovered.loss_spares(group, None)), [is_written, false]);
+    }
+}
+
+#[test]
+fn a_copy_that_is_older_than_the_disk_of_the_last_reboot_has_lost_every_group() {
+    let mut fixture = started();
+    let copy = fixture.disk.copy();
+    fixture.put();
+    fixture.reboot(0);
+    assert_eq!(verdict(&mut fixture), UNVERIFIED);
+    fixture.disk = copy;
+    let recovered = fixture.start().unwrap();
+    assert!(recovered.loss.is_some() && !recovered.loss_spares(0, None));
+}
+
+#[test]
+fn a_log_that_was_closed_in_doubt_starts_as_after_a_reboot() {
+    let mut fixture = started();
+    fixture.log().standing().close_in_doubt().unwrap();
+    assert_eq!(verdict(&mut fixture), UNVERIFIED);
+    assert_eq!(verdict(&mut fixture), CURRENT);
+}
+
 #[test]
 fn only_lost_data_is_a_warning() {
     let mut fixture = Fixture::default();
     assert!(!fixture.start().unwrap().is_warning);
     let copy = fixture.disk.copy();
+    fixture.put();
     fixture.reboot(0);
     assert!(!fixture.start().unwrap().is_warning);
     for disk in [copy, MemDisk::new()] {

@@ -159,7 +159,6 @@ fn shards_that_cannot_commit_hold_up_no_large_put_of_a_sound_shard() -> Result<(
 }
 
 #[test]
-#[should_panic(expected = "known issue: a sector that cannot be read stops the start")]
 fn a_log_with_unreadable_sectors_opens_with_a_known_loss() {
     let (disk, owner) = (MemDisk::new(), Owner { cluster: "test".to_owned(), node: 0 });
     let marker = || FreshnessMarker::on(&MemDisk::new());
@@ -167,5 +166,5 @@ fn a_log_with_unreadable_sectors_opens_with_a_known_loss() {
     drop(open(1).unwrap());
     disk.fail_every_read();
     let has_loss = open(2).is_ok_and(|(_, recovered)| recovered.loss.is_some());
-    assert!(has_loss, "known issue: a sector that cannot be read stops the start");
+    assert!(has_loss, "a sector that cannot be read stops the start");
 }

@@ -101,7 +101,6 @@ fn no_kill_reboot_or_new_disk_is_accused() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the right disk counts as an old copy")]
 fn the_right_disk_has_lost_nothing_when_it_replaces_an_accused_copy() {
     let has_lost_data = || -> Result<bool> {
         let cluster = start(small())?;
@@ -120,5 +119,5 @@ fn the_right_disk_has_lost_nothing_when_it_replaces_an_accused_copy() {
         wait_until("b0 to load", || Ok(node.status().is_ok_and(|it| it.meta_group.is_some())))?;
         Ok(node.status()?.replicas.iter().any(|it| it.has_lost_data))
     };
-    assert!(!has_lost_data().unwrap(), "known issue: the right disk counts as an old copy");
+    assert!(!has_lost_data().unwrap(), "the right disk counts as an old copy");
 }
