@@ -2,6 +2,8 @@
 
 2027-01-09
 
+Superseded in part by [1500](1500-what-a-key-stands-for.md): what a put's receipt and a released client's mark cover.
+
 After a split, a sync could succeed over a lost put in three ways ([1101](bugs/1101-a-scope-confirmed-its-own-lost-put.md), [1102](bugs/1102-a-sync-skipped-its-keys-shard.md), [1103](bugs/1103-a-fixed-key-covered-one-half.md)).
 A receipt has to say two things: a place in a log, and which shards it covers, with the cuts that are behind it. [The first design](1025-what-clients-see-of-a-split.md) gave up the place.
 

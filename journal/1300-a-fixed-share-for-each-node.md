@@ -2,6 +2,8 @@
 
 2027-01-09
 
+Superseded for `KEYS` and `DBSIZE` by [1501](1501-totals-after-a-failover.md).
+
 ## The problem
 
 A library adds up `KEYS` or `DBSIZE` over a list of masters of any age. Each node answered for the shards that it led, so [a total missed a shard or counted it twice](bugs/1301-a-total-missed-a-shard.md).
