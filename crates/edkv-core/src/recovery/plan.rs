@@ -183,7 +183,10 @@ impl Options {
             return Err(Problem::HasQuorum(shard));
         }
         let stuck = view.groups().filter(|&group| self.covers(group) && view.quorum_status(group).is_stuck());
-        let stuck = Vec::from_iter(stuck);
+        let mut stuck = Vec::from_iter(stuck);
+        if self.source == Source::Replica && !stuck.iter().any(|&group| view.is_stuck_with_empty_nodes(group)) {
+            stuck.clear();
+        }
         self.check_no_quorum_is_left(view, &stuck, |group| view.nodes_of(group))?;
         let groups: Vec<Planned> = stuck.iter().map(|&group| self.plan_group(view, group)).collect::<Result<_, _>>()?;
 

@@ -22,7 +22,8 @@ fn source(named: Option<u64>, replicas: [Option<ReplicaStatus>; 3]) -> Result<St
         view.nodes
             .extend(held.map(|it| (number, Description { replicas: vec![it, meta_group], ..Description::default() })));
     }
-    let Plan::Recover { mut groups, .. } = Options::default().plan(&view)? else { panic!("no node is empty") };
+    let options = Options { given_up: NODES.map(str::to_owned).into(), ..Options::default() };
+    let Plan::Recover { mut groups, .. } = options.plan(&view)? else { panic!("no node is empty") };
     Ok(groups.remove(0).best.unwrap().0)
 }
 

@@ -77,10 +77,22 @@ impl View {
     }
 
     pub(super) fn quorum_status(&self, group: u32) -> QuorumStatus {
+        self.quorum_status_with(group, std::iter::empty())
+    }
+
+    /// Whether `group` would be stuck even if the empty nodes had joined.
+    pub(super) fn is_stuck_with_empty_nodes(&self, group: u32) -> bool {
+        let empty = self.placement.group(group).holders().filter(|node| self.empty.contains_key(node));
+        self.quorum_status_with(group, empty).is_stuck()
+    }
+
+    fn quorum_status_with(&self, group: u32, empty: impl Iterator<Item = u32>) -> QuorumStatus {
         if self.placement.group(group).history.is_closed() {
             return QuorumStatus::Closed;
         }
-        QuorumStatus::of(&self.replicas(group).map(|(node, replica)| (self.name(node), replica)).collect::<Vec<_>>())
+        let lost = ReplicaStatus { has_lost_data: true, ..ReplicaStatus::default() };
+        let replicas = self.replicas(group).chain(empty.map(|node| (node, &lost)));
+        QuorumStatus::of(&Vec::from_iter(replicas.map(|(node, replica)| (self.name(node), replica))))
     }
 
     pub(super) fn leader(&self, group: u32) -> Option<&ReplicaStatus> {

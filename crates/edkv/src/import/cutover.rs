@@ -1,10 +1,7 @@
-//! The record of a migration's last import, which keeps a later import from undoing the application's writes.
+//! The record of a migration, which keeps a later import from undoing the application's writes. Every node keeps it.
 //!
-//! The record is a digest of where every shard's log ended, and every node keeps it. If any log has grown since, the cluster
-//! is *in use*. An expiry or an election counts too, since the import cannot tell those from a write.
-//!
-//! A cluster may have lost the record, or have had its cutover on a build that kept none. So the keys of a cluster with no
-//! record count as the application's too, unless an import has found that cluster empty.
+//! An import that exits with 0 may be followed by the cutover, so it records what it has left. A cluster that differs from
+//! its record is *in use*.
 
 use std::time::Duration;
 
@@ -14,75 +11,96 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
+use super::fingerprint;
+use super::target::Target;
 use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
 
-/// The digest that stands for no finished import.
-const NONE: u64 = 0;
-/// The record of a cluster that an import has found empty, and that has had no last import yet.
-const BEGUN: [u64; 2] = [0, 1];
-/// The record of a restored cluster. No logs have this digest, so the cluster is in use.
-const RESTORED: [u64; 2] = [1, 1 << 33];
 /// How often a node is asked whether it has saved the record.
 const POLL_EVERY: Duration = Duration::from_millis(10);
+
+/// What the record says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// There is no record. The nodes may have been replaced, or the cutover may have been on a build that kept none.
+    Unknown,
+    /// An import has begun when the cluster had no keys but those of imports.
+    Begun,
+    /// An import has exited with 0, and left keys with this [`fingerprint`].
+    Copied(u32),
+    /// The last import has finished, and left logs whose ends had this digest. Any later entry counts as use, even an
+    /// expiry or an election.
+    Finished(u32),
+    /// The cluster's keys are from a backup.
+    Restored,
+}
+
+impl Stage {
+    fn encode(self) -> u64 {
+        match self {
+            Self::Unknown => 0,
+            Self::Begun => 1 << 32,
+            Self::Copied(fingerprint) => (2 << 32) | u64::from(fingerprint),
+            Self::Finished(digest) => (3 << 32) | u64::from(digest),
+            Self::Restored => 4 << 32,
+        }
+    }
+
+    fn decode(number: u64) -> Self {
+        match number >> 32 {
+            0 => Self::Unknown,
+            1 => Self::Begun,
+            2 => Self::Copied(number as u32),
+            3 => Self::Finished(number as u32),
+            _ => Self::Restored,
+        }
+    }
+}
 
 pub(super) struct Cutover<'a> {
     client: &'a Client,
     time_limit: Duration,
-    /// A serial number and a digest. Of two records, the one with the higher number holds.
+    /// A serial number and a [`Stage`]. Of two records, the one with the higher number holds.
     record: [u64; 2],
 }
 
 /// Tells later imports that the cluster's keys are from a backup.
 pub(crate) async fn note_restore(client: &Client, time_limit: Duration) -> Result<()> {
-    Cutover { client, time_limit, record: RESTORED }.exchange().await.map(drop)
+    Cutover { client, time_limit, record: [1, Stage::Restored.encode()] }.exchange().await.map(drop)
 }
 
 impl<'a> Cutover<'a> {
     pub(super) async fn read(client: &'a Client, time_limit: Duration) -> Result<Self> {
-        let mut cutover = Self { client, time_limit, record: [0, NONE] };
+        let mut cutover = Self { client, time_limit, record: [0, Stage::Unknown.encode()] };
         cutover.record = cutover.exchange().await?;
         Ok(cutover)
     }
 
-    /// Whether a last import has ever finished, even if a later run has been interrupted.
-    pub(super) fn was_reached(&self) -> bool {
-        self.record[0] > 0
+    pub(super) fn stage(&self) -> Stage {
+        Stage::decode(self.record[1])
     }
 
-    /// Whether nothing says who has written the cluster's keys.
-    pub(super) fn is_unknown(&self) -> bool {
-        self.record < BEGUN
+    /// Whether `target` may have writes that no import has made.
+    pub(super) async fn is_in_use(&self, target: &Target) -> Result<bool> {
+        Ok(match self.stage() {
+            Stage::Unknown => fingerprint::has_keys(target).await?,
+            Stage::Begun => false,
+            Stage::Copied(fingerprint) => fingerprint != fingerprint::of(target).await?,
+            Stage::Finished(digest) => digest != self.digest().await?,
+            Stage::Restored => true,
+        })
     }
 
-    pub(super) async fn has_been_used_since(&self) -> Result<bool> {
-        Ok(self.was_reached() && self.record[1] != NONE && self.record[1] != self.digest().await?)
-    }
-
-    /// Records that every key is an import's. Call this before the import's first write, or an import that was interrupted
-    /// could not be run again.
-    pub(super) async fn begin(&mut self) -> Result<()> {
-        if !self.was_reached() {
-            self.record = BEGUN;
-            return self.exchange().await.map(drop);
-        }
-        if self.record[1] == NONE { Ok(()) } else { self.replace(NONE).await }
-    }
-
-    pub(super) async fn record(&mut self) -> Result<()> {
-        self.replace(self.digest().await?).await
-    }
-
-    async fn replace(&mut self, digest: u64) -> Result<()> {
-        self.record = [self.record[0] + 1, digest];
+    pub(super) async fn record(&mut self, stage: Stage) -> Result<()> {
+        self.record = [self.record[0] + 1, stage.encode()];
         self.exchange().await.map(drop)
     }
 
-    async fn digest(&self) -> Result<u64> {
+    pub(super) async fn digest(&self) -> Result<u32> {
         let keys = (0..self.client.shard_count()).filter_map(|shard| self.client.key_for_shard(shard));
         let marks = try_join_all(keys.map(|key| self.client.mark(key))).await?;
         let ends =
             String::from_iter(marks.iter().map(|mark| format!("{} {} ", mark.receipt.epoch, mark.receipt.index)));
-        Ok(1 + u64::from(crc32fast::hash(ends.as_bytes())))
+        Ok(crc32fast::hash(ends.as_bytes()))
     }
 
     /// Gives the record to every node that answers, and returns the latest that any has. Fails unless most nodes answer.

@@ -8,6 +8,7 @@
 
 mod activity;
 mod cutover;
+mod fingerprint;
 mod from_edkv;
 mod hidden;
 mod list;
@@ -30,8 +31,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::time::timeout;
 
-use self::cutover::Cutover;
 pub(crate) use self::cutover::note_restore;
+use self::cutover::{Cutover, Stage};
 use self::pass::{Findings, Pass};
 use self::pipeline::{RateFlags, RateLimit};
 use self::source::{Source, SourceFlags};
@@ -174,34 +175,28 @@ async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &
     let mut cutover = Cutover::read(&target.client, remote.timeout).await?;
     // The cluster stays in use while any of its own writes is left.
     let undoes_every_write = policy.undo_later_writes && is_last && policy.pattern() == b"*";
-    if !undoes_every_write && cutover.has_been_used_since().await? {
-        return run_passes(source, target, policy, !policy.undo_later_writes).await;
+    let was_finished = matches!(cutover.stage(), Stage::Finished(_));
+    // The application may start at any moment now, so a run that has nothing to bring must write nothing.
+    if was_finished && !policy.undo_later_writes {
+        let summary = run_passes(source, target, policy, true).await?;
+        if summary.skipped.is_empty() || cutover.is_in_use(target).await? {
+            return Ok(summary);
+        }
+    } else if !undoes_every_write && cutover.is_in_use(target).await? {
+        let only_adds = cutover.stage() == Stage::Unknown && !policy.replace && !policy.delete;
+        return run_passes(source, target, policy, !policy.undo_later_writes && !only_adds).await;
     }
-    if !undoes_every_write && cutover.is_unknown() && has_keys(target).await.map_err(Fault::into_error)? {
-        return run_passes(source, target, policy, (policy.replace || policy.delete) && !policy.undo_later_writes)
-            .await;
+    // Otherwise an import that was interrupted could not be run again.
+    if !was_finished {
+        cutover.record(Stage::Begun).await?;
     }
-    cutover.begin().await?;
     let summary = run_passes(source, target, policy, false).await?;
-    if cutover.was_reached() || (is_last && summary.is_whole()) {
-        cutover.record().await?;
+    if was_finished || (is_last && summary.is_whole()) {
+        cutover.record(Stage::Finished(cutover.digest().await?)).await?;
+    } else if summary.is_whole() {
+        cutover.record(Stage::Copied(fingerprint::of(target).await?)).await?;
     }
     Ok(summary)
-}
-
-async fn has_keys(target: &Target) -> Result<bool, Fault> {
-    let mut interruptions = 0;
-    for shard in 0..target.client.shard_count() {
-        let mut cursor = Some(b"0".to_vec());
-        while let Some(at) = &cursor {
-            match target.scan(shard, at, b"*").await {
-                Ok((_, keys)) if !keys.is_empty() => return Ok(true),
-                Err(Fault::Interrupted(_)) if interruptions < MAX_PASSES => interruptions += 1,
-                step => cursor = step?.0,
-            }
-        }
-    }
-    Ok(false)
 }
 
 async fn run_passes(source: &Source, target: &Target, policy: &Policy, is_in_use: bool) -> Result<Summary> {

@@ -10,17 +10,17 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::backups::edkv;
 use crate::splits::split;
-use crate::support::{Process, Records, Router, address, led_by_a0, single, small, start, wait_until};
+use crate::support::{Process, Records, Router, led_by_a0, single, small, start, wait_until};
 use crate::users::{change, say};
 
-fn with_records(options: Options) -> Result<(Cluster, Records)> {
+pub(crate) fn with_records(options: Options) -> Result<(Cluster, Records)> {
     let (cluster, records) = (start(options)?, Records::small(0..200));
     Router::new(&cluster).save(&records)?;
     Ok((cluster, records))
 }
 
 /// Restores `backup` of `cluster` on a new node. Returns the new cluster, and what the command printed.
-fn restore(cluster: &Cluster, backup: &str, flags: &[&str], code: i32) -> Result<(Cluster, String)> {
+pub(crate) fn restore(cluster: &Cluster, backup: &str, flags: &[&str], code: i32) -> Result<(Cluster, String)> {
     let (other, from) =
         (Cluster::start_uninitialized(single())?, format!("--from={}", cluster.dir().join(backup).display()));
     let printed = edkv(&other, &[&["init", "--cluster=cluster.toml", &from], flags].concat(), "", code)?;
@@ -130,44 +130,6 @@ fn a_backup_that_has_lost_its_manifest_does_not_verify_although_no_user_is_durab
     fs::remove_file(cluster.dir().join("saved/manifest.json")).unwrap();
     let output = cluster.tool(&["backup", "--verify", "saved"]).unwrap().output().unwrap();
     assert!(!output.status.success(), "the backup passes for whole");
-}
-
-#[test]
-fn the_last_import_undoes_no_write_in_a_restored_cluster() {
-    let ((source, _), cluster) = (with_records(single()).unwrap(), start(single()).unwrap());
-    let last = ["import", "--replace", "--delete", "--from", &address(&source, "a0")];
-    edkv(&cluster, &last, "", 0).unwrap();
-    Router::new(&cluster).call(&["ED.SET", "fare", "paid", "DURABLE"]).unwrap();
-    edkv(&cluster, &["backup", "saved"], "", 0).unwrap();
-    let (restored, _) = restore(&cluster, "saved", &[], 0).unwrap();
-    restored.tool(&last).unwrap().output().unwrap();
-    let fare = Router::new(&restored).call(&["GET", "fare"]).unwrap();
-    assert_ne!(fare, Reply::Nil, "the import undoes a synced write");
-}
-
-#[test]
-fn a_plain_import_brings_no_deleted_key_back_to_a_restored_cluster() -> Result<()> {
-    let ((source, _), (cluster, _)) = (with_records(single())?, with_records(single())?);
-    assert_eq!(Router::new(&cluster).call(&["DEL", "record:0"])?, Reply::Int(1));
-    edkv(&cluster, &["backup", "saved"], "", 0)?;
-    let (restored, _) = restore(&cluster, "saved", &[], 0)?;
-    let output = restored.tool(&["import", "--from", &address(&source, "a0")])?.output()?;
-    assert!(String::from_utf8_lossy(&output.stdout).contains("record:0"), "{output:?}");
-    assert_eq!(Router::new(&restored).call(&["GET", "record:0"])?, Reply::Nil);
-    Ok(())
-}
-
-/// As after a cutover on a build that kept no record of it.
-#[test]
-fn an_import_deletes_no_key_of_a_cluster_that_no_import_has_found_empty() -> Result<()> {
-    let ((source, _), (cluster, _)) = (with_records(single())?, with_records(single())?);
-    let (mut router, from) = (Router::new(&cluster), address(&source, "a0"));
-    router.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
-    edkv(&cluster, &["import", "--from", &from], "", 0)?;
-    let output = cluster.tool(&["import", "--replace", "--delete", "--from", &from])?.output()?;
-    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("fare"), "{output:?}");
-    assert_ne!(router.call(&["GET", "fare"])?, Reply::Nil);
-    Ok(())
 }
 
 #[test]

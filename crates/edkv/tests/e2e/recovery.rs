@@ -14,7 +14,8 @@ use edkv_wire::{Receipt, key_for_shard};
 
 use crate::backups::{check_disowned, edkv};
 use crate::support::{
-    EDKV, Process, Records, Router, address, bulk, impatient, led_by_a0, losing, receipt, single, small, start,
+    EDKV, Process, Records, Router, address, bulk, holds_within, impatient, led_by_a0, losing, receipt, single, small,
+    start,
 };
 
 fn wait_for_advice(cluster: &Cluster, advice: &str) -> Result<()> {
@@ -446,6 +447,33 @@ fn a_recovery_goes_no_further_than_a_close_that_is_not_on_disk_and_shows_as_pend
     let placement = cluster.current_placement()?;
     assert!(printed.contains(&id_line(&placement)) && placement.cluster_id == first_id, "{printed}");
     Router::new(&cluster).check(&Records::small(0..50))
+}
+
+#[test]
+#[should_panic(expected = "known issue: the shard stays closed")]
+fn a_shard_whose_recovery_was_abandoned_serves_once_all_its_nodes_are_back() {
+    let (cluster, shard, ids) = with_one_stuck_shard().unwrap();
+    let [_, hung, down] = ids.each_ref().map(|id| cluster.node(id));
+    hung.set_flushes(Flushes::Hung).unwrap();
+    edkv(&cluster, &["recover", "--yes", "--timeout=2s", "--give-up", down.id()], "", 5).unwrap();
+    hung.set_flushes(Flushes::Normal).and_then(|()| start_listening(&[down])).unwrap();
+    assert!(holds_within(5, || Ok(cluster.leader(shard).is_some())), "known issue: the shard stays closed");
+}
+
+#[test]
+fn a_recovery_only_admits_an_empty_node_that_completes_a_quorum() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, records) = (Router::new(&cluster), Records::small(0..50));
+    edkv(&cluster, &["config", "set", "write_off_after", "2s", "--timeout=60s"], "", 0)?;
+    cluster.node("c0").kill();
+    wait_until("the write-off", || {
+        let status = cluster.node("a0").status()?;
+        Ok(status.replicas.iter().chain(&status.meta_group).all(|it| it.written_off == ["c0"]))
+    })?;
+    router.save(&records)?;
+    wipe(&[cluster.node("b0")])?;
+    assert!(edkv(&cluster, &["recover", "--yes", "--timeout=60s"], "", 0)?.contains("none will change"));
+    router.check(&records)
 }
 
 #[test]

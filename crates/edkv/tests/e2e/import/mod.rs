@@ -1,5 +1,6 @@
 //! `edkv import`, from real Redis, Valkey and edkv servers.
 
+mod cutover;
 mod faults;
 mod from_edkv;
 mod queues;

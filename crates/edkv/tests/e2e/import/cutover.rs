@@ -1,0 +1,116 @@
+//! An import undoes no write of the application, however the cluster came to be in use.
+
+use std::process::Stdio;
+
+use anyhow::Result;
+use edkv_lab::{Cluster, wait_until};
+use edkv_wire::resp::Reply;
+
+use crate::backup_evidence::{restore, with_records};
+use crate::backups::edkv;
+use crate::support::{Process, Router, address, single, start};
+
+#[test]
+fn the_last_import_undoes_no_write_in_a_restored_cluster() {
+    let ((source, _), cluster) = (with_records(single()).unwrap(), start(single()).unwrap());
+    let last = ["import", "--replace", "--delete", "--from", &address(&source, "a0")];
+    edkv(&cluster, &last, "", 0).unwrap();
+    Router::new(&cluster).call(&["ED.SET", "fare", "paid", "DURABLE"]).unwrap();
+    edkv(&cluster, &["backup", "saved"], "", 0).unwrap();
+    let (restored, _) = restore(&cluster, "saved", &[], 0).unwrap();
+    restored.tool(&last).unwrap().output().unwrap();
+    let fare = Router::new(&restored).call(&["GET", "fare"]).unwrap();
+    assert_ne!(fare, Reply::Nil, "the import undoes a synced write");
+}
+
+#[test]
+fn a_plain_import_brings_no_deleted_key_back_to_a_restored_cluster() -> Result<()> {
+    let ((source, _), (cluster, _)) = (with_records(single())?, with_records(single())?);
+    assert_eq!(Router::new(&cluster).call(&["DEL", "record:0"])?, Reply::Int(1));
+    edkv(&cluster, &["backup", "saved"], "", 0)?;
+    let (restored, _) = restore(&cluster, "saved", &[], 0)?;
+    let output = restored.tool(&["import", "--from", &address(&source, "a0")])?.output()?;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("record:0"), "{output:?}");
+    assert_eq!(Router::new(&restored).call(&["GET", "record:0"])?, Reply::Nil);
+    Ok(())
+}
+
+/// As after a cutover on a build that kept no record of it.
+#[test]
+fn an_import_deletes_no_key_of_a_cluster_that_no_import_has_found_empty() -> Result<()> {
+    let ((source, _), (cluster, _)) = (with_records(single())?, with_records(single())?);
+    let (mut router, from) = (Router::new(&cluster), address(&source, "a0"));
+    router.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
+    edkv(&cluster, &["import", "--from", &from], "", 0)?;
+    let output = cluster.tool(&["import", "--replace", "--delete", "--from", &from])?.output()?;
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("fare"), "{output:?}");
+    assert_ne!(router.call(&["GET", "fare"])?, Reply::Nil);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the deleted key is back")]
+fn a_plain_import_brings_no_deleted_key_back_to_a_cluster_with_no_record() {
+    let ((source, _), (cluster, _)) = (with_records(single()).unwrap(), with_records(single()).unwrap());
+    let mut router = Router::new(&cluster);
+    router.call(&["DEL", "record:0"]).unwrap();
+    cluster.tool(&["import", "--from", &address(&source, "a0")]).unwrap().output().unwrap();
+    assert_eq!(router.call(&["GET", "record:0"]).unwrap(), Reply::Nil, "known issue: the deleted key is back");
+}
+
+#[test]
+fn a_write_after_a_plain_import_counts_as_use_and_an_expiry_or_an_election_does_not() -> Result<()> {
+    let ((source, _), cluster) = (with_records(single())?, start(single())?);
+    let (mut router, from) = (Router::new(&cluster), format!("--from={}", address(&source, "a0")));
+    Router::new(&source).call(&["SET", "brief", "1", "EX", "1000"])?;
+    edkv(&cluster, &["import", &from], "", 0)?;
+    router.call(&["PEXPIRE", "brief", "1"])?;
+    cluster.node("a0").restart().and_then(|()| cluster.wait_ready())?;
+    edkv(&cluster, &["import", "--replace", &from], "", 0)?;
+
+    router.call(&["ED.SET", "record:0", "paid", "DURABLE"])?;
+    assert!(edkv(&cluster, &["import", "--replace", "--delete", &from], "", 1)?.contains("record:0"));
+    assert_eq!(router.call(&["STRLEN", "record:0"])?, Reply::Int(4));
+    Ok(())
+}
+
+/// Starts a last import, and returns once it has read a key of `cluster`.
+fn start_slow_import(cluster: &Cluster, from: &str) -> Result<Process> {
+    let reads = || -> Result<Option<String>> {
+        let info = cluster.node("a0").connect()?.call(&["INFO", "commandstats"])?;
+        let text = String::from_utf8_lossy(info.as_bytes().unwrap_or_default());
+        Ok(text.lines().find_map(|line| Some(line.strip_prefix("cmdstat_type:")?.split_once(',')?.0.to_owned())))
+    };
+    let (before, mut import) = (reads()?, cluster.tool(&["import", "--replace", "--delete", from])?);
+    let process = Process(import.arg("--keys-per-second=50").stdout(Stdio::null()).spawn()?);
+    wait_until("the import to begin", || Ok(reads()? != before)).map(|()| process)
+}
+
+/// Whether a synced put outlasts a last import that runs meanwhile, or that `is_killed` before and run again.
+fn outlasts_a_last_import(has_finished_before: bool, is_killed: bool) -> Result<bool> {
+    let ((source, _), cluster) = (with_records(single())?, start(single())?);
+    let (mut router, from) = (Router::new(&cluster), format!("--from={}", address(&source, "a0")));
+    let last = ["import", "--replace", "--delete", &from];
+    if has_finished_before {
+        edkv(&cluster, &last, "", 0)?;
+    }
+    let running = Some(start_slow_import(&cluster, &from)?).filter(|_| !is_killed);
+    router.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
+    match running {
+        Some(mut import) => drop(import.wait_for_exit()?),
+        None => drop(cluster.tool(&last)?.output()?),
+    }
+    Ok(router.call(&["GET", "fare"])? != Reply::Nil)
+}
+
+#[test]
+fn a_repeated_last_import_undoes_no_write_whether_it_is_killed_or_runs_across_the_cutover() -> Result<()> {
+    assert!(outlasts_a_last_import(true, true)? && outlasts_a_last_import(true, false)?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the import undoes a synced write")]
+fn an_import_undoes_no_write_of_an_application_that_starts_before_it_has_finished() {
+    assert!(outlasts_a_last_import(false, true).unwrap(), "known issue: the import undoes a synced write");
+}
