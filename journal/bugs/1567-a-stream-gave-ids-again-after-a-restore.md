@@ -1,0 +1,13 @@
+# A stream gave its ids again after a restore
+
+**Found by** a review of the documented limits.
+
+**How it showed.** A stream had an explicit id in the future. After a restore or a recovery, it gave automatic ids at or below the lost ones, so a reader skipped entries.
+
+**The cause.** [A leader's band](1142-a-stream-gave-its-ids-again.md) came only from the last committed ceiling, and the later ceilings were lost too.
+
+**The fix.** A leader's floor, and so its band, is at least the time of its first id. For clocks that are behind the lost ids, there is [a proof](../1570-where-two-histories-meet.md#what-no-node-can-tell).
+
+**The test.** `no_id_is_given_again_by_a_shard_that_has_gone_back_to_a_backup`.
+
+**The cost.** Such a stream's sequence numbers have 19 digits under its first leader too.
