@@ -353,6 +353,23 @@ fn a_local_flush_of_each_node_deletes_every_key_or_fails() -> Result<()> {
     Ok(())
 }
 
+/// One step at a time, of a hundred keys, would take 600 round trips.
+#[test]
+fn the_keys_of_other_nodes_are_listed_in_few_round_trips() -> Result<()> {
+    let cluster = start(Options { shards: 8, ..crate::support::losing() })?;
+    let mut a0 = cluster.node("a0").connect()?;
+    for tag in 0..600 {
+        let keys = Vec::from_iter((0..100).map(|number| format!("{{{tag}}}{number}")));
+        let command = Vec::from_iter(["MSET"].into_iter().chain(keys.iter().flat_map(|key| [key, "1"])));
+        assert_eq!(lasting_answer(&mut a0, &command)?, ok());
+    }
+    let (round_trip, began) = (std::time::Duration::from_millis(100), std::time::Instant::now());
+    cluster.change_network(|network| network.set_round_trip("a", "b", round_trip));
+    assert_eq!(names(&cluster.node("b0").connect()?.call(&["ED.KEYS", "*}7"])?)?.len(), 600);
+    assert!(began.elapsed() < round_trip * 300, "it took {:?}", began.elapsed());
+    Ok(())
+}
+
 fn keys_on(node: &Node) -> Result<usize> {
     wait_for("a count", || node.connect()?.call(&["DBSIZE", "LOCAL"])?.as_int().context("it is refused"))
 }
