@@ -6,7 +6,7 @@
 //! | For the whole deadline | The leader | Lost |
 //! |---|---|---|
 //! | An entry has waited, and the links have carried less than a *crawl* | resigns at once | Its tail |
-//! | An entry has waited for the leader's own disk, or there has been no lease | finishes its tail, and resigns | Nothing |
+//! | An entry, or writers in all, have waited for the leader's own disk, or there has been no lease | finishes its tail, and resigns | Nothing |
 //!
 //! A crawl is one batch in four leases: 320 KiB a second by default. A tail that crosses any faster is never given up.
 //! A leader resigns for its links only if a follower has [shown](crate::link_test) that its own are much better.
@@ -48,6 +48,8 @@ pub(crate) struct Observation {
     pub(crate) flushed: Index,
     /// See [`Replica::note_disk_wait`](crate::Replica::note_disk_wait).
     pub(crate) disk_wait: Duration,
+    /// Whether the leader's own disk is a whole window behind, so that writers wait.
+    pub(crate) is_disk_behind: bool,
     pub(crate) has_lease: bool,
     pub(crate) is_settled: bool,
     /// The leader has just replaced a stalled one, so its shard's writes have been waiting for a deadline already.
@@ -100,6 +102,8 @@ pub(crate) struct Health {
     /// These two are in real time, so that slow disks on the followers show.
     flush: Wait,
     followers_flush: Wait,
+    /// For how much longer writers have waited for the leader's disk alone than they have not.
+    writers_wait: Duration,
     /// When the leader last had a lease, or else was elected.
     leased_at: Time,
     /// When the followers were last no better than the leader's disk.
@@ -181,7 +185,7 @@ impl Health {
 
     pub(crate) fn review(&mut self, now: Time, config: &Config, seen: Observation) -> Verdict {
         let lease = config.lease;
-        self.advance_clock(now, lease, seen.followers);
+        let elapsed = self.advance_clock(now, lease, seen.followers);
         // A lease may have lapsed behind the leader's own entries. It then has a little time to return after they have gone.
         let grace = if seen.has_lease { Duration::ZERO } else { lease * (DEADLINE - 2) };
         if seen.has_lease || seen.commit < seen.last {
@@ -189,6 +193,12 @@ impl Health {
         }
         let commit_wait = self.commit.update(self.clock, lease, seen.commit, seen.last);
         let flush_wait = self.flush.update(now, lease, seen.flushed, seen.last).max(seen.disk_wait);
+        // A disk that flushes just within each deadline would otherwise hold the writers for most of the time, for good.
+        self.writers_wait = match seen.is_disk_behind && seen.commit == seen.last && flush_wait >= lease {
+            true => (self.writers_wait + elapsed).min(lease * 2 * DEADLINE),
+            false => self.writers_wait.saturating_sub(elapsed),
+        };
+        let flush_wait = flush_wait.max(self.writers_wait);
         let followers_wait = self.followers_flush.update(now, lease, seen.commit, seen.last);
         let (lease_wait, late) = (now - self.leased_at, lease * (DEADLINE - COUNTED));
         self.slow_settle.take_if(|(_, settle)| seen.commit > *settle);
@@ -234,14 +244,15 @@ impl Health {
         }
     }
 
-    /// A host that has not ticked has sent nothing either, so a long gap counts as one lease.
-    fn advance_clock(&mut self, now: Time, lease: Duration, followers: Option<Followers>) {
+    /// A host that has not ticked has sent nothing either, so a long gap counts as one lease. Returns the time that counts.
+    fn advance_clock(&mut self, now: Time, lease: Duration, followers: Option<Followers>) -> Duration {
         let elapsed = (now - self.reviewed_at).min(lease);
         self.inquiry.iter_mut().for_each(|it| it.contest.advance(now, elapsed, lease));
         if followers.is_none_or(|it| it.could_take_over && !it.are_flushing) || mutant::on("resign-when-all-are-slow") {
             self.clock = self.clock + elapsed;
         }
         self.reviewed_at = self.reviewed_at.max(now);
+        elapsed
     }
 
     fn judge_links(&mut self, config: &Config, seen: Observation, followers: Followers, wait: Duration) -> Verdict {

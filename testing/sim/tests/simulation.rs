@@ -212,17 +212,15 @@ fn a_new_leader_whose_threads_are_late_knows_the_exact_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a shard with no leader is moved")]
 fn no_shard_is_moved_while_it_has_no_leader() {
     let report = run(Target::Cluster, 267_135_840_498_815, false).to_string();
-    assert!(!report.contains("though it has no leader"), "known issue: a shard with no leader is moved: {report}");
+    assert!(!report.contains("though it has no leader"), "{report}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: one slow disk stops a shard for too long")]
 fn a_shard_beside_one_slow_disk_commits_within_fifteen_leases() {
     let report = run(Target::Sleep, 70_057_671_676_010, false).to_string();
-    assert!(!report.contains("[Outage]"), "known issue: one slow disk stops a shard for too long: {report}");
+    assert!(!report.contains("[Outage]"), "{report}");
 }
 
 #[test]

@@ -252,12 +252,8 @@ impl Leader {
             return 0;
         }
         let (tail, window) = (self.tail(core, now), core.config.window);
-        // The followers can commit without the leader's disk, so that disk's backlog needs a limit of its own.
-        let is_full_after = |index| core.log.bytes(index, core.log.last().index) >= window.bytes;
-        // The size of the whole log takes no search.
-        let is_disk_behind = is_full_after(Index(0)) && is_full_after(core.disk.flushed());
         let is_too_old = tail.age >= window.age && !mutant::on("ignore-the-windows-age");
-        if is_too_old || tail.entries >= window.entries || is_disk_behind {
+        if is_too_old || tail.entries >= window.entries || stalls::is_disk_behind(core) {
             0
         } else if tail.entries == 0 {
             usize::MAX

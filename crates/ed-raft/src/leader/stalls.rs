@@ -59,6 +59,14 @@ impl Reports {
     }
 }
 
+/// The followers can commit without the leader's disk, so that disk's backlog needs a limit of its own.
+#[inline]
+pub(super) fn is_disk_behind(core: &RaftCore) -> bool {
+    let is_full_after = |index| core.log.bytes(index, core.log.last().index) >= core.config.window.bytes;
+    // The size of the whole log takes no search.
+    is_full_after(crate::Index(0)) && is_full_after(core.disk.flushed())
+}
+
 impl Leader {
     /// Returns the entries to begin a probation with, if the leader must resign now.
     pub(crate) fn review_health(&mut self, core: &mut RaftCore, now: Time) -> Option<Sample> {
@@ -67,6 +75,7 @@ impl Leader {
             commit: core.log.commit(),
             flushed: core.disk.flushed(),
             disk_wait: core.disk_wait,
+            is_disk_behind: is_disk_behind(core),
             has_lease: now < self.lease_end,
             is_settled: core.log.committed_meta().epoch() == core.term(),
             follows_a_stall: core.stall_heard_at.is_some_and(|at| now - at < core.config.grace_period()),

@@ -82,7 +82,7 @@ pub(super) fn interval(settings: &Settings) -> Duration {
 
 /// A node is silent when its counter has not risen for this long. The timeout is well below `repair_after`, so that an
 /// outage is recognised before any of its nodes is due for repair.
-fn timeout(settings: &Settings) -> Duration {
+pub(super) fn timeout(settings: &Settings) -> Duration {
     settings.repair_after.map_or(MAX_TIMEOUT, |after| MAX_TIMEOUT.min(after / 2))
 }
 

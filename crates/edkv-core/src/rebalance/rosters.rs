@@ -72,7 +72,9 @@ impl Rosters {
     /// Brings this node's roster up to date.
     pub(super) fn review(&self, placement: &Placement, now: Now) {
         let State { own, serving, awake, publish_at, sizes, .. } = &mut *self.state.lock();
-        let (longest, mut is_new) = (LISTED_FOR + placement.settings.timing.heartbeat_interval(), own.version == 0);
+        // A group must have left the rosters by the time that its dead replicas are due for repair.
+        let listed_for = LISTED_FOR.min(detector::timeout(&placement.settings));
+        let (longest, mut is_new) = (listed_for + placement.settings.timing.heartbeat_interval(), own.version == 0);
         awake.extend(self.noted.take());
         awake.retain(|&group| {
             let [served, size] = self.served[group].each_ref().map(|it| it.load(Relaxed));
@@ -165,6 +167,15 @@ mod tests {
         assert_eq!([1, 2, 4, 100].map(&mut gossip), [(1, vec![0, 1]), (0, vec![0, 1]), (1, vec![0]), (0, vec![0])]);
         leader.note_not_serving(0, at(100).time);
         assert_eq!([101, 103].map(&mut gossip), [(0, vec![0]), (1, vec![])]);
+    }
+
+    #[test]
+    fn a_group_is_unlisted_well_before_a_quick_repair_is_due() {
+        let (mut placement, leader) = (placement(), Rosters::default());
+        placement.settings.repair_after = Some(Duration::from_millis(1500));
+        leader.note_serving(0, at(1).time, 0);
+        leader.review(&placement, at(2));
+        assert!(leader.served(|_| true).is_empty());
     }
 
     #[test]
