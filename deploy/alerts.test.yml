@@ -202,7 +202,14 @@ tests:
     input_series:
       - { series: 'edkv_clock_skew_seconds{job="edkv", instance="a0"}', values: 0x4 -7200x10 }
       - { series: 'edkv_clock_skew_seconds{job="edkv", instance="b0"}', values: 0.2x15 }
+      - { series: 'edkv_clock_step_seconds{job="edkv", instance="a0"}', values: 7200x15 }
     alert_rule_test:
+      - { alertname: EdkvClockJumped, eval_time: 1m }
+      - alertname: EdkvClockJumped
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: edkv, instance: a0, severity: ticket }
+            exp_annotations: { summary: "The wall clock of a0 has jumped 7200 s ahead" }
       - { alertname: EdkvClockSkew, eval_time: 4m }
       - alertname: EdkvClockSkew
         eval_time: 8m

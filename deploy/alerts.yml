@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "The wall clock of {{ $labels.instance }} differs from the other replicas' by {{ $value }} s"
 
+      - alert: EdkvClockJumped
+        expr: edkv_clock_step_seconds > 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} has jumped {{ $value }} s ahead"
+
       - alert: EdkvNodeRepaired
         expr: max by (job) (edkv_repair_dead_nodes) > 0
         for: 10m

@@ -87,7 +87,7 @@ pub use error::{Error, Result};
 pub use inspect::{GroupReport, Report, SegmentReport, inspect, read};
 pub use log::{Log, Options};
 pub use maintenance::Maintenance;
-pub use marker::FreshnessMarker;
+pub use marker::{FreshnessMarker, boot_id};
 pub use member_file::MemberFile;
 pub use open::{erase, is_blank, open, open_with};
 pub use owner::Owner;

@@ -194,9 +194,14 @@ impl FreshnessMarker {
     }
 }
 
+/// The kernel's id for this boot of the machine.
+pub fn boot_id() -> io::Result<String> {
+    std::fs::read_to_string(BOOT_ID).map_err(|error| io::Error::other(format!("{BOOT_ID}: {error}")))
+}
+
 impl Present {
     fn find(directory: &Path, owner: &Owner, data: &RealDisk) -> io::Result<Present> {
-        let boot = std::fs::read_to_string(BOOT_ID).map_err(|error| io::Error::other(format!("{BOOT_ID}: {error}")))?;
+        let boot = boot_id()?;
         let cluster: String = owner.cluster.chars().filter(char::is_ascii_alphanumeric).take(64).collect();
         let place = crc32fast::hash(&[owner.cluster.as_bytes(), data.path().as_os_str().as_bytes()].concat());
         let find =

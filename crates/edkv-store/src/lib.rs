@@ -78,6 +78,7 @@ pub use splits::{Decision, Splits};
 pub use store::{CommitError, Store};
 pub use table::Relocation;
 pub use table::prefetch::{Fetches, HashedKey, PREFETCH_KEYS, Prefetch};
+pub use transaction::doubt::{EXPIRY_IN_DOUBT, TOLERATED_DOUBT_MS};
 pub use transaction::{
     Blocked, CommandError, Context, Event, Growth, Lookups, MustWait, OUT_OF_MEMORY, Outcome, Rollback, Transaction,
     Want,

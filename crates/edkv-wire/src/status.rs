@@ -49,6 +49,9 @@ pub struct NodeStatus {
     pub checkpoint_bytes: u64,
     /// How far the node's wall clock is ahead of the majority of its shards' replicas. Negative if the clock is behind.
     pub clock_skew_ms: i64,
+    /// How far the node's wall clock has stepped forward, with neither its shards' nor an operator's confirmation.
+    #[serde(default)]
+    pub unconfirmed_step_ms: u64,
     /// The certificates that the node shows.
     pub certificates: Vec<CertificateStatus>,
     /// The node's disk space.

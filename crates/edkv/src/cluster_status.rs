@@ -440,7 +440,14 @@ impl Node {
     }
 
     fn clock_problem(&self) -> Option<String> {
-        let skew_ms = self.status.as_ref()?.clock_skew_ms;
+        let (skew_ms, step_ms) = self.status.as_ref().map(|it| (it.clock_skew_ms, it.unconfirmed_step_ms))?;
+        if step_ms > NOTABLE_SKEW_MS && skew_ms.unsigned_abs() <= NOTABLE_SKEW_MS {
+            let (id, by) = (&self.info.id, humantime::format_duration(Duration::from_secs(step_ms / 1000)));
+            return Some(format!(
+                "The wall clock of {id} has jumped {by} ahead, so keys whose expiry is in doubt are refused. Set the clock \
+                 back, or if it is right, run `edkv node confirm-clocks`."
+            ));
+        }
         let by = humantime::format_duration(Duration::from_secs((skew_ms.unsigned_abs() + 500) / 1000));
         let (id, way) = (&self.info.id, if skew_ms > 0 { "ahead of" } else { "behind" });
         (skew_ms.unsigned_abs() > NOTABLE_SKEW_MS).then(|| {

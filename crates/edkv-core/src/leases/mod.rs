@@ -63,7 +63,7 @@ struct State {
     sent_at: Option<Time>,
     /// When the retries that have been booked would end, with no burst.
     retries_until: Time,
-    /// The node's clocks, with every step forward since the first review.
+    /// The node's clocks, with every step forward that has not been confirmed.
     clock: Option<OwnClock>,
     rng: fastrand::Rng,
 }
@@ -198,6 +198,16 @@ impl Leases {
 
     pub(crate) fn own_clock(&self) -> Option<OwnClock> {
         self.state.lock().clock
+    }
+
+    /// How far the node's wall clock has stepped forward, with no confirmation. Each new replica doubts that much.
+    pub fn unconfirmed_step_ms(&self, now: Now, lease: Duration) -> u64 {
+        self.own_clock().map_or(0, |clock| clock.unconfirmed_at(now, lease))
+    }
+
+    /// Replaces what [`Self::unconfirmed_step_ms`] gives.
+    pub fn set_unconfirmed_step(&self, now: Now, ms: u64) {
+        self.state.lock().clock = Some(OwnClock::after_steps(now, ms));
     }
 
     /// Behaves as on a node with many replicas, for a simulation that has few.

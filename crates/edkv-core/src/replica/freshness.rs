@@ -142,7 +142,8 @@ impl Freshness {
     /// The time by which a read at `now` sees the keys, or `None` if the keys may be too old.
     pub(super) fn time_for_read(&self, now: Time, since: Option<Time>, replica: &Replica) -> Option<WallTime> {
         let latest = self.reading.as_ref()?.latest_applied(replica);
-        let MarkAnswer { query, time, .. } = latest.filter(|it| Some(it.query.sent) > since)?;
+        let MarkAnswer { query, time, .. } =
+            latest.filter(|it| Some(it.query.sent) > since && !it.time.is_in_doubt())?;
         let age = now - query.sent;
         if mutant::on("expire-by-a-replicas-own-time") {
             let now_ms = time.earliest_ms + age.as_millis() as u64;

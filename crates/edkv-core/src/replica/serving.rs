@@ -3,7 +3,8 @@
 use ed_raft::{ENTRY_WEIGHT, HistoryId, Index, NodeId, Refusal, Replica, Term, Time};
 use ed_raft::{field, prefetch_at, prefetch_to_write};
 use edkv_store::{
-    Actor, Context, Growth, HashedKey, MustWait, Rollback, Scan, Store, TooMuchWork, Transaction, Watch, Watched, Work,
+    Actor, Context, Growth, HashedKey, MustWait, Rollback, Scan, Store, TOLERATED_DOUBT_MS, TooMuchWork, Transaction,
+    Watch, Watched, Work,
 };
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, Receipt};
@@ -205,6 +206,8 @@ impl Shard {
         let window_before =
             (memory_room < usize::MAX && self.gate(now.time).keeps_too_much_alive()).then(|| self.usage().window);
         let (reply_start, memory_before) = (out.len(), if room > 0 { self.store.memory() } else { 0 });
+        let doubtful_from =
+            (context.uncertainty_ms > TOLERATED_DOUBT_MS).then(|| self.clock.doubtful_from_ms(&self.replica, now));
         let outcome = self.store.execute_hashed(
             &context,
             key,
@@ -212,6 +215,7 @@ impl Shard {
             #[inline(always)]
             |transaction, out| {
                 transaction.limit_version(version);
+                doubtful_from.inspect(|&ms| transaction.doubt_deadlines(ms));
                 window_before.inspect(|_| transaction.count_shared_nodes());
                 commands(transaction, out);
             },
@@ -646,7 +650,8 @@ impl Shard {
     /// first such write.
     fn copy_committed(&mut self, now: Now, program: &Program) -> Option<(&mut Store, WallTime)> {
         let (age, index, time) = (self.replica.tail(now.time)?.age, self.replica.last_applied(), self.wall_time(now));
-        if !self.freshness.allows(age) || program.all_keys(|key| !self.store.is_speculative(key)) {
+        if time.is_in_doubt() || !self.freshness.allows(age) || program.all_keys(|key| !self.store.is_speculative(key))
+        {
             return None;
         }
         self.committed_copy.take_if(|copy| copy.index() != index || copy.is_full());

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ed_raft::{HistoryId, NodeId};
 use edkv_log::Batch;
+use edkv_store::EXPIRY_IN_DOUBT;
 use edkv_wire::resp::Writer;
 
 use crate::group::{Group, first_log, log_with};
@@ -357,14 +358,14 @@ fn drift_since_a_follower_was_last_heard_expires_nothing_early() {
 }
 
 #[test]
-fn a_step_forward_is_believed_once_every_voter_has_made_it() {
+fn a_small_step_forward_is_believed_once_every_voter_has_made_it() {
     for order in [[0, 1, 2], [1, 2, 0], [2, 0, 1]] {
         let mut group = Group::new();
-        group.call(0, "SET key 1 EX 3600");
+        group.call(0, "SET key 1 EX 6");
         for node in order {
             assert_eq!(group.call(0, "EXISTS key"), "1", "{order:?}, before node {node}");
-            group.skews.insert(node, TWO_HOURS);
-            group.wait();
+            group.skews.insert(node, 8000);
+            group.pass(Duration::from_millis(500));
         }
         assert!(group.shards[0].store().is_empty());
 
@@ -455,7 +456,8 @@ fn a_leader_s_step_does_not_confirm_a_follower_s_while_a_voter_is_down() {
         group.call(0, &format!("SET key 1 PXAT {}", group.now.unix_ms + 1500));
         group.skews.insert(0, TWO_HOURS);
         group.pass(Duration::from_millis(500));
-        assert_eq!(group.call(0, "EXISTS key"), "1");
+        assert_eq!(group.call(0, "EXISTS key"), EXPIRY_IN_DOUBT);
+        assert_eq!(group.shards[0].store().len(), 1);
     }
 }
 
@@ -754,7 +756,6 @@ fn clocks_that_boot_wrong_together_expire_nothing_early() {
 
 /// Of two clocks, either may be right, and the last time on which three agreed is long ago.
 #[test]
-#[should_panic(expected = "known issue: the key outlives its deadline")]
 fn a_wrong_clock_delays_no_expiry_after_a_replica_has_been_down_for_a_minute() {
     let mut group = Group::new();
     group.cut_off.insert(2);
@@ -762,5 +763,5 @@ fn a_wrong_clock_delays_no_expiry_after_a_replica_has_been_down_for_a_minute() {
     group.pass(Duration::from_secs(60));
     group.call(0, "SET key 1 EX 3");
     group.pass(Duration::from_secs(4));
-    assert_eq!(group.call(0, "EXISTS key"), "0", "known issue: the key outlives its deadline");
+    assert_eq!(group.call(0, "EXISTS key"), EXPIRY_IN_DOUBT, "the key outlives its deadline");
 }

@@ -4,6 +4,7 @@ mod applying;
 mod backups;
 mod budget;
 mod checkpoints;
+mod clock_jumps;
 mod clocks;
 mod cursors;
 mod disk_space;

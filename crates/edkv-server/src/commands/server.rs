@@ -22,6 +22,7 @@ const FIXED: [(&str, &str); 4] =
 pub(super) fn rows() -> Vec<Command> {
     vec![
         Command::new("ed.status", 1, Flags::NONE, status),
+        Command::new("ed.confirmclock", 1, Flags::ADMIN | Flags::NO_MULTI, confirm_clock),
         Command::new("role", 1, Flags::NONE, role),
         Command::with_subcommands("module", Flags::NONE, [Command::new("module list", 2, Flags::NONE, list_nothing)]),
         Command::new("time", 1, Flags::NONE, time),
@@ -42,6 +43,15 @@ pub(super) fn rows() -> Vec<Command> {
             ],
         ),
     ]
+}
+
+/// `ED.CONFIRMCLOCK` lets keys expire by this node's wall clock, although that has stepped forward.
+fn confirm_clock(call: &mut Call, _: Args) -> Result {
+    super::check_loaded(call)?;
+    tracing::warn!("an operator has confirmed this node's wall clock");
+    call.node.host.confirm_clock();
+    call.out().ok();
+    Ok(())
 }
 
 /// `ED.STATUS`

@@ -32,7 +32,7 @@ use crate::clock;
 use crate::commands::Context;
 use crate::observe::http;
 use crate::peer;
-use crate::state::{Cluster, HeardOf};
+use crate::state::{Cluster, HeardOf, LocalHost};
 use crate::threads::{EventLoop, Slice};
 
 /// A directory of up to this size loads in a moment. So its callers wait for the replicas, but (below) not for long.
@@ -140,7 +140,7 @@ async fn follow_leaders(cluster: &'static Cluster) -> Infallible {
 /// Returns `None` if the disk is full. This blocks.
 fn load(options: &Options, context: &Context) -> Result<Option<Loaded>, Error> {
     let opened = open(options, context).and_then(|(log, recovered)| {
-        load_small_files(options, context.host.cluster, &log, &recovered).map_err(edkv_log::Error::from)?;
+        load_small_files(options, context.host, &log, &recovered).map_err(edkv_log::Error::from)?;
         Ok((log, recovered))
     });
     let (log, recovered) = match opened {
@@ -175,7 +175,8 @@ fn open(options: &Options, context: &Context) -> Result<(Log, Recovered), Recove
     })
 }
 
-fn load_small_files(options: &Options, cluster: &Cluster, log: &Log, recovered: &Recovered) -> io::Result<()> {
+fn load_small_files(options: &Options, host: LocalHost, log: &Log, recovered: &Recovered) -> io::Result<()> {
+    let cluster = host.cluster;
     let (placement, me, directories) = (cluster.placement(), &cluster.me, Directories::of(options));
     let (disk, key) = (log.reserve(), upkeep::sealing_key(cluster.peer_tls.as_ref()));
     let finding = Finding { is_blank: recovered.groups().next().is_none(), loss: recovered.loss };
@@ -184,6 +185,7 @@ fn load_small_files(options: &Options, cluster: &Cluster, log: &Log, recovered: 
     cluster.watchwords.set(Watchwords::load(&disk, me.number, |sealed| key.as_ref()?.open(sealed))?);
     cluster.witnesses.set(Witnesses::load(&disk, NodeId(me.number), log.standing())?);
     cluster.desk.set_disk_incarnation(recovered.incarnation);
+    cluster.clock_record.load(host, &disk)?;
     cluster.imported.load(&disk)
 }
 

@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::clock;
-use crate::state::{Cluster, LocalHost};
+use crate::state::LocalHost;
 
 /// How often new sightings and watchwords are saved. A crash of this node forgets the later ones.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -35,7 +35,7 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
         if host.cluster.desk.awaited_id(&placement).is_none() {
             drop(spawn_blocking(move || member_file.note_cluster(&founding.to_string())).await);
         }
-        drop(spawn_blocking(move || save_small_files(host.cluster, &disk)).await);
+        drop(spawn_blocking(move || save_small_files(host, &disk)).await);
         let news =
             placements.wait_for(|it| it.removed.len() > placement.removed.len() || it.last_decision().0 != founding);
         tokio::select! { _ = news => {}, () = host.cluster.imported.offered.notified() => {}, () = sleep(SAVE_EVERY) => {} }
@@ -43,13 +43,15 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
 }
 
 /// This blocks on the disk.
-pub(super) fn save_small_files(cluster: &Cluster, disk: &Reserve) -> io::Result<()> {
+pub(super) fn save_small_files(host: LocalHost, disk: &Reserve) -> io::Result<()> {
+    let cluster = host.cluster;
     let (placement, key) = (cluster.placement(), sealing_key(cluster.peer_tls.as_ref()));
     let saved = cluster.watchwords.save(disk, &placement, |secret| key.as_ref()?.seal(secret));
     saved
         .and(cluster.witnesses.save(disk, &placement))
         .and(cluster.heard_of.save(disk, &placement))
         .and(cluster.imported.save(disk, &placement))
+        .and(cluster.clock_record.save(host, disk))
 }
 
 /// The key that hides the watchwords on the disk.

@@ -27,12 +27,15 @@ const BUCKETS: [f64; 14] = [0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.
 /// A metric's name, type and help text, and how to read its value.
 type Metric<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
-const OF_THE_NODE: [Metric<NodeStatus>; 25] = [
+const OF_THE_NODE: [Metric<NodeStatus>; 26] = [
     ("ready", GAUGE, "1 if it is safe to restart another node", |node| node.ready.into()),
     ("cluster_version", GAUGE, "The cluster version in force", |node| {
         node.cluster_version.unwrap_or_default().0.into()
     }),
     ("newest_version", GAUGE, "The newest cluster version of this build", |node| node.versions.newest.0.into()),
+    ("clock_step_seconds", GAUGE, "An unconfirmed step of the wall clock", |node| {
+        node.unconfirmed_step_ms as f64 / 1e3
+    }),
     ("clock_skew_seconds", GAUGE, "How far the wall clock is ahead", |node| node.clock_skew_ms as f64 / 1e3),
     ("flushes", COUNTER, "Flushes of the write-ahead log", |node| node.flushes.count as f64),
     ("memory_bytes", GAUGE, "The memory that the keys take", |node| node.memory_bytes as f64),

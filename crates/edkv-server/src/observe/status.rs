@@ -131,6 +131,7 @@ impl StatusReporter {
             log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
             clock_skew_ms: self.clock_skew_ms(),
+            unconfirmed_step_ms: self.unconfirmed_step_ms(),
             disk: self.disk.status(),
             flushes: self.metrics.flushes.totals(),
             syncs: self.metrics.syncs.totals(),
@@ -173,6 +174,12 @@ impl StatusReporter {
     fn clock_skew_ms(&self) -> i64 {
         let skew = |shard: &mut Shard| shard.clock_skew_ms(clock::now());
         self.host.replicas.each_group(skew).flatten().max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
+    }
+
+    /// A shard also doubts a clock that its other replicas have outvoted.
+    fn unconfirmed_step_ms(&self) -> u64 {
+        let of_shards = self.host.replicas.each_group(|shard| shard.unconfirmed_step_ms(clock::now()));
+        of_shards.fold(self.host.unconfirmed_step_ms(clock::now()), u64::max)
     }
 }
 

@@ -17,6 +17,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
 
+use super::clock_record::ClockRecord;
 use super::errands::Errands;
 use super::foreign_callers::ForeignCallers;
 use super::heard_of::HeardOf;
@@ -57,6 +58,7 @@ pub(crate) struct Cluster {
     pub(crate) availability: Availability,
     pub(crate) heard_of: Late<HeardOf>,
     pub(crate) imported: Imported,
+    pub(crate) clock_record: ClockRecord,
     pub(crate) foreign_callers: ForeignCallers,
     pub(crate) watchwords: Late<Watchwords>,
     pub(crate) witnesses: Late<Witnesses>,
@@ -111,6 +113,7 @@ impl Cluster {
             availability: Availability::default(),
             heard_of: Late::new(),
             imported: Imported::default(),
+            clock_record: ClockRecord::default(),
             foreign_callers: ForeignCallers::default(),
             watchwords: Late::new(),
             witnesses: Late::new(),

@@ -3,6 +3,7 @@
 //! Each part lives as long as the process, and `lifecycle` hands each thread a `&'static` reference to the parts that it
 //! uses. Nothing here does I/O unasked, but for `heard_of`, whose one file is in memory.
 
+mod clock_record;
 mod cluster;
 mod control_queue;
 mod disk_space;

@@ -3,6 +3,7 @@
 use edkv_wire::resp::Overflow;
 use edkv_wire::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
+use super::doubt::EXPIRY_IN_DOUBT;
 use crate::effect::MAX_EFFECT_BYTES;
 use crate::work::TooMuchWork;
 
@@ -93,6 +94,8 @@ pub(crate) enum Abort {
     Reply(Overflow),
     #[error("ERR this command needs cluster version {0}; upgrade every node, and then run `edkv upgrade finalize`")]
     Version(edkv_wire::Version),
+    #[error("{EXPIRY_IN_DOUBT}")]
+    ExpiryInDoubt,
 }
 
 /// Why a transaction was rolled back. The `Display` text is its whole reply.

@@ -2,6 +2,7 @@
 //! appends it to one effect. If a limit is reached, the transaction rolls back all of its changes.
 
 mod blocked;
+pub(crate) mod doubt;
 mod events;
 mod limits;
 mod script;
@@ -154,6 +155,8 @@ pub struct Transaction<'a> {
     /// What a heavy command has for matching its keys against the rule, so that no rule makes a command too large.
     work_for_rule: Option<Work>,
     has_met_expiry: bool,
+    /// The deadlines that are [in doubt](doubt). Never ends before the transaction's time.
+    doubtful: std::ops::Range<u64>,
     /// An argument that has been hashed already.
     hashed: Option<Key<'a>>,
     context: &'a Context,
@@ -210,6 +213,7 @@ impl<'a> Transaction<'a> {
             has_durable_key: false,
             work_for_rule: Some(Work::LIMIT),
             has_met_expiry: false,
+            doubtful: context.now_ms..context.now_ms,
             hashed,
             context,
             reply_start,
@@ -560,12 +564,15 @@ impl<'a> Transaction<'a> {
 
     /// Whether any key or member may have expired, and still be stored.
     pub(crate) fn may_have_expired_keys(&self) -> bool {
-        self.keyspace.table.has_expiry_by(self.context.now_ms)
+        self.keyspace.table.has_expiry_by(self.shown_from_ms())
     }
 
     #[inline(never)]
     fn delete_if_expired(&mut self, key: Key) -> Result<(), Abort> {
         let (record, now_ms) = (self.keyspace.table.get(key), self.context.now_ms);
+        if record.is_some_and(|record| self.doubtful.contains(&record.expiries().1)) {
+            return Err(Abort::ExpiryInDoubt);
+        }
         self.has_met_expiry |= record.is_some_and(|record| record.expiries().0 < now_ms);
         let is_expired = record.is_some_and(|record| record.is_expired(now_ms));
         if is_expired { self.write(Change::delete(key.bytes)) } else { Ok(()) }

@@ -3,6 +3,7 @@
 //! Each command submits one admin operation, and then only watches the progress. The cluster does the work, so
 //! interrupting the command does not stop the operation.
 
+mod clocks;
 pub(crate) mod placement;
 mod progress;
 mod room;
@@ -59,6 +60,8 @@ pub(crate) enum Command {
     },
     /// Watch the current replica moves until all are done
     Progress(Watch),
+    /// Say that the nodes' wall clocks are right, after a jump forward. Keys then expire by the new time, for good
+    ConfirmClocks(Remote),
 }
 
 #[derive(clap::Args)]
@@ -125,6 +128,7 @@ pub(crate) fn run(command: Command) -> anyhow::Result<ExitCode> {
         }),
         Command::Pace { moves, remote } => Watch { no_wait: true, remote }.submit(AdminOp::Pace(moves)),
         Command::Progress(watch) => watch.carry_out(async |_| Ok(None)),
+        Command::ConfirmClocks(remote) => remote.operate(async |client| clocks::confirm(&client, remote.timeout).await),
     }
 }
 

@@ -75,7 +75,7 @@ fn neither_password_does_the_other_s_work() -> Result<()> {
     let cluster = with_passwords()?;
     let (mut data, mut admin) = (log_in(&cluster, "sesame")?, log_in(&cluster, "root-key")?);
     assert_eq!(data.call(&["SET", "k", "v"])?, ok());
-    for command in ["FLUSHALL", "FLUSHDB", "ED.PLACE {}", "ED.BACKUP BEGIN 0", "ED.RECOVER a0 x"] {
+    for command in ["FLUSHALL", "FLUSHDB", "ED.PLACE {}", "ED.BACKUP BEGIN 0", "ED.RECOVER a0 x", "ED.CONFIRMCLOCK"] {
         assert_error(&mut data, command, "NOPERM");
     }
     for command in ["GET k", "SET k w", "ED.GET k", "ED.SYNC k", "ED.SCAN k 0", "WATCH k", "KEYS *", "SCAN 0"] {

@@ -3,10 +3,11 @@
 use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
-use edkv_lab::{Cluster, Node, Options};
+use anyhow::{Context, Result, ensure};
+use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 
+use crate::backups::edkv;
 use crate::support::{EDKV, Router, address, led_by_a0, ok, start, wait_until};
 
 const TWO_HOURS: i64 = 7200;
@@ -75,6 +76,49 @@ fn a_restart_after_most_clocks_have_stepped_forward_erases_no_key() -> Result<()
     let mut router = Router::new(&cluster);
     for key in &keys {
         assert_eq!(router.call(&["EXISTS", key])?, Reply::Int(1));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_jump_of_every_clock_erases_no_key_through_restarts_until_it_is_confirmed() -> Result<()> {
+    for jumps_while_stopped in [false, true] {
+        let cluster = start(led_by_a0())?;
+        let keys = save_for_an_hour(&cluster, "before")?;
+        let set_clocks = |offset| cluster.nodes().iter().try_for_each(|node| node.set_clock_offset(offset));
+        let wait_for_step = |seconds: f64| {
+            let has_it =
+                |node: &Node| node.metric("edkv_clock_step_seconds").is_ok_and(|it| (it - seconds).abs() < 60.0);
+            wait_until("every node to know the step", || Ok(cluster.nodes().iter().all(has_it)))
+        };
+        if !jumps_while_stopped {
+            set_clocks(TWO_HOURS).and_then(|()| wait_for_step(7200.0))?;
+        }
+        for _ in 0..2 {
+            cluster.nodes().iter().try_for_each(Node::stop)?;
+            set_clocks(TWO_HOURS)?;
+            cluster.nodes().iter().try_for_each(Node::start)?;
+            cluster.wait_ready()?;
+        }
+        let reply = Router::new(&cluster).call(&["EXISTS", &keys[0]])?;
+        assert!(format!("{reply:?}").contains("in doubt"), "{reply:?}");
+        let status = Command::new(EDKV).args(["status", "--addr", &address(&cluster, "c0")]).output()?;
+        assert!(String::from_utf8(status.stdout)?.contains("edkv node confirm-clocks"));
+
+        let wait_for_all = |command, count| {
+            let mut router = Router::new(&cluster);
+            wait_for("the doubt to end", || {
+                for key in &keys {
+                    let reply = router.call(&[command, key])?;
+                    ensure!(reply == Reply::Int(count), "{key} gives {reply:?}, and not {count}");
+                }
+                Ok(())
+            })
+        };
+        set_clocks(0).and_then(|()| wait_for_step(0.0)).and_then(|()| wait_for_all("EXISTS", 1))?;
+        set_clocks(TWO_HOURS).and_then(|()| wait_for_all("TTL", 0))?;
+        edkv(&cluster, &["node", "confirm-clocks"], "", 0)?;
+        wait_for_step(0.0).and_then(|()| wait_for_all("EXISTS", 0))?;
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use ed_raft::Refusal;
 use edkv_core::replica::{Now, Shard};
-use edkv_store::{Context, Growth, Scan, Snapshot, Store, Transaction, Watch, lookup};
+use edkv_store::{Context, EXPIRY_IN_DOUBT, Growth, Scan, Snapshot, Store, Transaction, Watch, lookup};
 use edkv_wire::Receipt;
 use edkv_wire::resp::{Reply, Writer};
 
@@ -65,7 +65,11 @@ impl Connection {
         let is_too_much = is_error(b"-ERR too much work");
         let may_be_too_much = self.has_huge_sets && steps.iter().any(|step| step.key() >= FIRST_HASH);
         assert!(!is_too_much || may_be_too_much, "{steps:?} is too much work");
-        if is_too_much || is_error(b"-DISKFULL") || is_error(b"-OOM") {
+        if is_too_much
+            || is_error(b"-DISKFULL")
+            || is_error(b"-OOM")
+            || out.as_bytes().get(1..).is_some_and(|it| it.starts_with(EXPIRY_IN_DOUBT.as_bytes()))
+        {
             return Err(Refusal::WindowFull);
         }
 

@@ -38,6 +38,11 @@ impl<H: Host> World<H> {
             self.run_for(self.scenario.config.lease * LONGEST_FAULT * LONG);
         }
         self.wait_for_stops();
+        if self.scenario.has_clock_steps {
+            // Keys whose expiry is in doubt are refused until then.
+            self.run_for(self.scenario.config.lease * LONGEST_FAULT);
+            self.scenario.machines().for_each(|id| self.machines[id].wall_clock_error_ms = 0);
+        }
         let mut is_stopped = self.had_disaster;
         for shard in 0..self.scenario.shards {
             self.require_progress(shard, "recover", |world| world.has_stopped(shard) || world.has_recovered(shard));

@@ -13,13 +13,26 @@ use crate::replica::Now;
 pub(super) struct Carried {
     earliest: (u64, u64),
     latest: (u64, u64),
+    /// Set while the range is in doubt: see [`Self::doubtful_from_ms`].
+    doubtful_from_ms: Option<u64>,
 }
 
 impl Carried {
-    pub(super) const UNKNOWN: Self = Self { earliest: (0, 0), latest: (u64::MAX, 0) };
+    pub(super) const UNKNOWN: Self = Self { earliest: (0, 0), latest: (u64::MAX, 0), doubtful_from_ms: None };
 
-    pub(super) fn new(now: Now, time: WallTime) -> Self {
-        Self { earliest: (time.earliest_ms, now.monotonic_ms()), latest: (time.latest_ms, now.monotonic_ms()) }
+    pub(super) fn succeeded_by(self, now: Now, time: WallTime) -> Self {
+        Self {
+            earliest: (time.earliest_ms, now.monotonic_ms()),
+            latest: (time.latest_ms, now.monotonic_ms()),
+            doubtful_from_ms: time.is_in_doubt().then(|| self.doubtful_from_ms(now, time)),
+        }
+    }
+
+    /// The earliest deadline that `time` leaves in doubt. If the doubt began with a jump of the later end, that is where the
+    /// end landed: no time has passed for the deadlines that it skipped.
+    pub(super) fn doubtful_from_ms(self, now: Now, time: WallTime) -> u64 {
+        let landing_ms = time.latest_ms.saturating_sub(edkv_store::TOLERATED_DOUBT_MS);
+        self.doubtful_from_ms.unwrap_or(if landing_ms > self.read(now).latest_ms { landing_ms } else { 0 })
     }
 
     /// The part of `heard` that the carried range allows. If there is none, the clocks that were heard overrule the range.
@@ -39,7 +52,8 @@ impl Carried {
 
     /// Goes on from `time`. An end that was only carried keeps its origin, or rounding would hide the drift.
     pub(super) fn update(&mut self, now: Now, time: WallTime) {
-        let (carried, new) = (self.read(now), Self::new(now, time));
+        let (carried, new) = (self.read(now), self.succeeded_by(now, time));
+        self.doubtful_from_ms = new.doubtful_from_ms;
         if time.earliest_ms != carried.earliest_ms {
             self.earliest = new.earliest;
         }

@@ -6,6 +6,7 @@
 //!
 //! A leader that lacks some voters' reports may be unable to tell which clock is wrong. The leader then keeps a range:
 //! new deadlines count from the later end, and keys expire by the earlier end. The [last known time](carried) narrows it.
+//! A command that meets a deadline within a wide range is refused.
 //!
 //! A silent voter's clock may have been set since its last report, so it outvotes nobody.
 //!
@@ -19,6 +20,7 @@
 
 mod bounds;
 mod carried;
+mod confirming;
 mod majority;
 mod own;
 mod peers;
@@ -56,6 +58,13 @@ pub struct WallTime {
     pub earliest_ms: u64,
     /// A majority of the clocks have not passed this time.
     pub latest_ms: u64,
+}
+
+impl WallTime {
+    /// Whether the ends are too far apart to show keys whose deadlines lie between them.
+    pub(super) fn is_in_doubt(self) -> bool {
+        self.latest_ms.saturating_sub(self.earliest_ms) > edkv_store::TOLERATED_DOUBT_MS
+    }
 }
 
 /// One replica's knowledge of the time.
@@ -131,6 +140,12 @@ impl Clock {
         let own = WallTime { earliest_ms: now.unix_ms, latest_ms: now.unix_ms };
         debug_assert!(!self.agreement.holds(now) || own == self.weigh_clocks(replica, now), "an agreement is stale");
         if self.agreement.holds(now) { own } else { self.weigh_clocks(replica, now) }
+    }
+
+    /// See [`Carried::doubtful_from_ms`].
+    #[cold]
+    pub(super) fn doubtful_from_ms(&self, replica: &Replica, now: Now) -> u64 {
+        self.carried.doubtful_from_ms(now, self.wall_time(replica, now))
     }
 
     fn weigh_clocks(&self, replica: &Replica, now: Now) -> WallTime {
@@ -232,7 +247,7 @@ impl Clock {
             let at = |offset| now.monotonic_ms().saturating_add_signed(offset);
             let (earliest_ms, latest_ms) =
                 (at(bounds.low).saturating_sub(before), at(bounds.high).saturating_add(after));
-            self.carried = Carried::new(now, WallTime { earliest_ms, latest_ms });
+            self.carried = self.carried.succeeded_by(now, WallTime { earliest_ms, latest_ms });
             self.own.compare(WallTime { earliest_ms, latest_ms });
         }
     }

@@ -29,6 +29,16 @@ impl OwnClock {
         Self { latest: now, stepped_at: None, unconfirmed_ms: 0, is_checked: mutant::on("trust-a-new-process-clock") }
     }
 
+    /// A node's clock, which owes `unconfirmed_ms` to steps forward.
+    pub(crate) fn after_steps(now: Now, unconfirmed_ms: u64) -> Self {
+        Self { unconfirmed_ms, ..Self::new(now) }
+    }
+
+    /// How much of the reading `now` is owed to steps that have not been confirmed.
+    pub(crate) fn unconfirmed_at(self, now: Now, lease: Duration) -> u64 {
+        self.with_step(now, lease).unconfirmed_ms
+    }
+
     /// This clock with any step that the reading `now` shows.
     pub(super) fn with_step(self, now: Now, lease: Duration) -> Self {
         let has_stepped = has_stepped(self.latest, now, lease);

@@ -1,7 +1,8 @@
 //! How far keys may expire while some wall clock has stepped forward.
 //!
-//! A time is *confirmed* if every voter's clock has reached it, or a checked clock has reached it without a step. A new
+//! A time is *confirmed* if every voter's clock has reached it by small steps, or a checked clock has reached it without a step. A new
 //! process cannot know of a step before its start, so clocks that the shard has not checked confirm a time only as a majority.
+//! A large step of every clock may come from one bad source, so [an operator](super::confirming) must confirm it.
 
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use super::majority::MajorityClock;
 use super::own::OwnClock;
 use super::peers::HeardClock;
 use crate::replica::Now;
+
+/// The largest step that the voters can confirm by all making it. An ordinary correction by NTP is far smaller.
+const SMALL_STEP_MS: u64 = 10_000;
 
 /// One replica's wall clock, with what is known of its steps.
 #[derive(Clone, Copy)]
@@ -37,6 +41,10 @@ impl SteppedClock {
     fn before_steps(&self) -> ClockBounds {
         self.bounds.less(self.unconfirmed_ms)
     }
+
+    fn before_large_steps(&self) -> ClockBounds {
+        if self.unconfirmed_ms > SMALL_STEP_MS { self.before_steps() } else { self.bounds }
+    }
 }
 
 /// The latest time that `clocks` confirm. `None` if no clock has an unconfirmed step.
@@ -52,6 +60,7 @@ pub(super) fn without_steps(
     let voters = clocks.iter().filter(|it| it.is_voter).map(SteppedClock::before_steps);
     let by_a_majority = MajorityClock::of(false, voters, majority).earliest;
     let by_one = clocks.iter().filter(|it| it.is_checked).map(SteppedClock::before_steps);
-    let by_all = clocks.iter().map(|it| it.bounds).reduce(ClockBounds::earlier).filter(|_| is_everyone);
+    let by_all =
+        clocks.iter().map(SteppedClock::before_large_steps).reduce(ClockBounds::earlier).filter(|_| is_everyone);
     Some(by_one.chain(by_all).fold(by_a_majority, ClockBounds::later))
 }

@@ -44,7 +44,7 @@ pub(super) trait Expiring<'k>: Sized {
         key: &'k [u8],
         names: impl Iterator<Item = &'n [u8]>,
     ) -> Result<Self> {
-        let now_ms = transaction.now_ms();
+        let now_ms = transaction.shown_from_ms();
         if !transaction.may_have_expired_keys() || self.expired(now_ms, 1).is_empty() {
             return Ok(self);
         }
@@ -62,7 +62,7 @@ pub(super) trait Expiring<'k>: Sized {
         if !transaction.may_have_expired_keys() {
             return Ok(self);
         }
-        let expired = self.expired(transaction.now_ms(), MAX_EXPIRED + 1);
+        let expired = self.expired(transaction.shown_from_ms(), MAX_EXPIRED + 1);
         if expired.is_empty() {
             return Ok(self);
         }
@@ -101,9 +101,11 @@ fn removal_of<'n>(names: impl IntoIterator<Item = &'n [u8]>) -> Vec<u8> {
 }
 
 fn remove(transaction: &mut Transaction, key: &[u8], body: &[u8]) -> Result {
-    if !body.is_empty()
-        && let Some(record) = transaction.get(key)?
-    {
+    if body.is_empty() {
+        return Ok(());
+    }
+    transaction.check_no_doubt()?;
+    if let Some(record) = transaction.get(key)? {
         let change = Change { kind: record.kind(), key, expires_at: record.expires_at(), body };
         transaction.write(change)?;
     }

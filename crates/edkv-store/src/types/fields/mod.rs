@@ -229,7 +229,7 @@ pub(super) fn scan(mut call: Call, kind: Kind, flag: Option<&str>) -> Result {
             0
         }
     };
-    let now_ms = call.transaction.now_ms();
+    let now_ms = call.transaction.shown_from_ms();
     let expired: Vec<_> = found.extract_if(.., |it| it.is_expired(now_ms)).map(|it| it.name.to_vec()).collect();
     let has_values = kind == Kind::Fields && !has_flag;
     call.out.array(2);

@@ -263,7 +263,7 @@ pub(super) fn zscan(call: Call) -> Result {
         0
     };
     drop(set);
-    let now_ms = call.transaction.now_ms();
+    let now_ms = call.transaction.shown_from_ms();
     let expired: Vec<_> = found.extract_if(.., |member| member.is_expired(now_ms)).collect();
     access::remove_expired(call.transaction, key, &expired)?;
     call.out.array(2);

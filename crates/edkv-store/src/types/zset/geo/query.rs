@@ -258,7 +258,7 @@ impl<'a> Query<'a> {
     /// The members of the reply, in order, with their distances in metres.
     fn find(&self, call: &mut Call) -> Result<Vec<(Member, f64)>> {
         let (Some((_, centre)), Some((_, shape))) = (self.centre, &self.shape) else { return Ok(Vec::new()) };
-        let (key, now_ms) = (call.args[0], call.transaction.now_ms());
+        let (key, now_ms) = (call.args[0], call.transaction.shown_from_ms());
         let order = match self.order {
             _ if self.any => Order::Score,
             Some(order) => order,

@@ -1,0 +1,34 @@
+//! Deadlines that have passed by one of the shard's clocks, and not by another. To delete such a key might lose it, and
+//! to show it might be a wrong answer, so a command that meets one is refused.
+
+use super::Transaction;
+use super::limits::Abort;
+
+/// A key may outlive its deadline by this much. Clocks that are compared over the network always leave some doubt.
+pub const TOLERATED_DOUBT_MS: u64 = 500;
+
+/// The error for a command whose reply depends on which of the shard's clocks is right.
+pub const EXPIRY_IN_DOUBT: &str = "ERR the nodes' wall clocks leave it in doubt whether this has expired; nothing was \
+    changed. `edkv status` names the clocks to correct or confirm";
+
+impl Transaction<'_> {
+    /// Refuses to guess about any deadline from `from_ms` on. The later clock has jumped over the earlier ones, so they go by
+    /// elapsed time. Call this before the first command.
+    #[cold]
+    pub fn doubt_deadlines(&mut self, from_ms: u64) {
+        self.doubtful =
+            from_ms.max(self.now_ms())..self.latest_ms().saturating_sub(TOLERATED_DOUBT_MS).max(self.now_ms());
+    }
+
+    /// No reply may show what has an earlier deadline than this.
+    #[inline]
+    pub(crate) fn shown_from_ms(&self) -> u64 {
+        self.doubtful.end
+    }
+
+    /// Call this before removing elements that [may not be shown](Self::shown_from_ms). While there is any doubt, only
+    /// [`Store::expire`](crate::Store::expire) removes elements.
+    pub(crate) fn check_no_doubt(&self) -> Result<(), Abort> {
+        if self.doubtful.is_empty() { Ok(()) } else { Err(Abort::ExpiryInDoubt) }
+    }
+}
