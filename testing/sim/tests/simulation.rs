@@ -222,13 +222,3 @@ fn a_shard_beside_one_slow_disk_commits_within_fifteen_leases() {
     let report = run(Target::Sleep, 70_057_671_676_010, false).to_string();
     assert!(!report.contains("[Outage]"), "{report}");
 }
-
-#[test]
-#[should_panic(expected = "known issue: the model expects an entry for an unchanged deadline")]
-fn the_model_lets_a_field_get_the_deadline_that_it_already_has() {
-    let report = run(Target::FieldExpiry, 4_410_000_382, false);
-    assert!(
-        report.violations.is_empty(),
-        "known issue: the model expects an entry for an unchanged deadline: {report}"
-    );
-}

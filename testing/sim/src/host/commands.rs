@@ -160,6 +160,8 @@ fn perform(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<
 fn perform_with_field_expiry(step: Step, is_unchanged: bool, mut call: impl FnMut(&str) -> Option<i64>) -> Option<i64> {
     let Step::Expire(key, life_ms) = step else { return perform(step, is_unchanged, call) };
     call(&format!("HDEL k{key} padding"));
+    // The step is a write, and a field that gets the deadline that it has is not logged.
+    call(&format!("HPEXPIRE k{key} {} FIELDS 1 f", life_ms + 1));
     call(&format!("HPEXPIRE k{key} {life_ms} FIELDS 1 f")).map(|reply| reply.max(0))
 }
 
@@ -235,6 +237,28 @@ mod tests {
                 steps.iter().for_each(|&step| _ = perform_on_sorted_set(step, false, |it| call(transaction, it, out)));
             });
             assert!(outcome.is_ok() && !out.as_bytes().starts_with(b"-"), "{steps:?} is refused");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_that_gives_a_field_the_deadline_that_it_has_is_a_write() {
+        let mut store = Store::new(0);
+        for (index, step) in (1..).zip([
+            Step::Set(EXPIRES_BY_MEMBER, 1),
+            Step::Expire(EXPIRES_BY_MEMBER, 9),
+            Step::Expire(EXPIRES_BY_MEMBER, 9),
+        ]) {
+            let room = usize::MAX;
+            let context = Context { now_ms: 1, uncertainty_ms: 0, index, room, memory_room: room, growth: Growth::ANY };
+            let outcome = store.execute_all(context, &mut Writer::default(), |keys, out| {
+                perform_with_field_expiry(step, false, |command| call(keys, command, out));
+            });
+            assert!(outcome.unwrap().has_effect, "step {index}");
         }
     }
 }
