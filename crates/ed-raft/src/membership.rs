@@ -180,8 +180,6 @@ impl Member {
         match disk_state.status {
             Status::Verified(_) if mutant::on("trust-a-returned-machine") => false,
             Status::Verified(at) => self.admission.is_some_and(|latest| latest.index > at),
-            // A disk that has rebooted may be an old copy. If half of them have, only an operator can restart the group.
-            Status::Unverified if self.admission.is_some_and(|it| it.incarnation != disk_state.incarnation) => true,
             status => status.has_lost_data() || self.is_replaced_disk(disk_state),
         }
     }
