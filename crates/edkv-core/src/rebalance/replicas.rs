@@ -30,13 +30,12 @@ pub fn concerns(host: &impl Host, placement: &Placement, saved: u64) -> bool {
         || placement.durable_keys_version.max(placement.users.version) > saved + 1
 }
 
-/// Whether `host` runs on the disk that its node has had, and not on one that is empty or known to be old. True if the
-/// node should hold nothing.
+/// Whether `host` surely runs on the disk that its node has had. A copy has no freshness marker, so none of its replicas
+/// is verified, unless a replica has no peer and verifies itself. True if the node should hold nothing.
 pub fn has_own_data(host: &impl Host) -> bool {
-    let is_intact =
-        |group| host.with_shard(group, |it| !it.replica().disk_state().status.has_lost_data()) == Some(true);
+    let is_verified = |group| host.with_shard(group, |it| it.replica().is_verified()) == Some(true);
     let groups = Vec::from_iter(host.placement().groups_on(host.id().0));
-    groups.is_empty() || groups.into_iter().any(is_intact)
+    groups.is_empty() || (host.placement().copies() > 1 && groups.into_iter().any(is_verified))
 }
 
 /// The slots that node `me` holds, and every other node with the slots that both hold.

@@ -5,8 +5,8 @@
 //! address has changed at once.
 //!
 //! Two machines may run with one id. The one that the placement lists keeps the id for as long as it answers. Even then
-//! the id goes only where the node's data has gone, or where an operator has sent it: by `edkv node add`, or in the
-//! cluster file of the meta group's leader. So an empty machine, or an old copy that has been accused, takes no place.
+//! the id goes only to the node's own disk on its own machine, or where an operator has sent it: by `edkv node add`, or in the
+//! cluster file of the meta group's leader. So no empty machine takes a node's place, and no copy, however exact.
 
 use std::convert::Infallible;
 use std::io;

@@ -282,13 +282,13 @@ fn is_listed(cluster: &Cluster, entry: &NodeEntry) -> Result<bool> {
     Ok(cluster.node("a0").placement()?.nodes.iter().any(|it| it.entry() == *entry))
 }
 
-/// The second machine has an empty disk, or an old copy.
+/// The second machine has an empty disk, an old copy, or an exact one.
 #[test]
 fn a_second_machine_with_a_frozen_nodes_id_does_not_take_its_place() -> Result<()> {
-    for is_copy in [false, true] {
+    for (is_old, is_exact) in [(false, false), (true, false), (false, true)] {
         let cluster = start(Options { spares_per_zone: 1, ..small() })?;
         let (original, second) = (cluster.node("c0"), cluster.node("c1"));
-        if is_copy {
+        if is_old {
             original.stop()?;
             copy_the_disk_of_c0(&cluster)?;
             original.start()?;
@@ -298,6 +298,9 @@ fn a_second_machine_with_a_frozen_nodes_id_does_not_take_its_place() -> Result<(
             holds_within(2, put);
         }
         original.pause();
+        if is_exact {
+            copy_the_disk_of_c0(&cluster)?;
+        }
         let there = start_another_c0(&cluster)?;
         wait_until("it to announce its addresses", || Ok(second.log().contains("which announces its own")))?;
         // The meta group first waits two seconds for the frozen node.
@@ -320,7 +323,8 @@ fn the_placement_comes_to_rest_when_a_node_returns_beside_its_copy() -> Result<(
     cluster.node("c0").pause();
     copy_the_disk_of_c0(&cluster)?;
     let there = start_another_c0(&cluster)?;
-    wait_until("the exact copy to take the address, as a moved disk does", || is_listed(&cluster, &there))?;
+    cluster.admin(&AdminOp::Announce(there.clone()))?;
+    wait_until("the exact copy to be given the address", || is_listed(&cluster, &there))?;
 
     cluster.node("c0").resume();
     let is_restless = holds_within(60, || Ok(cluster.node("a0").placement()?.version > 8));
