@@ -239,11 +239,6 @@ mod tests {
             assert!(outcome.is_ok() && !out.as_bytes().starts_with(b"-"), "{steps:?} is refused");
         }
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
 
     #[test]
     fn a_step_that_gives_a_field_the_deadline_that_it_has_is_a_write() {
