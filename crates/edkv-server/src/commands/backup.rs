@@ -1,5 +1,5 @@
 //! The server's side of `edkv backup`. The command acts on this node's replica whatever its role, and is never
-//! redirected: the tool chooses the node. A connection copies one shard at a time.
+//! redirected: the tool chooses the node. A connection copies one shard at a time, unless it numbers its copies.
 //!
 //! | `ED.BACKUP` | Reply |
 //! |---|---|
@@ -7,7 +7,10 @@
 //! | `NEXT` | One chunk of the snapshot, or nil after the last |
 //! | `CHANGES` | The next of those later writes, in postcard |
 //! | `UNFOLLOW` | Keeps no more writes. `OK` |
+//! | `COPY number ...` | One of the above, for the copy with that number. With no more words, ends that copy. `OK` |
 //! | `POINTS plan` | Takes points from the leaders in the plan. Nil until they are taken, and then the points, in postcard |
+
+use std::collections::BTreeMap;
 
 use edkv_core::backup::{Trail, has_placed_slots};
 use edkv_core::framing;
@@ -20,6 +23,9 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use super::{Call, Command};
 use crate::peer::take_points;
 use crate::state::LocalHost;
+
+/// One for each shard that a cluster can have.
+const MAX_COPIES: usize = edkv_wire::SLOTS as usize;
 
 pub(super) fn rows() -> Vec<Command> {
     vec![Command::new("ed.backup", -2, Flags::ADMIN | Flags::NO_MULTI, backup)]
@@ -36,24 +42,24 @@ fn backup(call: &mut Call, args: Args) -> Result {
 /// A connection's part in a backup.
 #[derive(Default)]
 pub(super) struct Backup {
+    /// By number, and at most [`MAX_COPIES`]. A request that gives no number is for copy 0.
+    copies: BTreeMap<u64, ShardCopy>,
+    points: Option<oneshot::Receiver<Vec<Receipt>>>,
+}
+
+#[derive(Default)]
+struct ShardCopy {
     /// `None` once the last chunk has been read.
     keys: Option<Snapshot>,
     trail: Option<Trail>,
     has_begun: bool,
-    points: Option<oneshot::Receiver<Vec<Receipt>>>,
 }
 
-impl Backup {
-    /// Whether the backup keeps a shard's old values alive.
-    pub(super) fn holds_snapshot(&self) -> bool {
-        self.keys.is_some()
-    }
-
-    /// Runs one `ED.BACKUP`. Returns what to add to the audit log, if anything.
+impl ShardCopy {
+    /// `args` begin one word before the subcommand.
     fn run(&mut self, host: LocalHost, args: Args, out: &mut Writer) -> Result<Option<String>> {
         match (args[1].to_ascii_lowercase().as_slice(), &args[2..], &self.trail) {
             (b"begin", [shard] | [shard, _], _) => return self.begin(host, shard, args.get(3).copied(), out).map(Some),
-            (b"points", [plan], _) => return self.points(host, plan, out),
             (b"next", [], _) if self.has_begun => {
                 let mut chunk = Vec::new();
                 self.keys.take_if(|keys| !keys.next_chunk(&mut chunk));
@@ -86,6 +92,31 @@ impl Backup {
         out.receipt(export.as_of);
         (self.keys, self.trail, self.has_begun) = (Some(export.keys), Some(trail), true);
         Ok(format!("begins to copy shard {shard}"))
+    }
+}
+
+impl Backup {
+    /// Whether the backup keeps a shard's old values alive.
+    pub(super) fn holds_snapshot(&self) -> bool {
+        self.copies.values().any(|copy| copy.keys.is_some())
+    }
+
+    /// Runs one `ED.BACKUP`. Returns what to add to the audit log, if anything.
+    fn run(&mut self, host: LocalHost, args: Args, out: &mut Writer) -> Result<Option<String>> {
+        let (copy, args) = match (args[1].to_ascii_lowercase().as_slice(), &args[2..]) {
+            (b"points", [plan]) => return self.points(host, plan, out),
+            (b"copy", [copy]) => {
+                self.copies.remove(&number(copy)?);
+                out.simple("OK");
+                return Ok(None);
+            }
+            (b"copy", [copy, ..]) => (number(copy)?, &args[2..]),
+            _ => (0, args),
+        };
+        if self.copies.len() >= MAX_COPIES && !self.copies.contains_key(&copy) {
+            return Err(bad_input("this connection has too many copies"));
+        }
+        self.copies.entry(copy).or_default().run(host, args, out)
     }
 
     fn points(&mut self, host: LocalHost, plan: &[u8], out: &mut Writer) -> Result<Option<String>> {

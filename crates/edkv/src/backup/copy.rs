@@ -1,4 +1,4 @@
-//! One copy of one shard from one replica, on a connection of its own: the snapshot, and the trail of later writes.
+//! One copy of one shard from one replica: the snapshot, and the trail of later writes.
 
 use std::cell::Cell;
 use std::path::PathBuf;

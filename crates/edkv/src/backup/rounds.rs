@@ -20,7 +20,7 @@ use futures_util::{StreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::time::sleep;
 
-use super::connection::NodeConnection;
+use super::connection::{NodeConnection, Socket};
 use super::copy::{End, Following, Pacer, ShardCopy};
 use super::unix_ms;
 use crate::cluster_status::{ClusterStatus, MAX_ASKING, Node, Replica};
@@ -99,6 +99,9 @@ struct Copier<'a> {
     load: RefCell<BTreeMap<String, u32>>,
     /// How often each node has been asked to take the points.
     asked_for_points: RefCell<BTreeMap<String, u32>>,
+    /// The one socket that the copies of a node share, once that node has run out of places. Until then, each copy has its
+    /// own, so that no chunk waits behind the polls of other trails.
+    shared_sockets: RefCell<BTreeMap<String, Socket>>,
     progress: ProgressBar,
 }
 
@@ -118,6 +121,7 @@ pub(super) async fn copy_all(client: &Client, directory: &Path, rate: u64, timeo
         last_status: Rc::new(ClusterStatus::of(Vec::new(), shards, None)).into(),
         load: RefCell::default(),
         asked_for_points: RefCell::default(),
+        shared_sockets: RefCell::default(),
         progress: ProgressBar::new(shards.into()),
     };
     let mut tasks: Vec<_> = (0..shards).map(|shard| Task { shard, ..Task::default() }).collect();
@@ -156,6 +160,7 @@ impl Copier<'_> {
                 status = self.status().await;
                 (pause, waiting_since) = (PAUSE.0, Instant::now());
             }
+            self.make_room(tasks, &status);
             if !is_partial && waiting_since.elapsed() > self.timeout {
                 (pause, waiting_since, is_partial) = (PAUSE.0, Instant::now(), true);
             }
@@ -174,6 +179,16 @@ impl Copier<'_> {
             }
             sleep(pause).await;
             pause = (2 * pause).min(PAUSE.1);
+        }
+    }
+
+    /// Has the copies of each node that has just run out of places begin again, on one socket.
+    fn make_room(&self, tasks: &mut [Task], status: &ClusterStatus) {
+        for node in status.nodes.iter().filter(|node| node.is_crowded()) {
+            self.shared_sockets.borrow_mut().entry(node.info.id.clone()).or_insert_with(|| {
+                tasks.iter_mut().for_each(|task| drop(task.copy.take_if(|copy| copy.source == node.info.id)));
+                Socket::default()
+            });
         }
     }
 
@@ -266,7 +281,7 @@ impl Copier<'_> {
         let leaders = leaders.into_iter().map(|(id, (_, shards))| (id.to_owned(), shards)).collect();
         let plan = postcard::to_stdvec(&PointsPlan { leaders, may_lack_shards: is_last, patience: self.timeout / 2 })?;
         // The node's waits for the leaders add up to less than this.
-        let mut connection = NodeConnection::open(self.client, node, 4 * self.timeout).await?;
+        let mut connection = NodeConnection::open(self.client, node, None, 4 * self.timeout).await?;
         let points: Vec<Receipt> = connection.ask(&[b"POINTS", &plan]).await?;
         Ok(points.into_iter().map(|point| (point.shard, point)).collect())
     }
@@ -304,7 +319,9 @@ impl Copier<'_> {
             poll_every: POLL_EVERY.max(POLL_ANY_EVERY * shards),
             max_bytes: if timing == Timing::Regardless { u64::MAX } else { outgrown },
         };
-        let connection = (source.node.id.clone(), NodeConnection::open(self.client, source.node, self.timeout).await?);
+        let socket = self.shared_sockets.borrow().get(&source.node.id).cloned();
+        let connection =
+            (source.node.id.clone(), NodeConnection::open(self.client, source.node, socket, self.timeout).await?);
         let copy =
             ShardCopy::begin(connection, (self.directory.into(), source.state.shard, shards), label, following).await?;
         // A source that is far behind would be slow to reach the point, or need a snapshot itself.

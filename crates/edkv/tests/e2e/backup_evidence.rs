@@ -80,7 +80,16 @@ fn a_backup_outlasts_a_restart_of_each_source_in_turn() -> Result<()> {
 
 #[test]
 fn a_node_at_its_limit_of_clients_has_room_for_a_backup_of_all_its_shards() -> Result<()> {
-    let (cluster, _) = with_records(Options { shards: 20, ..single() })?;
+    back_up_a_full_node(20)
+}
+
+#[test]
+fn a_full_node_is_backed_up_although_it_has_more_shards_than_places() -> Result<()> {
+    back_up_a_full_node(64)
+}
+
+fn back_up_a_full_node(shards: u32) -> Result<()> {
+    let (cluster, records) = with_records(Options { shards, ..single() })?;
     let node = cluster.node("a0");
     node.stop()?;
     let (serve, mut limited) = (node.serve_command()?, Command::new("sh"));
@@ -94,8 +103,8 @@ fn a_node_at_its_limit_of_clients_has_room_for_a_backup_of_all_its_shards() -> R
     };
     let _crowd = (0..256).map(|_| wait_for("a place", client)).collect::<Result<Vec<_>>>()?;
     assert!(client().is_err());
-    assert!(edkv(&cluster, &["backup", "saved", "--timeout=20s"], "", 0)?.contains("Saved 20 shards"));
-    Ok(())
+    assert!(edkv(&cluster, &["backup", "saved", "--timeout=20s"], "", 0)?.contains(&format!("Saved {shards} shards")));
+    Router::new(&restore(&cluster, "saved", &[], 0)?.0).check(&records)
 }
 
 #[test]
