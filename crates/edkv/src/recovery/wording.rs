@@ -187,14 +187,7 @@ fn describe_problem(problem: &Problem) -> String {
              empty disk under the id of each node that is gone, and if it has new addresses, add it to --addr",
             name(group)
         ),
-        Problem::RivalClusters(clusters) => {
-            let describe = |(id, nodes): &(_, Vec<String>)| format!("{id} on {}", nodes.join(", "));
-            format!(
-                "recoveries have left several clusters, and nothing shows which is in use: {}. Find that out from the \
-                 output of the last recovery, or from your clients, and name it with `--cluster-id`",
-                Vec::from_iter(clusters.iter().map(describe)).join("; ")
-            )
-        }
+        Problem::RivalClusters(clusters) => describe_rival_clusters(clusters),
         Problem::LacksId(id, None) => format!("no node that answers is of a cluster with the id {id}"),
         Problem::LacksId(id, Some(node)) => format!(
             "the cluster file or the member file of {node} names the id {id}, which this cluster lacks. Start a node that \
@@ -259,5 +252,14 @@ fn describe_rival_histories(group: u32, rivals: &[(String, ReplicaStatus)]) -> S
                  with `--shards`, and start them again: they set their keys aside",
         group_names([&group]),
         rivals.iter().map(describe).collect::<Vec<_>>().join(", and ")
+    )
+}
+
+fn describe_rival_clusters(clusters: &[(ClusterId, Vec<String>)]) -> String {
+    let describe = |(id, nodes): &(_, Vec<String>)| format!("{id} on {}", nodes.join(", "));
+    format!(
+        "recoveries have left several clusters, and nothing shows which is in use: {}. Find that out from the \
+         output of the last recovery, or from your clients, and name it with `--cluster-id`",
+        Vec::from_iter(clusters.iter().map(describe)).join("; ")
     )
 }

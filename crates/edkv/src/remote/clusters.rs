@@ -59,11 +59,17 @@ impl Clusters {
         self.0.values().max_by_key(|addresses| addresses.len())
     }
 
-    /// The id and the addresses of the latest cluster, if it also has more addresses than any other. An id begins with
-    /// its date.
-    pub(super) fn latest_and_commonest(&self) -> Option<(u64, &[String])> {
-        let mut clusters = self.0.iter();
-        let (&id, addresses) = clusters.next_back()?;
-        clusters.all(|(_, others)| others.len() < addresses.len()).then_some((id, addresses))
+    /// The id and the addresses of the cluster that has more addresses than any other.
+    pub(super) fn largest(&self) -> Option<(u64, &[String])> {
+        let most = self.commonest()?.len();
+        let mut largest = self.0.iter().filter(|(_, addresses)| addresses.len() == most);
+        largest.next().filter(|_| largest.next().is_none()).map(|(&id, addresses)| (id, &addresses[..]))
+    }
+
+    /// Whether every node of another cluster than that of `client` is at a member's address, where a report shows it.
+    pub(super) fn are_others_strays_of(&self, client: &Client) -> bool {
+        let (members, others) =
+            (client.nodes(), self.0.iter().filter(|(id, _)| client.seed_cluster_id() != Some(**id)));
+        others.flat_map(|(_, addresses)| addresses).all(|address| members.iter().any(|it| it.address == *address))
     }
 }

@@ -20,8 +20,7 @@ use crate::text::print;
 /// How long a silent address in `--addr` delays a command that asks them all for their cluster.
 const SEED_TIMEOUT: Duration = Duration::from_secs(1);
 
-const MIXED_ADDRESSES: &str =
-    "Stop the nodes of the cluster that is not in use, or name the other with --cluster-id. `edkv status` shows more.";
+const MIXED_ADDRESSES: &str = "Stop the nodes of the cluster that is not in use, or name the other with --cluster-id.";
 
 /// Shown at the end of `--help`.
 pub(crate) const EXIT_CODES: &str = "\
@@ -148,7 +147,7 @@ impl Remote {
     }
 
     /// Like [`Self::run`], for a command that shows a cluster's nodes. If `--addr` names several clusters and there is
-    /// no `--cluster-id`, it shows the latest if most of the addresses are of that one, and otherwise refuses.
+    /// no `--cluster-id`, it shows the largest if the others' nodes are at its members' addresses, and otherwise refuses.
     pub(crate) fn observe(
         &self,
         work: impl AsyncFnOnce(Client) -> Result<Report, Failure>,
@@ -158,12 +157,14 @@ impl Remote {
                 return work(client).await;
             }
             let clusters = Clusters::at(&client, &self.addr, SEED_TIMEOUT).await;
-            match clusters.latest_and_commonest() {
+            let client = match clusters.largest() {
                 Some((id, seeds)) if client.seed_cluster_id() != Some(id) => {
-                    return work(Client::connect_with(seeds, options).await?).await;
+                    Client::connect_with(seeds, options).await?
                 }
-                Some(_) => {}
-                None => clusters.check_single(MIXED_ADDRESSES)?,
+                _ => client,
+            };
+            if clusters.largest().is_none() || !clusters.are_others_strays_of(&client) {
+                clusters.check_single(MIXED_ADDRESSES)?;
             }
             work(client).await
         })

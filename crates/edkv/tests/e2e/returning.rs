@@ -407,9 +407,10 @@ async fn a_new_client_reads_nothing_from_an_earlier_cluster_that_returns_at_the_
     Ok(())
 }
 
-/// Recovers from `source`, beside a node that is made `empty`. The third node is down.
+/// Recovers from `source`, beside a new machine for `empty`. The third node is down.
 fn recover_alone(cluster: &Cluster, source: &Node, empty: &Node) -> Result<ClusterId> {
     cluster.kill_all();
+    fs::remove_file(lasting_member_file(cluster, empty)?)?;
     empty.wipe_disk().and_then(|()| empty.delete_marker())?;
     start_listening(&[source, empty]).and_then(|()| recover_with(cluster, &["--give-up=b0,c0"]))
 }

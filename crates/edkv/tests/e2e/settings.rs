@@ -374,7 +374,7 @@ fn a_node_that_missed_a_refounding_follows_it_at_the_addresses_in_its_file() -> 
         restart_with(&cluster, node, &entries)?;
         wait_until("it to listen", || Ok(TcpStream::connect(&entry.client).is_ok()))?;
     }
-    succeed(&format!("{},{}", entries[0].client, entries[1].client), "recover --yes")?;
+    succeed(&format!("{},{}", entries[0].client, entries[1].client), "recover --yes --give-up=c0")?;
 
     restart_with(&cluster, c0, &entries)?;
     wait_until_healthy_at(&entries[0])

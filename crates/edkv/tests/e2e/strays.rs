@@ -155,8 +155,10 @@ async fn a_client_uses_no_cluster_that_it_meets_only_at_a_members_address() -> R
 fn a_get_is_refused_if_its_addresses_are_split_between_two_clusters() -> Result<()> {
     let (ours, theirs) = (start(single())?, start(single())?);
     let both = format!("--addr={},{}", address(&ours, "a0"), address(&theirs, "a0"));
-    let refusal = wait_for("a refusal", || edkv(&ours, &["get", "trip", &both], 2))?;
-    assert!(refusal.contains("different clusters"), "{refusal}");
+    for command in [&["get", "trip", &both][..], &["status", &both]] {
+        let refusal = wait_for("a refusal", || edkv(&ours, command, 2))?;
+        assert!(refusal.contains("different clusters"), "{refusal}");
+    }
     Ok(())
 }
 

@@ -90,7 +90,7 @@ fn an_import_waits_for_the_room_that_its_deletes_free() -> Result<()> {
     router.call(&["SET", "gone", "old"])?;
     node.take_free_space(DISK_BYTES)?;
     wait_until("the disk to be full", || Ok(node.status()?.disk.is_full))?;
-    let import = Import::start(&cluster, &redis, &["--delete"])?;
+    let import = Import::start(&cluster, &redis, &["--delete", "--undo-later-writes"])?;
     wait_until("the delete", || Ok(router.call(&["EXISTS", "gone"])? == Reply::Int(0)))?;
     // On a busy machine this wait may miss a bug, but cannot fail wrongly.
     std::thread::sleep(std::time::Duration::from_secs(1));
@@ -102,7 +102,7 @@ fn an_import_waits_for_the_room_that_its_deletes_free() -> Result<()> {
 #[test]
 #[ignore = "cargo xtask compat"]
 fn keys_that_an_import_is_to_delete_leave_it_room() {
-    let fits = fits_after_filling("gone:", &["--replace", "--delete"]).unwrap();
+    let fits = fits_after_filling("gone:", &["--replace", "--delete", "--undo-later-writes"]).unwrap();
     assert!(fits, "the import copies before it deletes");
 }
 
@@ -409,7 +409,7 @@ fn an_import_that_does_not_fit_even_after_its_deletes_fails_and_keeps_what_the_s
     (0..1500).try_for_each(|n| redis.call(&["SET", &n.to_string(), &"x".repeat(100_000)]).map(drop))?;
     let mut router = Router::new(&cluster);
     ["7", "gone"].iter().try_for_each(|key| router.call(&["SET", key, "old"]).map(drop))?;
-    Import::start(&cluster, &redis, &["--delete", "--rate", "1GB"])?.expect(1)?.says("OOM");
+    Import::start(&cluster, &redis, &["--delete", "--undo-later-writes", "--rate", "1GB"])?.expect(1)?.says("OOM");
     assert_eq!([router.call(&["EXISTS", "7"])?, router.call(&["EXISTS", "gone"])?], [Reply::Int(1), Reply::Int(0)]);
     Ok(())
 }
@@ -477,12 +477,12 @@ fn a_refusal_of_exists_fails_the_import(program: &str) -> Result<()> {
         router.call(&["SET", key, "x"])?;
     }
     redis.call(&["ACL", "SETUSER", "default", "-exists"])?;
-    Import::start(&cluster, &redis, &["--delete"])?.expect(1)?.says("'exists'");
+    Import::start(&cluster, &redis, &["--delete", "--undo-later-writes"])?.expect(1)?.says("'exists'");
     assert_eq!(key_count(&cluster)?, 3);
 
     // A key that the user may not read is still none of the import's concern.
     redis.call(&["ACL", "SETUSER", "default", "+exists", "resetkeys", "~ours:*"])?;
-    Import::start(&cluster, &redis, &["--delete"])?.expect(0)?.says("Deleted 1 keys");
+    Import::start(&cluster, &redis, &["--delete", "--undo-later-writes"])?.expect(0)?.says("Deleted 1 keys");
     assert_eq!((router.call(&["EXISTS", "ours:stale"])?, key_count(&cluster)?), (Reply::Int(0), 2));
     Ok(())
 }

@@ -122,7 +122,7 @@ fn lists_sets_and_streams_are_copied_with_their_groups_and_pending_entries() -> 
 
     new.call(&["XACK", "jobs", "billing", "20-1"])?;
     new.call(&["LSET", "long list", "2500", "changed"])?;
-    let differs = "another value or expiry";
+    let differs = "it would be overwritten";
     import(&cluster, &from, &[])?.expect(1)?.names(&[("0\t\"jobs", differs), ("0\t\"long list", differs)]);
     Ok(())
 }
