@@ -5,8 +5,8 @@ import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, Command, ReplyError } from "ioredis";
 
-const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
-const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|CLUSTERDOWN|MOVED|ASK) /;
+const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|(ERR )?CLUSTERDOWN|MOVED) /;
+const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|(ERR )?CLUSTERDOWN|MOVED|ASK) /;
 const SILENT_MS = 6000; // A node that has lost the lead answers well within this time.
 const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop|b?lmove|b?rpoplpush|h?getdel)$/i;
 const SCRIPTS = /^eval(sha)?$/i;
@@ -235,8 +235,13 @@ function forbidWrites(command) {
 function divertPops(redis) {
   const send = redis.sendCommand;
   const seen = new WeakSet(); // ioredis sends a redirected command again.
+  // A pop's transaction would end the program's watches, so a client that watches pops on connections of its own.
+  let [hasWatched, spare] = [];
+  const popper = () => (hasWatched ? (spare ??= redis.duplicate()) : redis);
+  redis.on("end", () => (spare = spare?.disconnect()));
   redis.sendCommand = (command, stream, batch) => {
     const { name, args, replyEncoding } = command;
+    hasWatched ||= /^watch$/i.test(name);
     if (!(takes(name) || SCRIPTS.test(name)) || seen.has(command)) return send(command, stream, batch);
     seen.add(command);
     const taken = running.getStore();
@@ -247,7 +252,7 @@ function divertPops(redis) {
     async function popWithReceipt() {
       const keys = command.getKeys().slice(0, 1);
       const mark = Object.assign(new Command("ED.MARK", [...keys, "SHARD"]), { keys });
-      const transaction = redis.multi().sendCommand(new Command(name, args, { replyEncoding })).sendCommand(mark);
+      const transaction = popper().multi().sendCommand(new Command(name, args, { replyEncoding })).sendCommand(mark);
       const replies = await transaction[replyEncoding ? "exec" : "execBuffer"]().catch((error) => [[error.previousErrors?.[0] ?? error]]);
       if (!replies) throw new Error("Another caller's watch has aborted the pop.");
       return Promise.all(replies.map(([error, value]) => (error ? Promise.reject(error) : value)));

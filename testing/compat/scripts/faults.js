@@ -31,6 +31,14 @@ async function untilAnswered(call) {
 }
 
 const scenarios = {
+  async popWithinWatch() {
+    const [redis, rival] = [await ioredis.connect(host, port), new Redis(port, host)];
+    await redis.watch("seat");
+    await Promise.all([rival.set("seat", "rider:2"), rival.rpush("{seat}todo", "trip:1")]);
+    assert.equal(await ioredis.durably(redis, "seat", () => redis.lpop("{seat}todo")), "trip:1");
+    assert.equal(await redis.multi().set("seat", "rider:1").exec(), null);
+  },
+
   async longWait() {
     const [first, second] = await Promise.all([ioredis, nodeRedis].map((recipe) => recipe.connect(host, port)));
     const jobs = Promise.all([

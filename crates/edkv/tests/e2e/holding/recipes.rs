@@ -70,6 +70,12 @@ fn the_ioredis_recipe_keeps_a_pipeline_in_order_that_is_redirected_to_a_dying_no
 
 #[test]
 #[ignore = "cargo xtask compat"]
+fn a_pop_of_the_ioredis_recipe_ends_no_watch() -> Result<()> {
+    play("node", "popWithinWatch", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
 fn the_ioredis_recipe_sends_a_call_again_after_clusterdown() -> Result<()> {
     play("node", "clusterDown", single())
 }
