@@ -15,7 +15,7 @@ use edkv_script::Scripts;
 use edkv_store::Lookups;
 use edkv_wire::{ErrorReply, SlotMap};
 
-use crate::{Args, Denial, Flags, Lull, Permissions, Table};
+use crate::{Args, Denial, Flags, Lull, Permissions, Pipe, Table};
 
 /// A node's clocks and shards, and what it knows of the other nodes. Other threads may change it between any two calls.
 ///
@@ -105,6 +105,18 @@ pub trait Node: Sized + 'static {
     fn own_address(&self, shard: u32) -> Option<String> {
         let id = self.lock(shard)?.replica().id();
         self.client_address(id)
+    }
+    /// The leader of `shard`, which may be this node. Never a guess.
+    fn known_leader(&self, _shard: u32) -> Option<NodeId> {
+        None
+    }
+    /// Begins to connect to a new session on `node`, which is logged in as `user`.
+    fn dial_as(&self, _node: NodeId, _user: &str) -> Option<Box<dyn Pipe>> {
+        None
+    }
+    /// Whether this node has been told to stop.
+    fn is_stopping(&self) -> bool {
+        false
     }
     /// Whether the process of `node` is known to have ended.
     fn has_died(&self, _node: NodeId) -> bool {

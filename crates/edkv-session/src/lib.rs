@@ -15,6 +15,7 @@
 //! |---|---|
 //! | `session` | Parsing, the order of replies, the suspended command, and the waits for durability. |
 //! | `dispatch` | The table of commands, rights, and the way to a shard: holding, redirecting or refusing. |
+//! | `forwarding` | Takes a library's commands to another node, once a shard's lead has left. |
 //! | `commands` | The commands on keys and on the connection. Each is a row and a plain function, which gets a [`Call`]. |
 //! | `push` | Publishing, subscribing and tracking: their commands, and what the session sends unasked. |
 //! | `acl` | The check of each request against its user's rules. |
@@ -26,6 +27,7 @@ mod acl;
 mod call;
 mod commands;
 mod dispatch;
+mod forwarding;
 mod host;
 mod push;
 mod session;
@@ -42,6 +44,7 @@ pub use self::commands::withheld::conclude_on_shards;
 pub use self::dispatch::{
     BRIEF_HOLD, Command, Flags, Function, Greeting, Lookahead, Lull, Part, Requests, Table, as_admin,
 };
+pub use self::forwarding::Pipe;
 pub use self::host::{Attempt, Audited, Caller, Node, Observed, Right};
 pub use self::push::silence::reply_row;
 pub use self::push::tracking::tracking_rows;

@@ -5,8 +5,8 @@ import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createCluster, ErrorReply, WatchError } from "redis";
 
-const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|CLUSTERDOWN|MOVED) /;
-const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|CLUSTERDOWN|MOVED|ASK) /;
+const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|(ERR )?CLUSTERDOWN|MOVED) /;
+const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|(ERR )?CLUSTERDOWN|MOVED|ASK) /;
 const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop|b?lmove|b?rpoplpush|h?getdel)$/i;
 const SCRIPTS = /^eval(sha)?$/i;
 const UNASKED = "`durably` may run its function again, so send each pop by itself, and no XREADGROUP.";
@@ -43,12 +43,13 @@ function guarded(redis) {
 }
 
 // A timeout does not make node-redis look for another leader, and a paused or unreachable node closes no connection.
+// Nor would node-redis leave an old leader that forwards its calls.
 async function leaveSilentMasters(redis) {
   const pause = (value) => sleep(1000, value, { ref: false });
   const ifSilent = ({ client, address }) => Promise.race([client?.ping().then(() => {}, () => {}), pause(address)]);
   for (await pause(); redis.isOpen; await pause()) {
     const silent = new Set((await Promise.all(redis.masters.map(ifSilent))).filter(Boolean));
-    if (silent.size > 0) await redis._self._slots.rediscover(undefined, silent).catch(console.error);
+    if (redis.isOpen) await redis._self._slots.rediscover(undefined, silent).catch(console.error);
   }
 }
 

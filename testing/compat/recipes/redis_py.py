@@ -30,9 +30,14 @@ class TrustingOnly(SSLConnection):
         return ssl.create_default_context(cafile=self.ca_certs)
 
 
+def code_of(error: exceptions.ResponseError) -> str | None:
+    """A node says `ERR CLUSTERDOWN` where redis-py must not retry by itself."""
+    return "CLUSTERDOWN" if str(error).endswith("the command was not applied") else error.status_code
+
+
 def is_unserved(result):
     if isinstance(result, exceptions.ResponseError):
-        return result.status_code in REFUSALS
+        return code_of(result) in REFUSALS
     return isinstance(result, NO_REPLY)
 
 
@@ -251,7 +256,7 @@ def until_answered(ask: Callable[[], Any]) -> Any:
             return ask()
         except (exceptions.ResponseError, *NO_REPLY) as error:
             is_aborted = isinstance(error, exceptions.ExecAbortError)  # As after another client's lost `WATCH`.
-            if not (isinstance(error, NO_REPLY) or is_aborted or error.status_code in MAY_PASS):
+            if not (isinstance(error, NO_REPLY) or is_aborted or code_of(error) in MAY_PASS):
                 raise
             if time.monotonic() > deadline:
                 raise TimeoutError("The shard has not answered for 30 s.") from error
@@ -291,7 +296,7 @@ def read_until_synced(redis: Cluster, key: str, read: Callable[[], Any], taken: 
             # If the sync reports a loss or fails, discard the value and retry. An error that is not a reply may be a
             # broken connection, but if `read` fails twice in a row while marks succeed, the error comes from `read`.
             is_reply = isinstance(error, exceptions.ResponseError)
-            if not (error.status_code in MAY_PASS if is_reply else failed_reads < 2) or taken.clock() > deadline:
+            if not (code_of(error) in MAY_PASS if is_reply else failed_reads < 2) or taken.clock() > deadline:
                 raise
             if is_reply:
                 failed_reads = 0

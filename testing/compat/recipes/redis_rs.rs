@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use redis::aio::{ConnectionLike, MultiplexedConnection};
 use redis::cluster::ClusterClient;
 use redis::cluster_async::ClusterConnection;
-use redis::cluster_routing::{RoutingInfo, SingleNodeRoutingInfo};
+use redis::cluster_routing::SingleNodeRoutingInfo;
 use redis::{Arg, AsyncConnectionConfig, Client, Cmd, ErrorKind, IntoConnectionInfo, Pipeline, RedisConnectionInfo};
 use redis::{RedisError, RedisFuture, RedisResult, TlsCertificates, TlsMode, Value, cmd};
 use tokio::sync::{Mutex, OnceCell};
@@ -224,8 +224,10 @@ pub(crate) async fn connect(
 async fn keep_looking_for_leaders(mut redis: ClusterConnection) {
     loop {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let anywhere = RoutingInfo::SingleNode(SingleNodeRoutingInfo::Random);
-        let _ = redis.route_command(cmd("EXISTS").arg("any key").clone(), anywhere).await;
+        // No node forwards a transaction.
+        let _ = redis
+            .route_pipeline(redis::pipe().atomic().exists("any key").clone(), 2, 1, SingleNodeRoutingInfo::Random)
+            .await;
     }
 }
 
@@ -344,5 +346,6 @@ pub(crate) async fn durably<T>(
 
 fn may_pass(error: &RedisError) -> bool {
     matches!(error.code(), Some("LOST" | "TIMEOUT" | "TRYAGAIN" | "CLUSTERDOWN" | "MOVED"))
+        || error.detail().is_some_and(|detail| detail.starts_with("CLUSTERDOWN"))
         || matches!(error.kind(), ErrorKind::Io | ErrorKind::ClusterConnectionNotFound)
 }

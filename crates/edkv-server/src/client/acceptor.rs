@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use edkv_secure::Stream;
 use edkv_wire::NO_ROOM_FOR_CLIENTS;
+use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -86,32 +87,57 @@ impl Room {
     }
 }
 
-/// Authenticates each new connection, and gives it to `pool` together with the input that has already been read.
-pub(crate) async fn accept_clients(
+/// What all of a node's sessions share, at whichever port they arrive.
+pub(crate) struct Entrance {
     context: &'static Context,
+    pool: &'static ClientPool,
+    room: Room,
+    pacer: Pacer,
+}
+
+/// A process runs one node.
+static ENTRANCE: Mutex<Option<&'static Entrance>> = Mutex::new(None);
+
+impl Entrance {
+    pub(crate) fn open(context: &'static Context, pool: &'static ClientPool) -> &'static Self {
+        ENTRANCE.lock().insert(Box::leak(Box::new(Self { context, pool, room: Room::default(), pacer: Pacer::new() })))
+    }
+
+    /// Serves the commands that another node forwards for `user`. Otherwise closes `stream`, and that node redirects them.
+    pub(crate) fn admit_forwarded(stream: Stream, user: &str) {
+        let Some(Self { context, pool, room, pacer }) = *ENTRANCE.lock() else { return };
+        let account = Account::open(&context.memory, matches!(stream, Stream::Tls(..)));
+        if let Some(place) = room.clients.take(max_clients()).zip(account)
+            && let Ok(mut connection) =
+                Connection::new(context, pacer, Port::Peer, stream, ReadBuffer::new(READ_BYTES), place)
+            && connection.log_in_by_peer(user)
+        {
+            pool.add(connection);
+        }
+    }
+}
+
+/// Authenticates each new connection, and gives it to the pool together with the input that has already been read.
+pub(crate) async fn accept_clients(
+    entrance: &'static Entrance,
     clients: Arc<TcpListener>,
     readers: Option<Arc<TcpListener>>,
-    pool: &'static ClientPool,
 ) {
-    let room = Arc::new(Room::default());
-    let pacer = &*Box::leak(Box::new(Pacer::new()));
-    let handle = |port: Port, tcp: TcpStream, place: Place| {
-        let room = room.clone();
-        async move {
-            let mut input = ReadBuffer::new(READ_BYTES);
-            let admitted = async {
-                tcp.set_nodelay(true)?;
-                let (mut stream, is_admin) = authenticate(&context.security, tcp, &mut input).await?;
-                let place = room.enter(context, (&mut stream, is_admin), &mut input).await?;
-                Connection::new(context, pacer, port, stream, input, place)
-            };
-            match place.run(admitted).await {
-                Ok(connection) if context.host.replicas.is_catching_up.load(Relaxed) => {
-                    pool.add_before_the_lead(connection, context.metrics.clients.count())
-                }
-                Ok(connection) => pool.add(connection),
-                Err(why) => tracing::debug!("refused a client: {why}"),
+    let &Entrance { context, pool, ref room, ref pacer } = entrance;
+    let handle = |port: Port, tcp: TcpStream, place: Place| async move {
+        let mut input = ReadBuffer::new(READ_BYTES);
+        let admitted = async {
+            tcp.set_nodelay(true)?;
+            let (mut stream, is_admin) = authenticate(&context.security, tcp, &mut input).await?;
+            let place = room.enter(context, (&mut stream, is_admin), &mut input).await?;
+            Connection::new(context, pacer, port, stream, input, place)
+        };
+        match place.run(admitted).await {
+            Ok(connection) if context.host.replicas.is_catching_up.load(Relaxed) => {
+                pool.add_before_the_lead(connection, context.metrics.clients.count())
             }
+            Ok(connection) => pool.add(connection),
+            Err(why) => tracing::debug!("refused a client: {why}"),
         }
     };
     let accept = |port, listener| accept_each(port, listener, move |tcp, place| handle(port, tcp, place));

@@ -133,6 +133,11 @@ impl Connection {
         }))
     }
 
+    /// See [`Caller::log_in_by_peer`].
+    pub(super) fn log_in_by_peer(&mut self, user: &str) -> bool {
+        self.runner.session.caller.log_in_by_peer(self.runner.context, user)
+    }
+
     /// Call this whenever the next turn will have a new waker.
     pub(super) fn note_move(&mut self) {
         self.has_moved = true;

@@ -15,6 +15,6 @@ mod queues;
 mod resets;
 mod runner;
 
-pub(crate) use self::acceptor::accept_clients;
+pub(crate) use self::acceptor::{Entrance, accept_clients};
 pub(crate) use self::authenticate::authenticate;
 pub(crate) use self::pool::ClientPool;

@@ -78,7 +78,7 @@ impl Runner {
 
     /// Whether the next command has been held for so long that its client may have given it up.
     pub(super) fn has_been_held(&self, now: Time) -> bool {
-        self.session.held_since().is_some_and(|since| now - since >= BRIEF_HOLD)
+        self.session.unserved_since().is_some_and(|since| now - since >= BRIEF_HOLD)
     }
 
     /// Runs the session on `input`. The run's time counts from `began`, which must be recent.

@@ -11,7 +11,7 @@ use edkv_wire::resp::Protocol;
 use edkv_wire::{ErrorReply, REDIS_VERSION};
 
 use super::client::set_name;
-use super::{Call, Command, acl};
+use super::{Call, Caller, Command, Context, acl};
 use crate::net::security::Security;
 use crate::net::users::{Directory, Rights};
 use crate::observe::audit::{self, Topic, Who};
@@ -142,6 +142,19 @@ impl Login {
         self.grant = Grant::nobody().into();
         audit::record(Topic::FailedLogin, self.who, &problem);
         Err(ErrorReply::Other(format!("WRONGCLUSTER {problem}").into()))
+    }
+}
+
+impl Caller {
+    /// Logs in a client whose password another node has checked. Returns false if this node has no such user.
+    pub(crate) fn log_in_by_peer(&mut self, context: &Context, user: &str) -> bool {
+        let directory = context.security.logins.directory();
+        let Some(grant) = directory.grant(user).filter(|grant| grant.user().is_on) else { return false };
+        let login = &mut self.login;
+        (login.rights, login.who, login.grant) = (directory.rights(user), login.who.named(user), grant.clone());
+        self.client.permissions.update(|_| grant.clone());
+        acl::bring_up_to_date(context, &self.client);
+        true
     }
 }
 

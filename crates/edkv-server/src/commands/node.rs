@@ -12,7 +12,7 @@ use edkv_core::rebalance::Tenure;
 use edkv_core::replica::{Now, Shard};
 use edkv_push::{Hub, Inbox};
 use edkv_script::Scripts;
-use edkv_session::{Lull, Node, Table};
+use edkv_session::{Lull, Node, Pipe, Table};
 use edkv_wire::SlotMap;
 
 use super::{Caller, Surveys, masters};
@@ -167,6 +167,19 @@ impl Node for Context {
 
     fn own_address(&self, _: u32) -> Option<String> {
         self.client_address(self.host.cluster.id())
+    }
+
+    fn known_leader(&self, shard: u32) -> Option<NodeId> {
+        // A node that is loading has not shown its disk to any peer yet.
+        self.host.leader_info(shard).1.filter(|_| !self.host.replicas.is_loading())
+    }
+
+    fn dial_as(&self, node: NodeId, user: &str) -> Option<Box<dyn Pipe>> {
+        Some(crate::peer::dial_as(&self.main_thread, self.host.cluster, node, user))
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.host.replicas.is_stopping.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     fn has_died(&self, node: NodeId) -> bool {

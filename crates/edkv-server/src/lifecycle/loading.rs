@@ -27,7 +27,7 @@ use super::listeners::Listeners;
 use super::reconciler::Reconciler;
 use super::startup::Directories;
 use super::{Error, Options, upkeep};
-use crate::client::{ClientPool, accept_clients};
+use crate::client::{ClientPool, Entrance, accept_clients};
 use crate::clock;
 use crate::commands::Context;
 use crate::observe::http;
@@ -53,7 +53,7 @@ pub(super) struct Loaded {
 /// The tasks that answer on the client port and the HTTP port.
 pub(super) struct Reception {
     context: &'static Context,
-    pool: &'static ClientPool,
+    entrance: &'static Entrance,
     /// Admits clients. Thousands of TLS handshakes take seconds, which the main thread's peers cannot wait.
     thread: EventLoop,
     tasks: JoinSet<()>,
@@ -62,7 +62,7 @@ pub(super) struct Reception {
 impl Reception {
     pub(super) fn new(context: &'static Context, pool: &'static ClientPool) -> io::Result<Self> {
         let thread = EventLoop::start("reception".into(), Slice::BACKGROUND)?;
-        Ok(Self { context, pool, thread, tasks: JoinSet::new() })
+        Ok(Self { context, entrance: Entrance::open(context, pool), thread, tasks: JoinSet::new() })
     }
 
     /// Answers from now until the process exits.
@@ -74,10 +74,9 @@ impl Reception {
     fn open(&mut self, listeners: &Listeners) {
         if self.tasks.is_empty() {
             let clients = listeners.client.clone().expect("every node has a client address");
-            let (context, pool, readers) = (self.context, self.pool, listeners.replica.clone());
-            self.tasks.spawn(
-                self.thread.run(move || accept_clients(context, watch_here(clients), readers.map(watch_here), pool)),
-            );
+            let (entrance, readers) = (self.entrance, listeners.replica.clone());
+            self.tasks
+                .spawn(self.thread.run(move || accept_clients(entrance, watch_here(clients), readers.map(watch_here))));
             if let Some(listener) = listeners.http.clone() {
                 self.tasks.spawn(http::serve(http::routes_of(self.context.reporter), listener));
             }

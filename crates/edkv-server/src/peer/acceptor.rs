@@ -9,9 +9,9 @@ use std::sync::Arc;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
-use super::handshake::{self, BACKUP_POINTS, CONTROL_THREAD, Caller, MESSAGES, USERS};
+use super::handshake::{self, BACKUP_POINTS, CONTROL_THREAD, Caller, FORWARDING, MESSAGES, USERS};
 use super::placement_query::MemberQueries;
-use super::{backup_points, users};
+use super::{backup_points, forwarding, users};
 use crate::net::accept::accept_each;
 use crate::net::limiter::Place;
 use crate::net::security::Port;
@@ -52,6 +52,7 @@ pub(crate) async fn accept_peers(
                     drop(backup_points::answer_all(host, stream).await)
                 }
                 Ok(Some((stream, Caller { worker: USERS, .. }))) => drop(users::answer_call(host, stream).await),
+                Ok(Some((stream, Caller { worker: FORWARDING, .. }))) => forwarding::answer(stream).await,
                 // The receiving threads never exit, so the send cannot fail.
                 Ok(Some((stream, Caller { worker: MESSAGES, node }))) => drop(push_thread.send((stream, node)).await),
                 Ok(Some((stream, caller))) => drop(peer_threads.for_caller(caller).send((stream, caller.node)).await),

@@ -53,6 +53,9 @@ pub(super) const BACKUP_POINTS: usize = 254;
 pub(super) const MESSAGES: usize = 250;
 /// Likewise, for a [change of the users](super::users).
 pub(super) const USERS: usize = 251;
+/// Likewise, for [a client's commands](super::forwarding). It is sent as (below) a word, so that an earlier build refuses it.
+pub(super) const FORWARDING: usize = 249;
+const FORWARDING_WORD: &str = "forwarding";
 
 /// The dialler of an accepted connection.
 #[derive(Clone, Copy, Debug)]
@@ -149,6 +152,7 @@ fn parse_welcome(answer: &str) -> Option<(u64, Vec<Sighting>)> {
 
 /// The handshake's second line, for a connection from `worker`.
 pub(super) fn details(cluster: &Cluster, worker: usize) -> String {
+    let worker = if worker == FORWARDING { FORWARDING_WORD.to_owned() } else { worker.to_string() };
     format!("{} {worker} {} {REVISION}", cluster.placement().cluster_id, cluster.me.number)
 }
 
@@ -201,5 +205,6 @@ pub(super) async fn answer(
 
 fn parse_details(details: &str) -> Option<(ClusterId, usize, u32)> {
     let [id, worker, number] = details.split(' ').collect::<Vec<_>>()[..] else { return None };
-    Some((id.parse().ok()?, worker.parse().ok()?, number.parse().ok()?))
+    let worker = if worker == FORWARDING_WORD { FORWARDING } else { worker.parse().ok()? };
+    Some((id.parse().ok()?, worker, number.parse().ok()?))
 }

@@ -6,7 +6,7 @@
 //! do not grow with the cluster. Only counts of bytes go the other way, which show that a connection works (`liveness`).
 //!
 //! If the node crashes, its `watchdog` process sends each follower a `death_notice`. A backup has connections of
-//! its own (`backup_points`), and so have published messages (`push`) and changes of the `users`.
+//! its own (`backup_points`), and so have published messages (`push`), changes of the `users`, and clients' commands (`forwarding`).
 
 mod acceptor;
 mod addresses;
@@ -14,6 +14,7 @@ mod backup_points;
 mod charters;
 mod death_notice;
 mod errands;
+mod forwarding;
 mod frozen;
 mod gossip;
 mod handshake;
@@ -32,6 +33,7 @@ pub(crate) use self::addresses::announce_addresses;
 pub(crate) use self::backup_points::take_points;
 pub(crate) use self::death_notice::Watchdog;
 pub(crate) use self::errands::run_errands;
+pub(crate) use self::forwarding::dial_as;
 pub(crate) use self::gossip::gossip;
 pub(crate) use self::handshake::CONTROL_THREAD;
 pub(crate) use self::links::Links;

@@ -46,9 +46,12 @@ fn resume<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     call.ok()
 }
 
-/// `ASKING`: the client has read an `ASK`, and so every earlier reply.
+/// `ASKING`: the client has read an `ASK`, and so every earlier reply. A replica may have sent that `ASK`.
 fn asking<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     call.routing.batch.unseen.note_asking();
+    if call.routing.library.hides_replica_reads() && !call.routing.is_readonly && !call.is_on_replica() {
+        (call.routing.is_readonly, call.routing.is_asked_once) = (true, true);
+    }
     call.ok()
 }
 

@@ -87,9 +87,14 @@ fn run_script<N: Node>(call: &mut Call<N>, form: Form, args: Args) -> Result {
 }
 
 /// The slot of the keys that a request for a script declares, if it declares any.
-pub(super) fn declared_slot(args: Args) -> Result<Option<u16>> {
+pub(crate) fn declared_slot(args: Args) -> Result<Option<u16>> {
     let keys = Invocation::keys_of(args);
     (!keys.is_empty()).then(|| common_slot(keys.iter().copied())).transpose()
+}
+
+/// Caches a script that another node will run. That node reports any error.
+pub(crate) fn cache<N: Node>(call: &Call<N>, source: &[u8]) {
+    drop(runner(call).load(source));
 }
 
 /// Caches the scripts of a `MULTI` that has failed. ioredis sends a script's source only once on each connection, even if

@@ -17,6 +17,9 @@ use super::unseen::Unseen;
 /// A batch ends this long after its first refusal at the latest, even if every read ends in the middle of a request.
 const MAX_BATCH_AGE: Duration = Duration::from_millis(250);
 
+/// Long enough for a library to follow a few redirections.
+const RETRY_WITHIN: Duration = Duration::from_secs(3);
+
 pub(super) type Slots = RangeInclusive<u16>;
 
 /// The requests that arrived together.
@@ -32,7 +35,7 @@ pub(crate) struct Batch {
     refused_at: Time,
     /// The batch has one refused request, which later batches need not wait for.
     pub(super) is_fleeting: bool,
-    /// Whether any shard refused a request of the batch before.
+    /// Whether the batch may be a retry: the one before ran soon after a refusal.
     pub(super) follows_refusal: bool,
     // Off until the connection sends `ED.RESUME`. Keeps a pipelined write from overtaking a refused one: of eight runs
     // of torture's `greedy`, none then failed a call before its timeout, against three. Off because a refusal stands
@@ -61,7 +64,7 @@ impl Batch {
     /// Call when input arrives. `continues` means that it was sent together with the previous input.
     pub(crate) fn begin(&mut self, continues: bool, dialect: Dialect, now: Time) {
         if !continues || now - self.refused_at > MAX_BATCH_AGE {
-            self.follows_refusal = !self.refused.is_empty() || (continues && self.follows_refusal);
+            self.follows_refusal = self.refused_at > Time::ZERO && now - self.refused_at < RETRY_WITHIN;
             let refused = self.refused.drain(..);
             if let Some(unresumed) = &mut self.unresumed {
                 unresumed.extend(refused);

@@ -1,14 +1,16 @@
 //! Which Redis library a client is. Libraries differ in what they do after a refusal, and so in which refusal is safe.
 
+use std::borrow::Cow;
 use std::time::Duration;
+
+use edkv_wire::ErrorReply;
 
 use crate::{BRIEF_HOLD, Call, Node, Result, Stop, Suspended};
 
 /// How long a Redis library's command is held. This outlasts a failover, and the stalls of a healthy cluster.
-pub(super) const USUAL_HOLD: Duration = Duration::from_secs(5);
+pub(crate) const USUAL_HOLD: Duration = Duration::from_secs(5);
 /// A hold that ends before redis-py's default timeout of 5 s.
 const REDIS_PY_HOLD: Duration = Duration::from_secs(4);
-const ENDLESS_HOLD: Duration = Duration::from_secs(1 << 30);
 
 /// A request by which a library shows itself when it connects.
 #[derive(Clone, Copy, Debug)]
@@ -31,11 +33,13 @@ pub(crate) enum Library {
     /// The same, once it has sent `CLIENT ID`. fred gives no name, but follows that with `INFO server`.
     PerhapsFred,
     Fred,
+    Glide,
     Ioredis,
     /// One of the connections that ioredis opens for `shardedSubscribers`.
     IoredisSubscriber,
     NodeRedis,
     RedisPy,
+    RedisRs,
     OtherNamed,
 }
 
@@ -50,6 +54,8 @@ impl Library {
             (Greeting::Name(name), _) if name.starts_with(b"ioredis") => Self::Ioredis,
             (Greeting::Name(name), _) if name.starts_with(b"node-redis") => Self::NodeRedis,
             (Greeting::Name(name), _) if name.starts_with(b"redis-py") => Self::RedisPy,
+            (Greeting::Name(name), _) if name.starts_with(b"redis-rs") => Self::RedisRs,
+            (Greeting::Name(name), _) if name.starts_with(b"Glide") => Self::Glide,
             (Greeting::Name(_), _) => Self::OtherNamed,
             (Greeting::ClientId, Self::Unnamed) => Self::PerhapsFred,
             (Greeting::ServerInfo, Self::PerhapsFred) if is_new => Self::Fred,
@@ -61,17 +67,62 @@ impl Library {
         !matches!(self, Self::Unnamed | Self::PerhapsFred)
     }
 
-    /// How long a command on keys is held before it is refused. It may come just after a refusal, as a `second_try`.
-    pub(super) fn hold_limit(self, second_try: bool) -> Duration {
+    /// How long a command on keys is held before it is refused.
+    pub(super) fn hold_limit(self) -> Duration {
+        // After a timeout, redis-py sends a whole pipeline again, with the writes that other shards have applied.
+        if self == Self::RedisPy { REDIS_PY_HOLD } else { USUAL_HOLD }
+    }
+
+    /// Whether a redirection in the middle of a pipeline can make the library repeat, shuffle or fail its commands.
+    pub(crate) fn is_forwarded(self) -> bool {
+        matches!(self, Self::Fred | Self::Glide | Self::Ioredis | Self::NodeRedis | Self::RedisRs)
+    }
+
+    /// Whether the library can shuffle even a pipeline that is redirected as a whole.
+    pub(crate) fn is_always_tied(self) -> bool {
+        matches!(self, Self::Fred | Self::Glide)
+    }
+
+    /// Whether the library sends a whole pipeline again if any of its commands is refused.
+    pub(crate) fn repeats_pipelines(self) -> bool {
+        self == Self::RedisRs
+    }
+
+    /// Whether the library sends no `READONLY` to a master, so that only `ASKING` can show that a replica has redirected a read.
+    pub(crate) fn hides_replica_reads(self) -> bool {
+        self == Self::Ioredis
+    }
+
+    /// The name to give a leader, if the library's marks and syncs depend on that.
+    pub(crate) fn name(self) -> Option<&'static str> {
         match self {
-            // After `CLUSTERDOWN`, fred never connects again, and ioredis sends each command to a random node.
-            Self::Fred | Self::Ioredis | Self::IoredisSubscriber => ENDLESS_HOLD,
-            // redis-py retries one command at a time, and only its own timeout makes it look for another leader.
-            Self::RedisPy if second_try => ENDLESS_HOLD,
-            // After a timeout, redis-py sends a whole pipeline again, with the writes that other shards have applied.
-            Self::RedisPy => REDIS_PY_HOLD,
-            _ => USUAL_HOLD,
+            Self::Ioredis => Some("ioredis"),
+            Self::NodeRedis => Some("node-redis"),
+            _ => None,
         }
+    }
+
+    /// After `CLUSTERDOWN`, fred never connects again, ioredis sends each command to a random node, and redis-py
+    /// [defers](Self::defers_after_clusterdown) the command.
+    pub(super) fn mishandles_clusterdown(self) -> bool {
+        matches!(self, Self::Fred | Self::Ioredis | Self::RedisPy)
+    }
+
+    /// The same `refusal`, in words that the library passes to its caller.
+    pub(super) fn never_retried(self, refusal: &ErrorReply) -> ErrorReply {
+        let why = if let ErrorReply::ClusterDown(why) = refusal { why } else { "the shard's lead has moved" };
+        ErrorReply::Err(self.as_outage(&format!("CLUSTERDOWN {why}; the command was not applied")))
+    }
+
+    /// The reply `error`, unless the library would answer that by repeating the write that the command `follows`.
+    pub(crate) fn unless_it_repeats(self, error: ErrorReply, follows: bool) -> ErrorReply {
+        if follows && self.repeats_pipelines() && is_refusal(&error) { self.never_retried(&error) } else { error }
+    }
+
+    /// The `words` of an error that is the cluster's fault. BullMQ knows an outage by one word, and takes any other error
+    /// for its job's.
+    pub(crate) fn as_outage(self, words: &str) -> Cow<'static, str> {
+        format!("{words}{}", if self == Self::Ioredis { " (an outage, like ECONNREFUSED)" } else { "" }).into()
     }
 
     /// Whether the library goes on with a pipeline after `CLUSTERDOWN`, and sends the refused command last. It keeps order
@@ -99,15 +150,10 @@ impl Library {
         }
     }
 
-    /// Whether the library takes the next reply for that of its `ASKING`, even if earlier commands are still unanswered. Each
-    /// of those then gets another's reply.
-    pub(super) fn mixes_up_replies_after_ask(self) -> bool {
-        self == Self::Fred
-    }
-
-    /// Whether the library answers an `ASK` in a pipeline.
-    pub(super) fn redirects_pipelines(self) -> bool {
-        self.is_known() && self != Self::NodeRedis
+    /// Whether the library can be [sent back](super::unseen). fred takes the next reply for that of its `ASKING`, even if earlier
+    /// commands are unanswered. node-redis never sends a pipeline's refused commands again, so nothing can overtake them.
+    pub(super) fn may_be_sent_back(self) -> bool {
+        !matches!(self, Self::Fred | Self::NodeRedis)
     }
 
     /// Whether the library subscribes to a sharded channel again at each new master, and stays subscribed at the old one.
@@ -116,10 +162,18 @@ impl Library {
     }
 }
 
+/// Whether `error` says that a command was not applied, and should be sent again.
+pub(crate) fn is_refusal(error: &ErrorReply) -> bool {
+    matches!(error.code(), "MOVED" | "ASK" | "TRYAGAIN" | "CLUSTERDOWN")
+}
+
 impl<N: Node> Call<'_, N> {
     /// Call at each request that may show which library the client is.
     pub fn note_greeting(&mut self, greeting: Greeting) {
         self.routing.library = self.routing.library.after(greeting, self.routing.last_shard.is_none());
+        if self.routing.library.is_forwarded() && self.routing.dialect == super::Dialect::Redis {
+            self.routing.forwarding.get_or_insert_default();
+        }
     }
 
     /// Holds fred's `CLUSTER INFO` until every shard `serves`. fred never connects again after any other state than `ok`, and it

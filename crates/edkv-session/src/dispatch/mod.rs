@@ -28,15 +28,15 @@ pub(crate) use self::streak::Streak;
 pub use self::table::{Command, Flags, Function, Table};
 pub(crate) use self::table::{Handler, Keys};
 use crate::commands::{Progress, blocking, data, scripts, transaction, withheld};
-use crate::{Args, Call, Caller, Node, Result, Stop, Suspended, acl, push};
+use crate::{Args, Call, Caller, Node, Result, Stop, Suspended, acl, forwarding, push};
 
 /// Runs or queues one request, and writes its error if it fails. `args` is not empty.
 #[inline(always)]
 pub(crate) fn dispatch<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result<(), Suspended> {
     call.command = request.command.filter(|command| fits_arity(command.arity, args.len()));
     call.caller.begin_command(call.command_name());
-    let result = if call.pushes.is_used() {
-        run_with_pushes(call, args, request)
+    let result = if call.pushes.is_used() || call.routing.forwarding.is_some() {
+        run_with_extras(call, args, request)
     } else {
         admit(call, args, request).and_then(
             #[inline(always)]
@@ -51,11 +51,27 @@ pub(crate) fn dispatch<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed
     Ok(())
 }
 
+/// The way of a connection that has used pushes, or may be forwarded.
 #[inline(never)]
-fn run_with_pushes<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result {
+fn run_with_extras<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result {
+    let run = |call: &mut Call<N>, command| {
+        let here = |call: &mut Call<N>| run_or_queue(call, command, args, request);
+        let result = match call.routing.forwarding {
+            Some(_) => forwarding::around(call, (command, args, request.wire_bytes), here),
+            None => here(call),
+        };
+        let has_ended = !matches!(result, Err(Stop::Suspend(_))) && !call.transaction.is_open();
+        if call.routing.is_asked_once && has_ended && command.name != "asking" {
+            (call.routing.is_readonly, call.routing.is_asked_once) = (command.name == "readonly", false);
+        }
+        result
+    };
+    if !call.pushes.is_used() {
+        return admit(call, args, request).and_then(|command| run(call, command));
+    }
     push::around(call, |call| {
         let command = admit(call, args, request)?;
-        push::tracking::around(call, command, args, |call| run_or_queue(call, command, args, request))
+        push::tracking::around(call, command, args, |call| run(call, command))
     })
 }
 

@@ -4,9 +4,9 @@ use ed_raft::Refusal;
 use edkv_wire::ErrorReply;
 
 use super::batch::Standing;
-use super::{Dialect, Handler, Keys};
+use super::{Dialect, Handler, Keys, Routing};
 use crate::commands::replica;
-use crate::{Call, Node, Result, Stop};
+use crate::{Call, Node, Result, Stop, forwarding};
 
 /// Refuses a command that would overtake a refused one, and that cannot be suspended.
 pub(crate) fn check_order<N: Node>(call: &mut Call<N>, slot: u16, writes: bool) -> Result<(), ErrorReply> {
@@ -28,7 +28,7 @@ pub(super) fn follows_unseen_refusal<N: Node>(call: &mut Call<N>, slot: u16) -> 
         && is_routed_by_key(call)
         && !call.is_on_replica()
         && call.command_name() != "ssubscribe"
-        && !call.routing.library.mixes_up_replies_after_ask()
+        && call.routing.library.may_be_sent_back()
 }
 
 /// Redirects a command that [follows an unseen refusal](follows_unseen_refusal): to this node, unless another leads.
@@ -69,6 +69,14 @@ pub(super) fn check_batch<N: Node>(call: &mut Call<N>, slot: u16, writes: bool) 
 pub(crate) fn refuse<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) -> Stop {
     note_refusal(call, slot, refusal);
     reply(call, slot, refusal).into()
+}
+
+/// Like [`refuse`], for a command that could not be forwarded.
+pub(crate) fn redirect<N: Node>(call: &mut Call<N>, slot: u16) -> ErrorReply {
+    let shard = call.node.shard_of(slot);
+    let refusal = Refusal::NotLeader(call.node.other_leader(shard, call.now).or_else(|| call.node.last_leader(shard)));
+    note(call, slot, refusal, false);
+    reply(call, slot, refusal)
 }
 
 pub(super) fn note_refusal<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal) {
@@ -123,18 +131,36 @@ pub(crate) fn reply<N: Node>(call: &Call<N>, slot: u16, refusal: Refusal) -> Err
             leader.or_else(|| call.node.last_leader(shard).filter(|_| !call.routing.dialect.trusts_moved()))
         && let Some(address) = call.node.client_address(leader)
     {
-        return ErrorReply::Moved { slot, address: call.routing.dialect.spell(address) };
+        let address = call.routing.dialect.spell(address);
+        let needs_asking = call.routing.library.hides_replica_reads()
+            && is_routed_by_key(call)
+            && call.command.is_some_and(|it| !forwarding::writes(it));
+        return if needs_asking && call.routing.is_readonly {
+            ask(slot, &address)
+        } else {
+            ErrorReply::Moved { slot, address }
+        };
     }
     let reply = reply_without_guess(call.node, call.routing.dialect, shard, slot, refusal);
-    if matches!(reply, ErrorReply::ClusterDown(_))
-        && call.routing.dialect == Dialect::Redis
-        && call.routing.library.defers_after_clusterdown()
-        && is_routed_by_key(call)
-        && let Some(address) = call.node.own_address(shard)
-    {
-        return ErrorReply::Moved { slot, address: call.routing.dialect.spell(address) };
+    if matches!(reply, ErrorReply::ClusterDown(_)) && call.routing.dialect == Dialect::Redis && is_routed_by_key(call) {
+        return in_place_of_clusterdown(call, slot, reply);
     }
     reply
+}
+
+/// A refusal after which the library neither reorders its commands nor gives the cluster up.
+fn in_place_of_clusterdown<N: Node>(call: &Call<N>, slot: u16, reply: ErrorReply) -> ErrorReply {
+    let Routing { library, is_stopping, dialect, .. } = *call.routing;
+    let held_for = call.routing.batch.began().map(|began| call.now.time - began);
+    let has_retried_in_vain = call.routing.batch.follows_refusal && held_for >= Some(library.hold_limit());
+    if library.defers_after_clusterdown()
+        && !has_retried_in_vain
+        && let Some(address) = call.node.own_address(call.node.shard_of(slot))
+    {
+        return ErrorReply::Moved { slot, address: dialect.spell(address) };
+    }
+    // A stop ends the connection anyway, and the library's own retries outlast a brief restart.
+    if library.mishandles_clusterdown() && !is_stopping { library.never_retried(&reply) } else { reply }
 }
 
 pub(crate) fn reply_without_guess(

@@ -15,7 +15,7 @@ use super::library::{Library, USUAL_HOLD};
 use super::refusals::{
     check_batch, follows_unseen_refusal, is_routed_by_key, note_missed_deadline, note_refusal, send_back,
 };
-pub(crate) use super::refusals::{check_order, refuse, reply, reply_without_guess};
+pub(crate) use super::refusals::{check_order, redirect, refuse, reply, reply_without_guess};
 use super::{BRIEF_HOLD, Dialect, Lull};
 use crate::commands::feed::Following;
 use crate::commands::replica::{self, Reader};
@@ -30,6 +30,8 @@ pub(crate) struct Routing {
     pub(crate) dialect: Dialect,
     pub(crate) library: Library,
     pub(crate) batch: Batch,
+    /// `Some` once the client has shown a library that [is forwarded](Library::is_forwarded).
+    pub(crate) forwarding: Option<Box<crate::forwarding::Forwarding>>,
     pub(crate) write_rate: WriteRate,
     /// Whether a write has come since the host last asked.
     pub(crate) has_written: bool,
@@ -43,6 +45,8 @@ pub(crate) struct Routing {
     pub(crate) reader: Option<Box<Reader>>,
     /// The client has sent `READONLY`. It wants only durable state, on either address, and that may be old.
     pub(crate) is_readonly: bool,
+    /// `ASKING` has set that, for one command or transaction.
+    pub(crate) is_asked_once: bool,
     /// The streams of `ED.FOLLOW`.
     pub(crate) following: Option<Box<Following>>,
     /// What a durable user's running command has seen of whole shards, and must [wait for](crate::commands::withheld).
@@ -229,8 +233,10 @@ fn leads_on<N: Node>(call: &Call<N>, number: u32, since: Time, reply: &ErrorRepl
     {
         return false;
     }
+    let own = || call.node.own_address(number).map(|it| call.routing.dialect.spell(it));
     // A leader that has not been replaced by then is alive, and refuses only this node's connections.
-    matches!(reply, ErrorReply::Moved { .. }) && (held_for >= USUAL_HOLD || !is_dead())
+    matches!(reply, ErrorReply::Moved { address, .. } if Some(address) != own().as_ref())
+        && (held_for >= USUAL_HOLD || !is_dead())
 }
 
 /// Holds a command whose shard has been split, until the node's map has the new shard.
@@ -331,13 +337,13 @@ fn hold_or_refuse<N: Node>(call: &mut Call<N>, mut shard: N::Locked<'_>, slot: u
     }
 }
 
-/// The last leader of shard `number`, once ioredis has waited for longer than a failover takes. This node is then probably
-/// cut off. ioredis would wait until that ends, and then send even a call that has timed out, over later writes.
+/// The last leader of shard `number`, once a library has waited for longer than a failover takes. This node is then probably
+/// cut off, and these libraries would get nothing else that makes them leave.
 fn way_out<N: Node>(call: &Call<N>, number: u32, refusal: Refusal) -> Option<NodeId> {
     let is_stranded = refusal == Refusal::NotLeader(None)
         && call.routing.dialect == Dialect::Redis
-        && call.routing.library == Library::Ioredis
-        && call.now.time - began(call) >= USUAL_HOLD
+        && (call.routing.library.is_forwarded() || call.routing.library.mishandles_clusterdown())
+        && call.now.time - began(call) >= call.routing.library.hold_limit()
         && is_routed_by_key(call);
     is_stranded.then(|| call.node.last_leader(number))?
 }
@@ -386,7 +392,7 @@ pub(crate) fn held_until<N: Node>(call: &Call<N>) -> Time {
 
 fn hold_limit<N: Node>(call: &Call<N>) -> Duration {
     let Routing { dialect, library, is_stopping, .. } = *call.routing;
-    match dialect.hold_limit(library.hold_limit(call.routing.batch.follows_refusal)) {
+    match dialect.hold_limit(library.hold_limit()) {
         _ if is_stopping => Duration::ZERO,
         // A command on a whole node is of no use there once the lead has gone, and cannot be redirected.
         limit if dialect == Dialect::Redis && !is_routed_by_key(call) => limit.min(USUAL_HOLD),

@@ -99,7 +99,7 @@ impl Unseen {
         let since = sent_back.map_or(now, |it| it.since);
         *sent_back = Some(SentBack { since, moved });
         // A library may still be sending a long pipeline, and would send all of it again on a new connection.
-        let may_yet_answer = self.lone_request.is_none() && library.redirects_pipelines();
+        let may_yet_answer = self.lone_request.is_none() && library.is_known();
         Redirection { is_moved, ends_connection: now - since >= PATIENCE && !may_yet_answer }
     }
 }

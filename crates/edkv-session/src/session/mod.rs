@@ -2,7 +2,7 @@
 //!
 //! Most commands are answered at once. There are two ways to answer later:
 //!
-//! - A sync, a fate or a `DURABLE` command *waits*. It leaves a gap in [`Replies`], and later commands keep running.
+//! - A sync, a fate or a `DURABLE` command *waits*, and so does a forwarded one. It leaves a gap in [`Replies`], and later commands keep running.
 //! - A command that cannot run yet is [`Suspended`]. It stays in the input, and no later command runs before it.
 
 mod family;
@@ -28,7 +28,7 @@ use crate::acl::{self, ActingUser};
 use crate::commands::{Progress, Transaction, feed};
 use crate::dispatch::{Lookahead, Part, Requests, Routing, Streak};
 use crate::push::{self, Pushes};
-use crate::{Call, Caller, Node};
+use crate::{Call, Caller, Node, forwarding};
 
 /// Why the next command in the input cannot run now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +91,7 @@ impl<N: Node> Session<N> {
     pub fn new(node: &N, caller: N::Caller, out: Writer) -> Self {
         let wakeups = Wakeups::new();
         Self {
-            pushes: Pushes::new(Inbox::new(caller.id(), wakeups.for_mail())),
+            pushes: Pushes::new(Inbox::new(caller.id(), wakeups.lasting(Ticket::Mail))),
             user: ActingUser::of(caller.permissions()),
             caller,
             input: Input::default(),
@@ -118,6 +118,9 @@ impl<N: Node> Session<N> {
     /// Call when input arrives. `continues` means that it was sent together with the previous input.
     pub fn begin_batch(&mut self, continues: bool) {
         self.routing.batch.note_input();
+        if let Some(forwarding) = &mut self.routing.forwarding {
+            forwarding.has_paused |= !continues;
+        }
         // What waits behind a held command shares its time limit.
         if self.held_since().is_none() {
             self.routing.batch.begin(continues || self.input.is_skipping(), self.routing.dialect, self.now.time);
@@ -168,6 +171,9 @@ impl<N: Node> Session<N> {
             call.pushes.subscriptions.end_run();
             push::exchange(&mut call);
         }
+        if call.routing.forwarding.is_some() {
+            forwarding::poll(&mut call);
+        }
         drop(call);
         self.suspended = suspended;
         if self.user.is_restricted {
@@ -207,6 +213,7 @@ impl<N: Node> Session<N> {
                 Ticket::Wait(number) => waits::poll(&mut self.split(node).0, number),
                 Ticket::Mail => push::exchange(&mut self.split(node).0),
                 Ticket::Lead(shard) => push::leads::review(&mut self.split(node).0, shard),
+                Ticket::Forwarding => forwarding::poll(&mut self.split(node).0),
                 Ticket::Heard => self.pushes.subscriptions.note_heard(),
                 Ticket::Room => {
                     self.pushes.outbox.note_room();
@@ -321,9 +328,23 @@ impl<N: Node> Session<N> {
         self.suspended.filter(|it| it.ends_when_woken() && !self.awaits_data()).and(self.routing.batch.began())
     }
 
+    /// Like [`Self::held_since`], but also for a command that waits to be forwarded.
+    pub fn unserved_since(&self) -> Option<Time> {
+        self.routing.forwarding.as_ref().and_then(|it| it.queue.held_since()).or_else(|| self.held_since())
+    }
+
+    fn give_up_forwarding(&mut self) {
+        self.routing.forwarding.iter_mut().for_each(|it| it.queue.give_up());
+    }
+
+    fn awaits_data_elsewhere(&self) -> bool {
+        self.routing.forwarding.as_ref().is_some_and(|it| it.queue.awaits_data())
+    }
+
     /// Runs no more requests, not even a suspended one. The earlier requests still get their replies.
     pub fn drop_requests(&mut self) {
         self.replies.close();
+        self.give_up_forwarding();
     }
 
     /// The node is about to exit, so from now on each refusal is given at once.
@@ -337,11 +358,14 @@ impl<N: Node> Session<N> {
     /// Whether the suspended command waits for data, as `XREAD BLOCK` does. That may last for ever, so the connection
     /// must watch for the client to leave.
     pub fn awaits_data(&self) -> bool {
-        self.progress.as_ref().is_some_and(Progress::awaits_data)
+        self.progress.as_ref().is_some_and(Progress::awaits_data) || self.awaits_data_elsewhere()
     }
 
     /// Makes a command that [awaits data](Self::awaits_data) time out.
     pub fn stop_awaiting_data(&mut self, node: &N) {
+        if self.awaits_data_elsewhere() {
+            self.give_up_forwarding();
+        }
         if self.progress.as_mut().is_some_and(Progress::time_out) {
             self.cancel_waits(node);
         }
@@ -431,8 +455,9 @@ impl<N: Node> Session<N> {
 
     /// The heap memory that the session holds, apart from its caller's.
     pub fn memory(&self) -> usize {
+        let forwarded = self.routing.forwarding.as_ref().map_or(0, |it| it.memory());
         let following = self.routing.following.as_ref().map_or(0, |it| it.memory);
-        let progress = self.progress.as_ref().map_or(0, Progress::memory) + following;
+        let progress = self.progress.as_ref().map_or(0, Progress::memory) + following + forwarded;
         self.input.memory() + self.replies.memory() + self.transaction.memory() + self.pushes.memory() + progress
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct Replies {
 struct Gap {
     /// `None` once the reply is known.
     waiter: Option<Waiter>,
+    /// The command has been forwarded, and has no waiter.
+    awaits_leader: bool,
     reply: Writer,
     behind: Writer,
     /// This gap's part of `gap_bytes`.
@@ -154,13 +156,42 @@ impl Replies {
     /// Opens a gap for `waiter`, and returns the gap's number. The output from `reply_start` on moves into the gap, and
     /// is the reply if the wait succeeds.
     pub(crate) fn leave_gap(&mut self, waiter: Waiter, reply_start: usize) -> u64 {
+        self.open_gap(Some(waiter), reply_start)
+    }
+
+    /// Opens a gap for a forwarded command.
+    pub(crate) fn leave_gap_for_leader(&mut self) -> u64 {
+        let end = self.tail().len();
+        self.open_gap(None, end)
+    }
+
+    pub(crate) fn set_awaits_leader(&mut self, number: u64, awaits: bool) {
+        self.gap(number).expect("no gap closes before its reply is known").awaits_leader = awaits;
+    }
+
+    /// Adds a part of a leader's reply to its gap.
+    pub(crate) fn extend_reply(&mut self, number: u64, bytes: &[u8]) {
+        let gap = self.gap(number).expect("no gap closes before its reply is known");
+        gap.reply.raw(bytes);
+        gap.counted += bytes.len();
+        self.gap_bytes += bytes.len();
+    }
+
+    fn open_gap(&mut self, waiter: Option<Waiter>, reply_start: usize) -> u64 {
         let (reply, behind) = (self.tail().split_off(reply_start), self.tail().sibling());
         if let Some(last) = self.waits.back_mut() {
             last.counted += last.behind.memory();
             self.gap_bytes += last.behind.memory();
         }
         self.gap_bytes += reply.memory();
-        self.waits.push_back(Gap { waiter: Some(waiter), counted: reply.memory(), reply, behind, is_silent: false });
+        self.waits.push_back(Gap {
+            waiter,
+            awaits_leader: false,
+            counted: reply.memory(),
+            reply,
+            behind,
+            is_silent: false,
+        });
         self.first + self.waits.len() as u64 - 1
     }
 
@@ -183,7 +214,7 @@ impl Replies {
 
     /// Moves the leading filled gaps, and the replies behind them, to the output that is ready to send.
     pub(crate) fn close_gaps(&mut self) {
-        while let Some(gap) = self.waits.pop_front_if(|gap| gap.waiter.is_none()) {
+        while let Some(gap) = self.waits.pop_front_if(|gap| gap.waiter.is_none() && !gap.awaits_leader) {
             self.first += 1;
             self.gap_bytes -= gap.counted;
             if !gap.is_silent {

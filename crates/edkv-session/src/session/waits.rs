@@ -13,7 +13,7 @@ use super::family::FamilyWait;
 use crate::commands::prefixes::{self, Doubt};
 use crate::commands::{marks, splits};
 use crate::dispatch::{Dialect, route};
-use crate::{Call, Caller, Node};
+use crate::{Call, Caller, Node, forwarding};
 
 /// How long a command waits, unless it has a `TIMEOUT`.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,6 +37,8 @@ pub(crate) struct Waiter {
     held_since: Option<Time>,
     /// `Some` once the receipt has turned out to cover other shards.
     family: Option<Box<FamilyWait>>,
+    /// `Some` if the command must be forwarded, and not redirected.
+    request: Option<Box<forwarding::Request>>,
 }
 
 /// What a wait is for.
@@ -78,6 +80,7 @@ pub(crate) fn ask<N: Node>(call: &mut Call<N>, key: &[u8], kind: Kind, query: Du
         DurabilityQuery::Sync(_) => prefixes::doubt(call, key),
         _ => Doubt::None,
     };
+    waiter.request = call.routing.forwarding.as_mut().and_then(|it| it.running_wait.take());
     let number = call.replies.leave_gap(waiter, reply_start);
     if let Err(refusal) = route::check_order(call, slot, false)
         && let Some(waiter) = call.replies.take_waiter(number)
@@ -97,6 +100,9 @@ pub(super) fn poll<N: Node>(call: &mut Call<N>, number: u64) {
 }
 
 fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
+    if let (End::Refused(ErrorReply::Moved { .. }), Some(request)) = (&end, waiter.request) {
+        return forwarding::forward_into(call, number, *request);
+    }
     if let (End::Resolved(_) | End::TimedOut, Kind::Sync) = (&end, &waiter.kind) {
         call.caller.count_sync(call.now.time - waiter.began);
     }
@@ -165,6 +171,7 @@ impl Waiter {
             deadline: began + timeout,
             held_since: None,
             family: None,
+            request: None,
         }
     }
 

@@ -21,6 +21,8 @@ pub(crate) enum Ticket {
     Heard,
     /// The queues that took the last message have room again.
     Room,
+    /// A leader has answered a forwarded command, or it is time to look at those.
+    Forwarding,
 }
 
 pub(crate) struct Wakeups(Arc<Mutex<Shared>>);
@@ -34,7 +36,7 @@ struct Shared {
 struct TicketWaker(Arc<Mutex<Shared>>, Ticket);
 
 /// Unlike a [`TicketWaker`], this wakes many times.
-struct MailWaker(Arc<Mutex<Shared>>);
+struct LastingWaker(Arc<Mutex<Shared>>, Ticket);
 
 impl Wakeups {
     pub(crate) fn new() -> Self {
@@ -58,8 +60,8 @@ impl Wakeups {
         Arc::new(TicketWaker(self.0.clone(), ticket)).into()
     }
 
-    pub(crate) fn for_mail(&self) -> Waker {
-        Arc::new(MailWaker(self.0.clone())).into()
+    pub(crate) fn lasting(&self, ticket: Ticket) -> Waker {
+        Arc::new(LastingWaker(self.0.clone(), ticket)).into()
     }
 
     #[inline]
@@ -73,9 +75,9 @@ impl Wakeups {
     }
 }
 
-impl Wake for MailWaker {
+impl Wake for LastingWaker {
     fn wake(self: Arc<Self>) {
-        drop(TicketWaker(self.0.clone(), Ticket::Mail));
+        drop(TicketWaker(self.0.clone(), self.1));
     }
 }
 

@@ -94,6 +94,19 @@ fn after_readonly_the_leaders_client_address_never_shows_the_put_that_it_loses()
 }
 
 #[test]
+fn a_replica_read_of_ioredis_that_is_sent_on_to_the_leader_never_shows_the_put_that_it_loses() -> Result<()> {
+    let cluster = start_with_old_key()?;
+    let (mut replica, mut leader) = (reader(&cluster, "b0")?, cluster.node("a0").connect()?);
+    call(&mut replica, "CLIENT SETINFO LIB-NAME ioredis")?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    assert_eq!(call(&mut leader, "CLIENT SETINFO LIB-NAME ioredis; ED.HOLD 200; SET k lost")?, ok());
+    let reply = call(&mut leader, "ASKING; GET k")?;
+    assert!(matches!(reply, Reply::Error(_)), "{reply:?}");
+    cluster.change_network(|network| network.isolate(&["b0"]));
+    wait_until("an ASK", || Ok(matches!(call(&mut replica, "GET k")?, Reply::Error(error) if error.code() == "ASK")))
+}
+
+#[test]
 fn a_scan_that_goes_round_the_replicas_of_a_new_cluster_gives_each_member_once() -> Result<()> {
     let cluster = start_with_old_key()?;
     let (members, mut writer) =

@@ -30,7 +30,7 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
 }
 
 /// Whether a request is an `XREAD` of a feed. Any other `XREAD` is the store's.
-pub(super) fn is_read_by(spec: &Spec, args: Args) -> bool {
+pub(crate) fn is_read_by(spec: &Spec, args: Args) -> bool {
     spec.name == "xread" && spec.keys(args).any(is_feed_name)
 }
 

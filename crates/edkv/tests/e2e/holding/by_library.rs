@@ -5,6 +5,7 @@ use edkv_lab::{Options, PATIENCE};
 use edkv_wire::resp::Reply;
 use fred::prelude::{Builder, ClientLike, Config, KeysInterface};
 
+use super::forwarding::connect_as_fred;
 use super::order::{after_a_refusal, connect_as, redirection, settle_lead};
 use crate::support::{Router, address, bulk, is_refusal, losing, ok, small, start, wait_until};
 
@@ -61,17 +62,46 @@ fn a_sharded_subscription_on_a_plain_connection_of_ioredis_outlasts_a_handover()
 
 /// The second write stands for the rest of a pipeline.
 #[test]
+fn a_write_of_fred_overtakes_no_earlier_write_when_the_lead_comes_back() -> Result<()> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    let mut library = connect_as_fred(&cluster)?;
+    for (zone, length) in [("b", 1), ("a", 2)] {
+        settle_lead(&cluster, zone)?;
+        assert_eq!(library.call(&["RPUSH", "b", zone])?, Reply::Int(length));
+    }
+    Ok(())
+}
+
+/// Here the rest of the pipeline is delayed for a whole partition.
+#[test]
 #[should_panic(expected = "known issue: the write overtakes the refused one")]
 fn a_write_of_fred_overtakes_no_refused_write() {
-    let (_cluster, mut library) = after_a_refusal(|cluster| {
-        let mut library = cluster.node("a0").connect()?;
-        library.call(&["CLIENT", "ID"])?;
-        library.call(&["INFO", "server"])?;
-        Ok(library)
-    })
-    .unwrap();
-    let reply = library.call(&["RPUSH", "b", "second"]).unwrap();
-    assert!(is_refusal(&reply), "known issue: the write overtakes the refused one");
+    let reply = || -> Result<Reply> {
+        let cluster = start(Options { shards: 1, timing: small().timing, ..losing() })?;
+        let mut library = connect_as_fred(&cluster)?;
+        cluster.change_network(|network| network.isolate(&["a0"]));
+        wait_until("a refusal", || Ok(is_refusal(&library.call(&["RPUSH", "b", "first"])?)))?;
+        cluster.heal();
+        cluster.wait_ready()?;
+        settle_lead(&cluster, "a")?;
+        library.call(&["RPUSH", "b", "second"])
+    };
+    assert!(is_refusal(&reply().unwrap()), "known issue: the write overtakes the refused one");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the message is missed")]
+fn a_sharded_subscriber_of_ioredis_misses_no_message_in_a_handover() {
+    let is_heard = || -> Result<bool> {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let mut subscriber = cluster.node("a0").connect()?;
+        subscriber.call(&["CLIENT", "SETNAME", "ioredis-cluster(ssubscriber)"])?;
+        subscriber.call(&["SSUBSCRIBE", "room"])?;
+        settle_lead(&cluster, "b")?;
+        Router::new(&cluster).call(&["SPUBLISH", "room", "hello"])?;
+        Ok(subscriber.receive().is_ok())
+    };
+    assert!(is_heard().unwrap(), "known issue: the message is missed");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A plain connection, such as a Redis library's, is held in place of `TRYAGAIN`, and is not left without its replies.
 
 mod by_library;
+mod forwarding;
 pub(crate) mod order;
 mod recipes;
 

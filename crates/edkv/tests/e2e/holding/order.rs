@@ -46,10 +46,19 @@ pub(super) fn after_a_refusal(connect: impl Fn(&Cluster) -> Result<Connection>) 
 
 #[test]
 fn a_new_leader_serves_nothing_behind_a_refusal_until_the_library_has_read_it() -> Result<()> {
-    let (cluster, mut library) = after_a_refusal(|cluster| connect_as(cluster, "a0", "redis-rs"))?;
-    library.send_raw(b"RPUSH b second\r\nLLEN b\r\nED.SYNC b\r\nSET a other-shard\r\nDBSIZE\r\n")?;
+    serve_nothing_behind_a_refusal("redis-rs", "ASK")
+}
+
+#[test]
+fn a_new_leader_serves_nothing_behind_a_refusal_until_redis_py_has_read_it() -> Result<()> {
+    serve_nothing_behind_a_refusal("redis-py", "MOVED")
+}
+
+fn serve_nothing_behind_a_refusal(name: &str, code: &str) -> Result<()> {
+    let (cluster, mut library) = after_a_refusal(|cluster| connect_as(cluster, "a0", name))?;
+    library.send_raw(b"RPUSH b second\r\nLLEN b\r\nED.SYNC b\r\nSET a other-shard\r\nDBSIZE LOCAL\r\n")?;
     for _ in 0..3 {
-        assert_eq!(redirection(library.receive()?), format!("ASK {}", address(&cluster, "a0")));
+        assert_eq!(redirection(library.receive()?), format!("{code} {}", address(&cluster, "a0")));
     }
     assert_eq!([library.receive()?, library.receive()?], [ok(), Reply::Int(1)]);
 
@@ -136,9 +145,8 @@ fn a_node_that_is_loading_holds_the_command_of_a_library_that_a_refusal_would_re
     Ok(())
 }
 
-/// Each command comes later than the one before, and is refused sooner.
 #[test]
-fn redis_py_is_refused_before_its_timeout_and_ioredis_never() -> Result<()> {
+fn redis_py_is_refused_before_its_timeout_and_ioredis_in_words_that_it_never_retries() -> Result<()> {
     let (cluster, key) = with_a_full_window()?;
     let (mut ioredis, mut other) = (connect_as(&cluster, "a0", "ioredis")?, cluster.node("a0").connect()?);
     let mut redis_py = Connection::open(cluster.node("a0").addresses().client, Duration::from_millis(4990))?;
@@ -146,10 +154,13 @@ fn redis_py_is_refused_before_its_timeout_and_ioredis_never() -> Result<()> {
     ioredis.send(&["INCR", &key])?;
     await_blocked_clients(&cluster, 1.0)?;
     other.send(&["INCR", &key])?;
+    let began = Instant::now();
     assert_eq!(redirection(redis_py.call(&["INCR", &key])?), format!("MOVED {}", address(&cluster, "a0")));
+    assert!(began.elapsed() >= Duration::from_secs(4));
     assert!(matches!(other.receive()?, Reply::Error(ErrorReply::ClusterDown(_))));
+    assert!(matches!(ioredis.receive()?, Reply::Error(ErrorReply::Err(words)) if words.starts_with("CLUSTERDOWN")));
     cluster.node("a0").set_flushes(Flushes::Normal)?;
-    assert_eq!(ioredis.receive()?, Reply::Int(1));
+    assert_eq!(Router::new(&cluster).call(&["INCR", &key])?, Reply::Int(1));
     Ok(())
 }
 
@@ -183,7 +194,6 @@ fn a_write_that_an_unnamed_client_pipelines_twice_overtakes_no_refused_write() {
 
 /// The pop keeps the pipeline open until the lead has moved.
 #[test]
-#[should_panic(expected = "known issue: the increment is applied twice")]
 fn redis_rs_applies_a_pipeline_once_without_its_recipe() {
     let count = || -> Result<u64> {
         let cluster = start(Options { shards: 1, ..losing() })?;
@@ -199,5 +209,5 @@ fn redis_rs_applies_a_pipeline_once_without_its_recipe() {
         let (count,) = library.join().expect("it returns its errors")?;
         Ok(count)
     };
-    assert!(count().unwrap() == 1, "known issue: the increment is applied twice");
+    assert!(count().unwrap() == 1, "the increment is applied twice");
 }

@@ -1,0 +1,90 @@
+//! The connections on which a node forwards a client's commands. After the handshake, the dialler names the client's user, whose
+//! password it has checked. The rest is RESP, as on the client port.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use ed_raft::NodeId;
+use edkv_secure::Stream;
+use edkv_session::Pipe;
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::handshake::{FORWARDING, dial_once};
+use super::preamble::{HANDSHAKE_TIMEOUT, read_line, send};
+use crate::client::Entrance;
+use crate::state::Cluster;
+
+const REDIAL_AFTER: Duration = Duration::from_millis(50);
+const READ_BYTES: usize = 16 << 10;
+
+enum Call {
+    Dialling(JoinHandle<io::Result<Stream>>),
+    Open(Stream),
+}
+
+/// The handshake runs on `thread`, where it delays no put.
+pub(crate) fn dial_as(thread: &Handle, cluster: &'static Cluster, to: NodeId, user: &str) -> Box<dyn Pipe> {
+    let login = format!("{user}\n");
+    Box::new(Call::Dialling(thread.spawn(async move { timeout(HANDSHAKE_TIMEOUT, dial(cluster, to, login)).await? })))
+}
+
+/// Tries again after a failure, since the node may not have heard yet that `to` has died.
+async fn dial(cluster: &Cluster, to: NodeId, login: String) -> io::Result<Stream> {
+    let mut stream = loop {
+        match dial_once(cluster, to, FORWARDING).await {
+            Ok((stream, _)) => break stream,
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Err(error),
+            Err(_) => sleep(REDIAL_AFTER).await,
+        }
+    };
+    // A request that has been given up must not be sent on after the close.
+    SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO))?;
+    send(&mut stream, login).await.map(|()| stream)
+}
+
+pub(super) async fn answer(mut stream: Stream) {
+    if let Ok(Ok(user)) = timeout(HANDSHAKE_TIMEOUT, read_line(&mut stream)).await {
+        Entrance::admit_forwarded(stream, &user);
+    }
+}
+
+impl Call {
+    fn poll_open(&mut self, cx: &mut Context) -> Poll<io::Result<&mut Stream>> {
+        match self {
+            Self::Open(stream) => Poll::Ready(Ok(stream)),
+            Self::Dialling(task) => {
+                let mut stream = ready!(Pin::new(task).poll(cx))??;
+                stream.move_here()?;
+                *self = Self::Open(stream);
+                self.poll_open(cx)
+            }
+        }
+    }
+}
+
+impl Pipe for Call {
+    fn poll_send(&mut self, cx: &mut Context, bytes: &mut VecDeque<u8>) -> Poll<io::Result<()>> {
+        let mut stream = Pin::new(ready!(self.poll_open(cx))?);
+        while !bytes.is_empty() {
+            match ready!(stream.as_mut().poll_write(cx, bytes.as_slices().0))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                count => drop(bytes.drain(..count)),
+            }
+        }
+        stream.poll_flush(cx)
+    }
+
+    fn poll_receive(&mut self, cx: &mut Context, bytes: &mut Vec<u8>) -> Poll<io::Result<()>> {
+        let stream = ready!(self.poll_open(cx))?;
+        bytes.reserve(READ_BYTES);
+        let count = ready!(pin!(stream.read_buf(bytes)).poll(cx))?;
+        Poll::Ready(if count == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
+    }
+}

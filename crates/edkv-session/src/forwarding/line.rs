@@ -1,0 +1,191 @@
+//! One session's connection to one leader. The leader sees a careful client, which keeps its writes in order as ours do.
+//!
+//! - After `ED.RESUME`, a refusal stands until the line has had every reply, and resumes.
+//! - After `ED.TICKET`, no write lands in a term that began after it was sent.
+//! - `ED.DEADLINE` lets no write land after this node has called it unknown.
+
+use std::collections::VecDeque;
+use std::io;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use ed_raft::{NodeId, Time};
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::{Protocol, Stop, Token, Tokens, encode_request};
+
+use super::Request;
+use crate::dispatch::library::is_refusal;
+use crate::{Call, Node};
+
+/// How far ahead each deadline is set. A new one is sent when half of that has passed.
+const DEADLINE: Duration = Duration::from_secs(2);
+/// Allows for the rates of two clocks.
+const CLOCK_SLACK: Duration = Duration::from_millis(100);
+/// One poll reads about this much, and then lets other connections run.
+const POLL_BYTES: usize = 256 << 10;
+
+/// A byte stream to a session on another node.
+pub trait Pipe: Send {
+    /// Sends a first part of `bytes`, and removes that.
+    fn poll_send(&mut self, cx: &mut Context, bytes: &mut VecDeque<u8>) -> Poll<io::Result<()>>;
+    /// Appends at least one byte to `bytes`. The end of the stream is an error.
+    fn poll_receive(&mut self, cx: &mut Context, bytes: &mut Vec<u8>) -> Poll<io::Result<()>>;
+}
+
+pub(super) struct Line {
+    pub(super) leader: NodeId,
+    /// `None` once the line has broken.
+    pipe: Option<Box<dyn Pipe>>,
+    output: VecDeque<u8>,
+    input: Vec<u8>,
+    /// The unanswered requests. `None` stands for one of the line's own.
+    sent: VecDeque<Option<Request>>,
+    /// How many tokens the first of those still lacks, once its reply has begun.
+    missing: usize,
+    /// A reading of the leader's clock in milliseconds, and a later time on this node's.
+    clock: Option<(u64, Time)>,
+    /// When the last deadline passes at the latest.
+    deadline: Time,
+    has_refusal: bool,
+    /// When the line was last used or answered.
+    pub(super) active_at: Time,
+    /// When the other node was last known to lead the shard of the oldest request.
+    pub(super) led_at: Time,
+}
+
+/// What has become of a request that was sent.
+pub(super) enum Outcome {
+    /// The reply is in its gap.
+    Answered,
+    NotApplied,
+    Unknown,
+}
+
+impl Line {
+    pub(super) fn open<N: Node>(call: &mut Call<N>, leader: NodeId) -> Self {
+        let (output, input, sent, missing, clock, has_refusal) = Default::default();
+        // The leader could not check a login that this node has not.
+        let grant = Some(&call.user.grant).filter(|grant| grant.claim().is_none());
+        let pipe = grant.and_then(|grant| call.node.dial_as(leader, grant.name()));
+        let (deadline, active_at, led_at) = (Time::ZERO, call.now.time, call.now.time);
+        let mut line =
+            Self { leader, pipe, output, input, sent, missing, clock, deadline, has_refusal, active_at, led_at };
+        if call.out().protocol() == Protocol::Resp3 {
+            line.say(&["HELLO", "3"]);
+        }
+        if call.routing.is_readonly {
+            line.say(&["READONLY"]);
+        }
+        if let Some(name) = call.routing.library.name() {
+            line.say(&["CLIENT", "SETINFO", "LIB-NAME", name]);
+        }
+        ["ED.TICKET", "ED.RESUME", "ED.DEADLINE"].into_iter().for_each(|command| line.say(&[command]));
+        line
+    }
+
+    fn say(&mut self, words: &[&str]) {
+        let mut bytes = Vec::new();
+        encode_request(&mut bytes, words);
+        self.output.extend(bytes);
+        self.sent.push_back(None);
+    }
+
+    pub(super) fn has_opened(&self) -> bool {
+        self.clock.is_some()
+    }
+
+    pub(super) fn is_broken(&self) -> bool {
+        self.pipe.is_none()
+    }
+
+    pub(super) fn takes_requests(&self) -> bool {
+        self.has_opened() && !self.is_broken() && (!self.has_refusal || self.sent.is_empty())
+    }
+
+    pub(super) fn oldest(&self) -> Option<&Request> {
+        self.sent.iter().flatten().next()
+    }
+
+    pub(super) fn memory(&self) -> usize {
+        self.output.capacity() + self.input.capacity() + self.sent.capacity() * size_of::<Request>()
+    }
+
+    pub(super) fn send(&mut self, request: Request, now: Time) {
+        if self.sent.is_empty() {
+            self.active_at = now;
+        }
+        if std::mem::take(&mut self.has_refusal) {
+            self.say(&["ED.RESUME"]);
+        }
+        if let Some((ms, read_at)) = self.clock.filter(|_| now + DEADLINE / 2 > self.deadline) {
+            self.deadline = now + DEADLINE;
+            self.say(&["ED.DEADLINE", &(ms + (self.deadline - read_at).as_millis() as u64).to_string()]);
+        }
+        self.output.extend(&request.bytes);
+        self.sent.push_back(Some(request));
+    }
+
+    pub(super) fn hang_up(&mut self) {
+        self.pipe = None;
+    }
+
+    pub(super) fn flush(&mut self, cx: &mut Context) {
+        self.pipe.take_if(|pipe| matches!(pipe.poll_send(cx, &mut self.output), Poll::Ready(Err(_))));
+    }
+
+    /// Returns the requests that have left the line.
+    pub(super) fn receive<N: Node>(&mut self, call: &mut Call<N>, cx: &mut Context) -> Vec<(Request, Outcome)> {
+        let (mut ended, enough) = (Vec::new(), self.input.len() + POLL_BYTES);
+        while let Some(Poll::Ready(result)) = self.pipe.as_mut().map(|pipe| pipe.poll_receive(cx, &mut self.input)) {
+            self.active_at = call.now.time;
+            if result.is_err() {
+                self.hang_up();
+            } else if self.input.len() >= enough {
+                cx.waker().wake_by_ref();
+                break;
+            }
+        }
+        let mut input = std::mem::take(&mut self.input);
+        match self.parse(call, &input, &mut ended) {
+            Some(consumed) => self.input = if consumed == 0 { input } else { input.split_off(consumed) },
+            None => self.hang_up(),
+        }
+        if self.is_broken() && (call.now.time >= self.deadline + CLOCK_SLACK || call.node.has_died(self.leader)) {
+            // A read that went again could see a later write.
+            let mut precedes_write = false;
+            ended.extend(self.sent.drain(..).flatten().rev().map(|request| {
+                precedes_write |= request.writes;
+                (request, if precedes_write { Outcome::Unknown } else { Outcome::NotApplied })
+            }));
+        }
+        ended
+    }
+
+    /// Moves replies from `input` to their gaps. Returns how many bytes that took, or `None` if the line is of no more use.
+    fn parse<N: Node>(
+        &mut self,
+        call: &mut Call<N>,
+        input: &[u8],
+        ended: &mut Vec<(Request, Outcome)>,
+    ) -> Option<usize> {
+        let (mut tokens, mut start) = (Tokens::new(input), 0);
+        while let Some(token) = Stop::wait_if_incomplete(tokens.token()).ok()? {
+            let (is_first, mut outcome) = (self.missing == 0, Outcome::Answered);
+            match (self.sent.front()?, &token) {
+                (None, Token::Error(_)) => return None,
+                (None, &Token::Int(ms)) if is_first => self.clock = Some((ms.try_into().ok()?, call.node.now().time)),
+                (None, _) => {}
+                (Some(_), Token::Error(text)) if is_first && is_refusal(&ErrorReply::parse(text)) => {
+                    (self.has_refusal, outcome) = (true, Outcome::NotApplied);
+                }
+                (Some(request), _) => call.replies.extend_reply(request.gap, &input[start..tokens.position()]),
+            }
+            self.missing = self.missing.saturating_sub(1) + if let Token::Array(len) = token { len } else { 0 };
+            if self.missing == 0 {
+                ended.extend(self.sent.pop_front().flatten().map(|request| (request, outcome)));
+            }
+            start = tokens.position();
+        }
+        Some(start)
+    }
+}

@@ -1,0 +1,193 @@
+//! A node that has applied a library's write forwards the library's later commands, once the lead has left.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use edkv_lab::{Cluster, Connection, Flushes, Options};
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::Reply;
+
+use super::await_blocked_clients;
+use super::order::{connect_as, redirection, settle_lead};
+use crate::info::figures;
+use crate::support::{Router, address, bulk, is_refusal, losing, ok, receipt, small, start, wait_until};
+
+fn one_shard() -> Options {
+    Options { shards: 1, timing: small().timing, ..losing() }
+}
+
+/// A connection to `a0` that no idle time unties.
+pub(super) fn connect_as_fred(cluster: &Cluster) -> Result<Connection> {
+    let mut library = cluster.node("a0").connect()?;
+    library.call(&["CLIENT", "ID"])?;
+    library.call(&["INFO", "server"]).map(|_| library)
+}
+
+/// `a0` has forwarded a write of the connection to `b0`.
+fn forwarded(options: Options) -> Result<(Cluster, Connection)> {
+    let cluster = start(options)?;
+    let mut library = connect_as_fred(&cluster)?;
+    settle_lead(&cluster, "b")?;
+    assert_eq!(library.call(&["SET", "trip", "booked"])?, ok());
+    Ok((cluster, library))
+}
+
+fn error_text(reply: Reply) -> String {
+    if let Reply::Error(error) = reply { error.to_string() } else { format!("{reply:?}") }
+}
+
+#[test]
+fn an_endless_pipeline_is_applied_once_and_in_order_however_often_the_lead_moves() -> Result<()> {
+    let cluster = start(Options { shards: 1, secure: true, ..losing() })?;
+    let names = ["ioredis", "node-redis", "redis-rs", "GlidePySync"];
+    let mut libraries = names.map(|name| connect_as(&cluster, "a0", name)).into_iter().collect::<Result<Vec<_>>>()?;
+    let piece = |name| format!("INCR {name}\r\n").repeat(50).into_bytes();
+    let mut count = 0;
+    let mut go_on = || {
+        for (library, name) in libraries.iter_mut().zip(names) {
+            library.send_raw(&piece(name))?;
+            for step in 1..=50 {
+                assert_eq!(library.receive()?, Reply::Int(count + step), "{name}");
+            }
+        }
+        count += 50;
+        anyhow::Ok(())
+    };
+    go_on()?;
+    thread::scope(|scope| {
+        let moving =
+            scope.spawn(|| ["b", "c", "a", "c", "a"].into_iter().try_for_each(|zone| settle_lead(&cluster, zone)));
+        while !moving.is_finished() {
+            go_on()?;
+        }
+        moving.join().expect("it returns its errors")
+    })
+}
+
+#[test]
+fn a_library_that_has_long_written_nothing_is_redirected() -> Result<()> {
+    let cluster = start(one_shard())?;
+    let mut library = connect_as(&cluster, "a0", "redis-rs")?;
+    library.call(&["SET", "trip", "booked"])?;
+    settle_lead(&cluster, "b")?;
+    let moved = format!("MOVED {}", address(&cluster, "b0"));
+    wait_until("a redirection", || Ok(redirection(library.call(&["GET", "trip"])?) == moved))
+}
+
+#[test]
+fn a_forwarded_command_has_its_connection_s_protocol_scripts_and_receipts() -> Result<()> {
+    let (_cluster, mut library) = forwarded(one_shard())?;
+    let digest = library.call(&["SCRIPT", "LOAD", "return redis.call('ZADD', KEYS[1], 1, 'ann')"])?;
+    assert_eq!(library.call(&["EVALSHA", digest.as_str().unwrap_or_default(), "1", "drivers"])?, Reply::Int(1));
+    let (read, pair) = (["ZRANGE", "drivers", "0", "-1", "WITHSCORES"], Reply::Array(vec![bulk("ann"), bulk("1")]));
+    assert_eq!(library.call(&read)?, pair);
+    library.call(&["HELLO", "3"])?;
+    assert_eq!(library.call(&read)?, Reply::Array(vec![pair]));
+
+    let (mark, large) = (receipt(&library.call(&["ED.MARK", "trip"])?)?, "x".repeat(1 << 20));
+    assert_eq!([library.call(&["SET", "trip", &large])?, library.call(&["GET", "trip"])?], [ok(), bulk(&large)]);
+    receipt(&library.call(&["ED.SYNC", "trip", &mark.to_string()])?).map(drop)
+}
+
+#[test]
+fn a_forwarded_command_has_its_user_s_rights_and_durability() -> Result<()> {
+    let (cluster, mut library) = forwarded(Options { shards: 1, ..losing() })?;
+    let rules = ["ACL", "SETUSER", "billing", "on", ">secret", "~trip*", "+@all", "durable"];
+    assert_eq!([library.call(&rules)?, library.call(&["AUTH", "billing", "secret"])?], [ok(), ok()]);
+    let denial = error_text(library.call(&["EVAL", "return redis.call('GET', '{trip}card')", "1", "trip"])?);
+    assert!(denial.contains("permissions"), "{denial}");
+
+    assert_eq!(library.call(&["GET", "trip"])?, bulk("booked"));
+    ["a0", "c0"].into_iter().try_for_each(|id| cluster.node(id).set_flushes(Flushes::Hung))?;
+    let reply = library.call(&["SET", "trip", "paid"])?;
+    assert!(matches!(reply, Reply::Error(ErrorReply::Unknown(_))), "{reply:?}");
+    Ok(())
+}
+
+#[test]
+fn nothing_is_forwarded_behind_a_command_that_must_be_redirected() -> Result<()> {
+    let (cluster, mut library) = forwarded(one_shard())?;
+    library.send_raw(b"INCR trips\r\nED.DBSIZE\r\nWATCH trip\r\n")?;
+    assert_eq!([library.receive()?, library.receive()?], [Reply::Int(1), Reply::Int(2)]);
+    for reply in [library.receive()?, library.call(&["INCR", "trips"])?] {
+        assert_eq!(redirection(reply), format!("MOVED {}", address(&cluster, "b0")));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_forwarded_write_that_got_no_answer_is_unknown_and_never_lands_later() -> Result<()> {
+    let (cluster, mut library) = forwarded(one_shard())?;
+    cluster.node("b0").pause();
+    let reply = library.call(&["RPUSH", "log", "first"])?;
+    // On a slow machine the write is never sent to `b0`.
+    assert!(matches!(reply, Reply::Error(ErrorReply::Unknown(_)) | Reply::Int(1)) || is_refusal(&reply), "{reply:?}");
+    cluster.node("b0").resume();
+    settle_lead(&cluster, "b")?;
+    assert_eq!(Router::new(&cluster).call(&["LLEN", "log"])?, Reply::Int((reply == Reply::Int(1)).into()));
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_cut_off_stops_forwarding() -> Result<()> {
+    let (cluster, mut library) = forwarded(one_shard())?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    let moved = format!("MOVED {}", address(&cluster, "b0"));
+    wait_until("a redirection", || Ok(redirection(library.call(&["SET", "trip", "stale"])?) == moved))?;
+    cluster.heal();
+    cluster.wait_ready()?;
+    assert_eq!(Router::new(&cluster).call(&["GET", "trip"])?, bulk("booked"));
+    Ok(())
+}
+
+#[test]
+fn a_forwarded_pop_takes_nothing_for_a_client_that_has_left() -> Result<()> {
+    let cluster = start(one_shard())?;
+    let (mut library, mut leader) = (connect_as(&cluster, "a0", "redis-rs")?, cluster.node("b0").connect()?);
+    library.send_raw(b"INCR trips\r\nBLPOP jobs 0\r\n")?;
+    await_blocked_clients(&cluster, 1.0)?;
+    settle_lead(&cluster, "b")?;
+    wait_until("the pop to wait at b0", || Ok(figures(&mut leader)?["blocked_clients"] == 1.0))?;
+    assert_eq!(library.receive()?, Reply::Int(1));
+    drop(library);
+    wait_until("the end of that wait", || Ok(figures(&mut leader)?["blocked_clients"] == 0.0))
+}
+
+#[test]
+fn redis_rs_gets_no_refusal_that_would_repeat_the_start_of_its_pipeline() -> Result<()> {
+    let cluster = start(one_shard())?;
+    let mut library = connect_as(&cluster, "a0", "redis-rs")?;
+    library.send_raw(b"INCR trips\r\nBLPOP jobs 0\r\nINCR trips\r\n")?;
+    assert_eq!(library.receive()?, Reply::Int(1));
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    for error in [library.receive()?, library.receive()?].map(error_text) {
+        assert!(error.starts_with("ERR CLUSTERDOWN"), "{error}");
+    }
+    wait_until("a redirection", || Ok(redirection(library.call(&["INCR", "trips"])?).starts_with("MOVED")))
+}
+
+#[test]
+fn node_redis_is_served_as_soon_as_the_lead_is_back() -> Result<()> {
+    let (_cluster, mut library) = super::order::after_a_refusal(|cluster| connect_as(cluster, "a0", "node-redis"))?;
+    assert_eq!(library.call(&["RPUSH", "b", "next"])?, Reply::Int(1));
+    Ok(())
+}
+
+#[test]
+fn no_library_is_held_for_ever() -> Result<()> {
+    let (cluster, key) = super::with_a_full_window()?;
+    let mut redis_py = Connection::open(cluster.node("a0").addresses().client, Duration::from_secs(60))?;
+    redis_py.call(&["CLIENT", "SETINFO", "LIB-NAME", "redis-py"])?;
+    for _ in 0..2 {
+        assert!(is_refusal(&redis_py.call(&["INCR", &key])?));
+    }
+    let mut libraries = [redis_py, connect_as_fred(&cluster)?, connect_as(&cluster, "a0", "ioredis")?];
+    libraries.iter_mut().try_for_each(|library| library.send_raw(format!("ASKING\r\nINCR {key}\r\n").as_bytes()))?;
+    for library in &mut libraries {
+        assert_eq!(library.receive()?, ok());
+        let error = error_text(library.receive()?);
+        assert!(error.starts_with("ERR CLUSTERDOWN"), "{error}");
+    }
+    Ok(())
+}
