@@ -107,10 +107,9 @@ impl Shard {
             (_, Some(result), _) => return Ok(Some(result)),
             (DurabilityQuery::Sync(from), _, BarrierState::Passed) => return Ok(Some(self.synced(from))),
             // Every receipt issued before the barrier has a fate by now.
-            (DurabilityQuery::Fate(receipt), _, BarrierState::Passed) => {
+            (DurabilityQuery::Fate(receipt) | DurabilityQuery::Durable(receipt), _, BarrierState::Passed) => {
                 return Ok(Some(self.recorded(receipt).unwrap_or(DurabilityResult::NeverIssued)));
             }
-            (DurabilityQuery::Durable(_), _, _) => {}
             (_, _, BarrierState::Waiting) => return Ok(None),
             (_, _, BarrierState::Void) => wait.barrier = Some(self.replica.barrier()?),
         }
@@ -234,8 +233,7 @@ impl Shard {
             DurabilityQuery::Fate(receipt) if self.is_serving(now) || mutant::on("fate-from-any-replica") => {
                 self.recorded(receipt)
             }
-            DurabilityQuery::Durable(receipt) => self.recorded(receipt),
-            DurabilityQuery::Fate(_) | DurabilityQuery::Sync(_) => None,
+            DurabilityQuery::Durable(_) | DurabilityQuery::Fate(_) | DurabilityQuery::Sync(_) => None,
         }
     }
 
