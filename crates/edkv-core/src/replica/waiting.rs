@@ -107,9 +107,10 @@ impl Shard {
             (_, Some(result), _) => return Ok(Some(result)),
             (DurabilityQuery::Sync(from), _, BarrierState::Passed) => return Ok(Some(self.synced(from))),
             // Every receipt issued before the barrier has a fate by now.
-            (DurabilityQuery::Fate(receipt) | DurabilityQuery::Durable(receipt), _, BarrierState::Passed) => {
+            (DurabilityQuery::Fate(receipt), _, BarrierState::Passed) => {
                 return Ok(Some(self.recorded(receipt).unwrap_or(DurabilityResult::NeverIssued)));
             }
+            (DurabilityQuery::Durable(_), _, _) => {}
             (_, _, BarrierState::Waiting) => return Ok(None),
             (_, _, BarrierState::Void) => wait.barrier = Some(self.replica.barrier()?),
         }
@@ -233,7 +234,8 @@ impl Shard {
             DurabilityQuery::Fate(receipt) if self.is_serving(now) || mutant::on("fate-from-any-replica") => {
                 self.recorded(receipt)
             }
-            DurabilityQuery::Durable(_) | DurabilityQuery::Fate(_) | DurabilityQuery::Sync(_) => None,
+            DurabilityQuery::Durable(receipt) => self.recorded(receipt),
+            DurabilityQuery::Fate(_) | DurabilityQuery::Sync(_) => None,
         }
     }
 

@@ -22,12 +22,6 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
 pub(crate) fn run<N: Node>(call: &mut Call<N>, command: DataCommand, args: Args, key: Option<&FirstKey>) -> Result {
     let (slot, start) = (slot_of(command, args, key)?, call.out().len());
     let error = serve(call, slot, command, args, key)?;
-    if error.is_none() && !command.spec.writes && !call.is_on_replica() {
-        // No clock shows that this replica still leads. A majority's answer does.
-        call.streak.end();
-        waits::await_durable(call, slot, Kind::DurableRead, call.ran.receipt, start);
-        return Ok(());
-    }
     conclude(call, slot, error.map_or(Answer::From(start), Answer::Error))
 }
 
@@ -107,7 +101,7 @@ pub(crate) fn run_with_receipt<N: Node>(
         }
         Some(error) => return conclude(call, slot, Answer::Error(with_receipt(*error, receipt).into())),
     };
-    if !is_durable && (writes || call.is_on_replica()) {
+    if !is_durable {
         return conclude(call, slot, Answer::From(start));
     }
     call.streak.end();
