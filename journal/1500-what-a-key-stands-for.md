@@ -33,7 +33,11 @@ The survivors have seen the same. To fail both would make every sync of an unnam
 
 ## Scans and feeds
 
-A scan of the whole family would give a program that visits every shard each key many times. So `ED.SCAN` and `ED.FEED` refuse, unless the caller says `SHARD`, names the present stream, or has sent `ED.SLOTS` on that connection.
+The first form, in `f18d5741`, refused both commands unless the caller said `SHARD`. That stopped two programs that visit every shard as `8d601802`'s documents say.
 
-One exception keeps the steps of `8d601802`'s guide working. A consumer that reads past a split may have to begin again at once, on a new connection. So one `ED.FEED` is served for a slot that was given the earlier stream, within 2 s of the first read of the new stream by a Redis library.
+So `ED.SCAN key` now covers the family. Such a visitor gets each key several times, as a scan may give, until it says `SHARD`.
+
+A stream is of one shard, so `ED.FEED key` still refuses. A caller shows that it knows of the split by `SHARD`, by the present stream's name, by `ED.SLOTS` on that connection, or by having scanned through a key of each relative on it.
+
+A consumer that reads past a split may have to begin again at once, on a new connection. So one `ED.FEED` is also served for a slot that was given the earlier stream, within 10 s of the first read of the new stream by a Redis library.
 A second consumer with the same key could take that turn. This is a choice, and not a proof: `has_just_followed` is the whole of it.

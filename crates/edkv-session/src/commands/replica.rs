@@ -112,12 +112,11 @@ pub(super) fn shards_to_scan<N: Node>(call: &Call<N>) -> Result<Vec<u32>> {
     call.node.every_shard_if_held().ok_or_else(|| bad_input(ASK_THE_MASTERS))
 }
 
-/// One step of a scan of the shard of `slot`, which may begin through a [`fixed_key`](splits::check_fixed_key).
-/// `for_client` turns the store's next cursor into the client's.
+/// One step of a scan of the shard of `slot`. `for_client` turns the store's next cursor into the client's.
 pub(super) fn scan_shard<N: Node>(
     call: &mut Call<N>,
     args: Args,
-    (slot, fixed_key): (u16, Option<&[u8]>),
+    slot: u16,
     cursor: u64,
     scan: &Scan,
     for_client: impl FnOnce(u64) -> u64,
@@ -133,7 +132,6 @@ pub(super) fn scan_shard<N: Node>(
     }
     if opened.is_ok() {
         splits::check_scan(call, &shard, cursor)?;
-        fixed_key.map_or(Ok(()), |key| splits::check_fixed_key(call, &shard, key))?;
     }
     let step = opened.map(|ran| (ran, shard.store().scan(cursor, scan, &mut work, |key| found.add(key))));
     let (ran, next) = route::leave(call, shard, slot, step)?;

@@ -3,15 +3,16 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use edkv_core::family::Family;
 use edkv_core::lineage;
 use edkv_core::replica::{Now, Shard};
-use edkv_wire::{ErrorReply, feed_name, history_of_feed, slot};
+use edkv_wire::{ErrorReply, FeedId, feed_name, history_of_feed, slot};
 
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result};
 
 /// How long after a reader of the feed has followed a split its program may begin again without saying `SHARD`.
-const TIME_TO_BEGIN_AGAIN: Duration = Duration::from_secs(2);
+const TIME_TO_BEGIN_AGAIN: Duration = Duration::from_secs(10);
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![Command::new("ed.slots", 2, Flags::DATA | Flags::NO_MULTI, tell_slots).keys(Keys::First)]
@@ -124,6 +125,13 @@ pub(super) fn names_stream(key: &[u8], shard: &Shard, now: Now) -> bool {
     history_of_feed(key).is_some_and(|era| present_era(shard, now) == Some(era))
 }
 
+/// The client reads the stream `name`, from `after` on.
+pub(super) fn note_reader<N: Node>(call: &Call<N>, shard: &mut Shard, name: &[u8], after: FeedId) {
+    if let Some(era) = history_of_feed(name).filter(|_| call.routing.generation == Generation::None) {
+        shard.note_feed_reader(call.now, era, after);
+    }
+}
+
 /// Whether a consumer that was given an earlier stream for `key` has just followed the split that ended that stream.
 pub(super) fn has_just_followed(key: &[u8], shard: &Shard, now: Now) -> bool {
     let Some(present) = present_era(shard, now) else { return false };
@@ -131,24 +139,41 @@ pub(super) fn has_just_followed(key: &[u8], shard: &Shard, now: Now) -> bool {
         && shard.feed_entered_at(present).is_some_and(|at| now.time < at + TIME_TO_BEGIN_AGAIN)
 }
 
-/// Refuses to begin a scan or a feed of `shard`, if the client may take `key` to stand for the shard's relatives too.
+/// `shard` and its relatives, in ascending order, if the client may take `key` to stand for them all.
+pub(super) fn family_of_fixed_key<N: Node>(call: &Call<N>, shard: &Shard, key: &[u8]) -> Option<Vec<u32>> {
+    let is_exact = call.routing.generation.is_made_up(key) || names_stream(key, shard, call.now);
+    let Family::Kin(founder) = super::marks::kin_of(call.node, shard).filter(|_| !is_exact)? else { return None };
+    Some(call.node.slots().shards().filter(|&it| call.node.descends_from(it, founder)).collect())
+}
+
+/// The client has scanned through a key of `shard`. It has been told no slot.
+pub(super) fn note_visit<N: Node>(call: &mut Call<N>, shard: &Shard) {
+    call.routing.told_slots.entry(shard.number()).or_insert(u16::MAX);
+}
+
+/// Refuses the stream of `shard`, if the client may take `key` to stand for the shard's relatives too. A connection does
+/// not if it has asked for the shard's slots, or has visited each relative.
 pub(super) fn check_fixed_key<N: Node>(call: &Call<N>, shard: &Shard, key: &[u8]) -> Result<(), ErrorReply> {
-    if super::marks::kin_of(call.node, shard).is_none()
-        || call.routing.generation.is_made_up(key)
-        || names_stream(key, shard, call.now)
-        || call.routing.told_slots.get(&shard.number()) == Some(slots_of(call.node, shard).end())
-    {
+    let (Some(family), told) = (family_of_fixed_key(call, shard, key), &call.routing.told_slots) else { return Ok(()) };
+    let mut members = family.into_iter().chain(shard.splits().last().map(|split| split.child));
+    if told.get(&shard.number()) == Some(slots_of(call.node, shard).end()) || members.all(|it| told.contains_key(&it)) {
         return Ok(());
     }
-    let words = "this key's shard has been split, so the command would cover only a part; send it for each part that \
-                 ED.SLOTS shows, with the last word SHARD";
+    let words = "this key's shard has been split, so its stream covers only a part; send ED.FEED key SHARD for each \
+                 part that ED.SLOTS shows";
     Err(ErrorReply::Err(words.into()))
+}
+
+pub(super) fn split_during_scan() -> ErrorReply {
+    ErrorReply::Other(
+        "SPLIT the shard was split during this scan, or one of its parts changed leaders; begin again".into(),
+    )
 }
 
 /// Refuses a step of `ED.SCAN` whose scan would miss the keys that a split has taken away.
 pub(super) fn check_scan<N: Node>(call: &Call<N>, shard: &Shard, cursor: u64) -> Result<(), ErrorReply> {
     if shard.may_predate_split(cursor) {
-        return Err(ErrorReply::Other("SPLIT the shard was split during this scan; scan each of its parts".into()));
+        return Err(split_during_scan());
     }
     check_client(call, shard)
 }

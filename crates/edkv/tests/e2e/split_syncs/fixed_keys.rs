@@ -108,26 +108,44 @@ fn a_replica_serves_a_read_after_the_receipt_of_a_put_to_a_half() -> Result<()> 
     assert_eq!(replica.call(&["ED.AFTER", &put])?, ok());
     let mut ask = |command: &[&str]| crate::masters::lasting_answer(&mut replica, command);
     assert_eq!([ask(&["GET", &low])?, ask(&["GET", &high])?], [crate::support::bulk("1"), Reply::Nil]);
-    assert!(is_rejected(&ask(&["ED.SCAN", &low, "0"])?));
-    assert_eq!(crate::keyspace::page(&ask(&["ED.SCAN", &low, "0", "SHARD"])?)?.1, [low]);
+    assert_eq!(crate::keyspace::page(&ask(&["ED.SCAN", &low, "0", "SHARD"])?)?.1, [low.as_str()]);
+    assert_eq!(crate::keyspace::scan(|cursor| ask(&["ED.SCAN", &high, cursor]))?, [low]);
     Ok(())
 }
 
 #[test]
-fn a_scan_or_a_feed_of_a_half_needs_a_caller_that_knows_of_the_last_split() -> Result<()> {
-    let (cluster, [fixed, ..]) = (start(Options { shards: 1, ..crate::client_feed::with_feed(single()) })?, quarters());
-    let mut node = cluster.node("a0").connect()?;
-    let commands = [&["ED.FEED", &fixed][..], &["ED.SCAN", &fixed, "0", "MATCH", "shard"]];
+fn the_feed_of_a_half_needs_a_caller_that_knows_of_the_last_split() -> Result<()> {
+    let (cluster, keys) = (start(Options { shards: 1, ..crate::client_feed::with_feed(single()) })?, quarters());
+    let (mut asker, mut visitor) = (cluster.node("a0").connect()?, cluster.node("a0").connect()?);
+    let is_served = |node: &mut Connection| anyhow::Ok(node.call(&["ED.FEED", &keys[0]])?.as_array().is_some());
     for goal in ["2", "4"] {
         split(&cluster, &["--to", goal])?;
-        for command in commands {
-            assert!(is_rejected(&node.call(command)?), "{command:?}");
-            assert!(node.call(&[command, &["SHARD"]].concat())?.as_array().is_some(), "{command:?}");
-        }
-        node.call(&["ED.SLOTS", &fixed])?;
-        for command in commands {
-            assert!(node.call(command)?.as_array().is_some(), "{command:?}");
-        }
+        assert!(asker.call(&["ED.FEED", &keys[0], "SHARD"])?.as_array().is_some());
+        visitor.call(&["ED.SCAN", &keys[0], "0"])?;
+        assert!(!is_served(&mut asker)? && !is_served(&mut visitor)?);
+        asker.call(&["ED.SLOTS", &keys[0]])?;
+        keys.iter().try_for_each(|key| visitor.call(&["ED.SCAN", key, "0"]).map(drop))?;
+        assert!(is_served(&mut asker)? && is_served(&mut visitor)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_scan_through_a_fixed_key_lists_each_key_of_its_family_once() -> Result<()> {
+    let (cluster, [low, _, high, _]) = (start(Options { shards: 2, ..losing() })?, quarters());
+    let keys = Vec::from_iter((0..400).map(|number| format!("{number:03}")));
+    let mut a0 = cluster.node("a0").connect()?;
+    keys.iter().try_for_each(|key| receipt(&a0.call(&["ED.SET", key, "1"])?).map(drop))?;
+    split(&cluster, &["--to", "4"])?;
+    edkv(&cluster, &["home", "--shards", "2-3", "b"], "", 0).and_then(|_| cluster.wait_ready())?;
+    for (key, word, slots) in [(&low, None, 0..8192), (&high, None, 8192..16384), (&low, Some("SHARD"), 0..4096)] {
+        let mut found =
+            crate::keyspace::scan(|cursor| a0.call(&[&["ED.SCAN", key, cursor], word.as_slice()].concat()))?;
+        found.sort();
+        assert!(
+            found.iter().eq(keys.iter().filter(|key| slots.contains(&edkv_wire::slot(key.as_bytes())))),
+            "{slots:?}"
+        );
     }
     Ok(())
 }
