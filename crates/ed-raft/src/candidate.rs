@@ -103,7 +103,7 @@ pub(crate) fn grant_vote(core: &mut RaftCore, now: Time, candidate: Header, requ
     let has_conflicted = core.conflict.is_some_and(|(leader, _)| leader == candidate.from);
     let is_short =
         request.last < core.log.last() || core.floor.is_some_and(|it| it.is_above(candidate.history, request.last));
-    if !is_free || is_retiring || has_conflicted || is_short {
+    if !is_free || is_retiring || has_conflicted || is_short || core.election.reprieve.bars(now, request.last) {
         return false;
     }
     if !request.pre {

@@ -82,7 +82,7 @@ impl RaftCore {
         self.last_leader.filter(|_| self.has_granted_in_this_term() && !self.is_released_from(self.term()))
     }
 
-    fn waits_for_bytes_until(&self) -> Time {
+    pub(crate) fn waits_for_bytes_until(&self) -> Time {
         self.follower_lease_end() + self.config.lease * LEASES_OF_WAITING
     }
 

@@ -96,6 +96,7 @@ mod prefetch;
 mod probation;
 mod raft_core;
 mod replica;
+mod reprieve;
 mod role;
 mod storage;
 mod validate;

@@ -55,7 +55,8 @@ pub enum Body {
     Release {
         /// Where the term ended.
         release: Release,
-        /// The member that should campaign at once. If `None`, any member may.
+        /// The member that should campaign at once. If `None`, any member may. A sender that names itself asks replicas
+        /// with shorter logs to leave it the next term.
         successor: Option<NodeId>,
         /// Whether the receiver can act before any queued entries arrive. Only the sender's host reads this.
         #[serde(skip)]

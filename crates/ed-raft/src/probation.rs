@@ -132,6 +132,10 @@ impl Probation {
         self.awaited = (now + config.batch_limit() * 2, ENOUGH_ENTRIES);
     }
 
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failed_at.is_some()
+    }
+
     pub(crate) fn yields(&self) -> bool {
         self.yields_since.is_some()
     }
@@ -162,6 +166,16 @@ impl RaftCore {
         if let Some(probation) = self.probation.as_mut().filter(is_recent) {
             probation.yields_since.get_or_insert(now);
         }
+    }
+
+    /// A rival asks for a pre-vote in the term that this replica lost over a lease ago. So the others could elect nobody either, and
+    /// the fault was not this replica's own.
+    pub(crate) fn note_rival(&mut self, now: Time) {
+        let (has_led, limit) = (self.log.last().term == self.term() && self.is_claimant(), self.config.lease);
+        let is_cleared = |it: &&mut Probation| {
+            has_led && it.cause == Cause::Suspected && it.failed_at.is_some_and(|at| now - at >= limit)
+        };
+        self.probation.iter_mut().filter(is_cleared).for_each(Probation::stop_yielding);
     }
 
     /// Begins an echo, if the replica is on probation and the last one was not too recent.

@@ -13,6 +13,7 @@ use crate::inflow::Inflow;
 use crate::link_test::Tester;
 use crate::log::Log;
 use crate::probation::{Probation, Sample};
+use crate::reprieve::Reprieve;
 use crate::{
     Body, Boot, Config, DiskState, Floor, HardState, Header, Incarnation, Index, Message, NodeId, Payload, Phase,
     Release, RoundId, Run, Status, Stored, Term, Time, WriteId,
@@ -109,6 +110,7 @@ pub(crate) struct ElectionState {
     /// For [`Replica::guess`](crate::Replica::guess): the term that this replica led, the follower to name, and from
     /// when.
     pub(crate) guess: Option<(Term, NodeId, Time)>,
+    pub(crate) reprieve: Reprieve,
 }
 
 impl RaftCore {

@@ -71,6 +71,14 @@ impl Role {
         }
         // A release is true in every later term too.
         core.learn(message.body.release().filter(|_| is_own_history));
+        if let Body::Release { release, successor, .. } = message.body
+            && is_own_history
+            && successor == Some(header.from)
+            && core.on_claim(now, release)
+            && matches!(self, Self::Candidate(_))
+        {
+            self.become_follower(core, now);
+        }
         if matches!((&message.body, &*self), (Body::RequestVote(_), Self::Leader(leader)) if !leader.is_handing_over())
         {
             return;
@@ -191,6 +199,7 @@ impl Role {
                 // A follower would redirect clients back here until its follower lease ends and it campaigns.
                 let forgotten_at = now + core.config.step_down_timeout();
                 core.election.guess = leader.missing_for_quorum(core).map(|id| (core.term(), id, forgotten_at));
+                leader.claim_next_term(core, now);
                 self.step_down(core, now)
             }
             Self::Leader(leader) => {
@@ -296,6 +305,7 @@ impl Role {
             if let Self::Leader(leader) = self
                 && !leader.is_handing_over()
             {
+                leader.claim_next_term(core, now);
                 leader.step_down(core, Some(header.from));
             }
             self.become_follower(core, now);
@@ -334,6 +344,7 @@ impl Role {
     }
 
     fn on_request_vote(&mut self, core: &mut RaftCore, now: Time, from: Header, request: RequestVote) {
+        core.note_rival(now);
         // If two pre-votes cross, the longer log continues, or else the lower rank.
         let rank = |id: NodeId| id.0 ^ core.config.tie_break;
         let has_better_claim = (request.last, rank(core.id)) < (core.log.last(), rank(from.from));
@@ -394,6 +405,10 @@ impl Role {
     }
 
     pub(crate) fn campaign(&mut self, core: &mut RaftCore, now: Time, pre: bool) {
+        if pre && now < core.election.reprieve.ends_at() {
+            *self = Self::Follower(Follower::default());
+            return core.campaign_after(core.election.reprieve.ends_at());
+        }
         if pre {
             core.challenge_self(now);
         }
@@ -403,7 +418,7 @@ impl Role {
         }
         if yields_election
             || now < core.free_at(pre)
-            || (pre && core.retiring)
+            || (pre && core.retiring && !core.is_claimant())
             || !core.log.membership().is_voter(core.id)
             || core.is_below_floor()
         {
@@ -417,7 +432,11 @@ impl Role {
     fn count_votes(&mut self, core: &mut RaftCore, now: Time) {
         match self {
             Self::Candidate(candidate) if !candidate.has_won(core) => {}
-            Self::Candidate(candidate) if candidate.pre => self.campaign(core, now, false),
+            Self::Candidate(candidate) if candidate.pre => {
+                core.note_pre_vote_won(now);
+                // After a reprieve, the campaign begins again with a pre-vote.
+                self.campaign(core, now, now < core.election.reprieve.ends_at())
+            }
             Self::Candidate(_) => {
                 core.probation.iter_mut().for_each(Probation::stop_yielding);
                 core.conflict = None;

@@ -393,6 +393,35 @@ fn one_nodes_stop_ends_no_other_leaders_term_although_full_links_stall() {
 
 #[test]
 #[ignore = "cargo xtask slow"]
+fn a_flood_loses_nothing_although_every_link_stalls_for_many_leases() {
+    for stall in [400, 1000, 1700] {
+        run_in_a_flood(Work::None, Stall::Links(ms(stall))).for_each(|outcome| assert!(outcome.carried() > 0));
+    }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
+fn a_stop_in_a_flood_loses_nothing_although_every_link_stalls_for_many_leases() {
+    for stall in [1000, 1700] {
+        run_in_a_flood(Work::Stop, Stall::Links(ms(stall))).for_each(|outcome| assert_eq!(outcome.clean_stops, 1));
+    }
+    // This stall ends the stopping leader's term.
+    run_in_a_flood(Work::Stop, Stall::Links(ms(2300))).for_each(|outcome| assert!(outcome.carried() > 0));
+}
+
+/// Each follower's share is 250 KB a second, which is under a crawl.
+#[test]
+#[ignore = "cargo xtask slow"]
+#[should_panic(expected = "known issue: the end of a burst loses puts")]
+fn a_flood_loses_nothing_when_long_bursts_end_on_links_that_crawl() {
+    for seed in 0..8 {
+        let outcome = Flood { replicas: 5, shards: 4, leaders: 1, megabytes: 1, burst: ms(8000) }.run(seed);
+        assert_eq!(outcome.lost, 0, "known issue: the end of a burst loses puts");
+    }
+}
+
+#[test]
+#[ignore = "cargo xtask slow"]
 fn a_change_of_home_in_a_flood_cuts_no_epoch_although_flushes_stall() {
     for outcome in run_in_a_flood(Work::Home, Stall::Disks(ms(1000))) {
         assert!(outcome.elections > 0);

@@ -189,6 +189,15 @@ impl Leader {
         self.followers.keys().map(|&id| core.message(id, body.clone())).collect()
     }
 
+    /// Call this before stepping down unwillingly. Asks the voters for a [reprieve](crate::reprieve), if there is a tail to lose.
+    pub(crate) fn claim_next_term(&self, core: &mut RaftCore, now: Time) {
+        if self.cause_for_probation(core, now).is_some() {
+            let body =
+                Body::Release { release: Release(core.log.last()), successor: Some(core.id), may_overtake: true };
+            self.followers.keys().for_each(|&id| core.send(id, body.clone()));
+        }
+    }
+
     /// Sends the release to every follower, so that the reachable ones need not wait for their follower leases to end,
     /// and the epoch ends whole if the winner has every entry. A deposed leader names the replica that knew a later term
     /// as its `successor`, so that the followers start no rival campaign.

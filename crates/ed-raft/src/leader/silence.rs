@@ -31,7 +31,7 @@ impl Leader {
     /// keeps its tail. A leader that could not win it waits for longer.
     fn longest_silence(&self, core: &RaftCore, last_contact: Time) -> Duration {
         let config = &core.config;
-        // A retiring replica does not campaign.
+        // A retiring replica's voters may be retiring too, and would then grant no pre-vote.
         if (core.retiring && !core.log.is_all_committed()) || !self.was_replaceable(core, last_contact) {
             config.grace_period()
         } else if self.has_large_tail(core) {

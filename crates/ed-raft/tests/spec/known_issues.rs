@@ -187,14 +187,13 @@ fn a_link_test_from_before_every_link_failed_costs_no_tail() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the faulty leader stays")]
 fn a_leader_is_replaced_within_fifteen_leases_once_a_shared_fault_is_its_own() {
     for shared in (4000..6000).step_by(250) {
         let mut group = Group::default();
         play(&mut group, "group a b c, lose entries from a to b c, lose echoes from b to a c");
         play(&mut group, &format!("lose echoes from c to a b, put x at a, wait {shared}ms campaigning b"));
         let status = play(&mut group, "heal, lose entries from a to b c, wait 3s campaigning b, status b");
-        assert_eq!(status, "b: leader in term 2, verified", "known issue: the faulty leader stays");
+        assert_eq!(status, "b: leader in term 2, verified", "the faulty leader stays");
     }
 }
 
@@ -243,4 +242,13 @@ fn a_group_with_no_writes_outlasts_a_reboot_long_after_a_followers_disk_has_hung
     let put = play(&mut group, "put y at a");
     let is_confirmed = !put.contains("refuses") && play(&mut group, "sync at a from y") == "the sync at a succeeds";
     assert!(is_confirmed, "known issue: the reboot stops the group");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the stalled leader passes for a dead one")]
+fn a_put_survives_a_stall_of_its_leader_alone() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, lose entries from a to b c, put x at a, pause a, heal, wait 400ms campaigning b c");
+    let fate = play(&mut group, "resume a, wait 1s campaigning a b c, fate x at b");
+    assert_eq!(fate, "x is durable", "known issue: the stalled leader passes for a dead one");
 }
