@@ -1,8 +1,8 @@
 //! Link checks: no replica is handed the lead until its host's links have carried one large message to a majority.
 //!
 //! A follower sends only small responses, which pass a path whose MTU is wrong. As a leader it would accept a large write,
-//! and lose it. All of a host's groups share one check of each link, and a link that has passed is not checked again while
-//! the process runs. Checks affect only the choice of leader, never safety.
+//! and lose it. A link is checked after a start, and again when a leader is about to hand over. All of a host's groups share
+//! one check of each link. Checks affect only the choice of leader, never safety.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,19 +20,21 @@ pub(crate) struct LinkChecks(BTreeMap<NodeId, Check>);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Check {
-    has_passed: bool,
+    passed_at: Option<Time>,
     sent_at: Time,
     pause: Duration,
 }
 
 impl LinkChecks {
     pub(crate) fn on_ack(&mut self, core: &RaftCore, peer: NodeId, ack: Ack) {
-        self.0.entry(peer).and_modify(|check| check.has_passed |= ack.bytes >= first_message_bytes(&core.config));
+        if let Some(check) = self.0.get_mut(&peer).filter(|_| ack.bytes >= first_message_bytes(&core.config)) {
+            *check = Check { passed_at: check.passed_at.max(Some(ack.arrived)), ..Check::default() };
+        }
     }
 
-    /// Returns whether the links to a majority have passed. If not, sends the messages that are due.
-    pub(crate) fn review(&mut self, core: &mut RaftCore, now: Time) -> bool {
-        let has_passed = |id| id == core.id || self.0.get(&id).is_some_and(|check| check.has_passed);
+    /// Returns whether the links to a majority have passed `since` then. If not, sends the messages that are due.
+    pub(crate) fn review(&mut self, core: &mut RaftCore, now: Time, since: Time) -> bool {
+        let has_passed = |id| id == core.id || self.0.get(&id).is_some_and(|check| check.passed_at >= Some(since));
         if core.log.membership().is_majority(|it| has_passed(it.id)) {
             return true;
         }

@@ -142,6 +142,10 @@ pub(crate) struct Tester {
     unmet: Option<(Time, Time)>,
     /// Whether the host's links have passed their [check](crate::link_check).
     is_checked: bool,
+    /// Earlier checks no longer count.
+    checks_since: Time,
+    /// A leader that waits for a new check, and the time in its request.
+    check_request: Option<(NodeId, Time)>,
 }
 
 impl Tester {
@@ -174,7 +178,15 @@ impl Tester {
 
     /// Has the next review look at the check, unless that has passed.
     pub(crate) fn want_check(&mut self) {
-        self.has_news |= !self.is_checked;
+        self.has_news |= !self.is_checked || self.check_request.is_some();
+    }
+
+    /// A check from the last lease will do, so that the handovers of many groups share one.
+    pub(crate) fn on_check_request(&mut self, now: Time, leader: NodeId, sent: Time, config: &Config) {
+        if self.check_request.replace((leader, sent)).is_none() {
+            self.checks_since = Time::ZERO + (now - Time::ZERO).saturating_sub(config.lease);
+        }
+        self.has_news = true;
     }
 
     pub(crate) fn is_checked(&self) -> bool {
@@ -206,6 +218,19 @@ impl RaftCore {
 }
 
 impl LinkTests {
+    /// Answers the leader once a check has passed. The last pass stands only while the new check may be on its way.
+    fn review_check(&mut self, core: &mut RaftCore, now: Time) {
+        let Tester { is_checked, checks_since, check_request, .. } = core.tester;
+        if is_checked && check_request.is_none() {
+            return;
+        }
+        let has_passed = self.checks.review(core, now, checks_since);
+        core.tester.is_checked = has_passed || (is_checked && now - checks_since < core.config.queue_timeout());
+        if let Some((leader, sent)) = core.tester.check_request.take_if(|_| has_passed) {
+            core.send(leader, Body::LinkTestAck { sent, bytes: 0 });
+        }
+    }
+
     /// Records the replica's news, sends the messages that are due, and answers a challenge that is met.
     pub(crate) fn review(&mut self, core: &mut RaftCore, now: Time) {
         core.tester.has_news = false;
@@ -213,7 +238,7 @@ impl LinkTests {
             self.tests.entry(peer).and_modify(|test| test.on_ack(ack));
             self.checks.on_ack(core, peer, ack);
         }
-        core.tester.is_checked = core.tester.is_checked || self.checks.review(core, now);
+        self.review_check(core, now);
         let Some((challenge, leader)) = core.tester.challenge(now, &core.config) else { return };
         let voters = core.log.membership().voters().map(|it| it.id);
         let mut reached = vec![core.id];

@@ -106,6 +106,9 @@ pub enum Body {
     /// The response to a [`Challenge`], from a voter whose links to a majority have met it. Failures are not sent.
     ChallengeMet,
     /// From a replica that has been challenged or has just started, to a voter. The receiver drops the entries.
+    ///
+    /// With no entries, it is from a leader that is about to hand over. The receiver responds once its own links have
+    /// passed a new check.
     LinkTest {
         /// The sender's clock.
         sent: Time,

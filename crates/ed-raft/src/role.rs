@@ -42,6 +42,13 @@ impl Role {
         // its sender's.
         match (&message.body, &mut *self) {
             (&Body::Echo { began, .. }, _) => return core.send(header.from, Body::EchoAck(began)),
+            (&Body::LinkTest { sent, ref entries }, _) if entries.is_empty() => {
+                return core.tester.on_check_request(now, header.from, sent, &core.config);
+            }
+            (&Body::LinkTestAck { sent, bytes: 0 }, Self::Leader(leader)) => {
+                return leader.on_links_checked(core, now, header.from, sent);
+            }
+            (Body::LinkTestAck { bytes: 0, .. }, _) => return,
             (&Body::LinkTest { sent, ref entries }, _) => {
                 return core.send(header.from, Body::LinkTestAck { sent, bytes: entries.size() });
             }

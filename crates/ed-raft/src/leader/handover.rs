@@ -50,9 +50,30 @@ impl Leader {
         if !self.successors(core, now).contains(&successor) {
             return Err(ChangeError::NotReady);
         }
-        self.draining = Some(Handover { successor, waiting_since: now });
+        self.intended = Some(Handover { successor, waiting_since: now });
         self.review_handover(core, now);
+        if self.intended.is_some() {
+            core.send(successor, Body::LinkTest { sent: now, entries: Default::default() });
+        }
         Ok(())
+    }
+
+    /// Notes that the links of follower `id` have passed the check that was `asked` for then.
+    pub(crate) fn on_links_checked(&mut self, core: &mut RaftCore, now: Time, id: NodeId, asked: Time) {
+        self.followers.entry(id).and_modify(|it| it.checked_at = it.checked_at.max(Some(asked.min(now))));
+        self.review_handover(core, now);
+    }
+
+    /// Begins to drain once the successor's links have passed. A retiring leader cannot stay, and so waits for no check.
+    fn review_intention(&mut self, core: &RaftCore, now: Time) {
+        let Some(Handover { successor, waiting_since }) = self.intended else { return };
+        let checked_at = self.followers.get(&successor).and_then(|it| it.checked_at);
+        let is_checked = core.retiring || checked_at.is_some_and(|at| now - at < core.config.grace_period());
+        if now - waiting_since >= core.config.queue_timeout() {
+            self.intended = None;
+        } else if is_checked && self.successors(core, now).contains(&successor) {
+            (self.intended, self.draining) = (None, Some(Handover { successor, waiting_since: now }));
+        }
     }
 
     /// Advances a handover from draining to the release, or cancels the handover if the successor does not catch up.
@@ -60,6 +81,7 @@ impl Leader {
     /// The successor's timeout starts only when the tail has committed. Giving up earlier would expose the tail to an
     /// election.
     pub(super) fn review_handover(&mut self, core: &mut RaftCore, now: Time) {
+        self.review_intention(core, now);
         if let Some(handover) = self.draining.as_mut().or(self.handover.as_mut())
             && !core.log.is_all_committed()
             && !mutant::on("hand-over-in-a-fixed-time")

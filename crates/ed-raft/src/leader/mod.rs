@@ -134,6 +134,8 @@ pub(crate) struct Leader {
     health: Box<Health>,
     /// The tail as it was when the health's verdict came.
     failed: Option<Sample>,
+    /// While set, the leader serves as usual, and waits for the successor to [check its links](crate::link_check).
+    intended: Option<Handover>,
     /// While set, the leader refuses writes and waits for its tail to replicate before releasing the term.
     draining: Option<Handover>,
     /// Once set, the term is released: the leader appends nothing and serves no client.
@@ -166,6 +168,7 @@ impl Leader {
             speculation: VecDeque::new(),
             health: Box::new(Health::new(now)),
             failed: None,
+            intended: None,
             draining: None,
             handover: None,
             hold: Hold::default(),

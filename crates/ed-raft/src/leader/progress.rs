@@ -85,6 +85,8 @@ pub(super) struct Progress {
     pub(super) storing: Storing,
     /// What the other voters must pass before this follower may stop.
     pub(super) disk_check: Option<DiskCheck>,
+    /// When the follower's links last passed a [check](crate::link_check).
+    pub(super) checked_at: Option<Time>,
     /// The bytes that the follower reported receiving while entries or a snapshot waited only for the link.
     pub(super) bytes_received: u64,
 }
@@ -143,6 +145,7 @@ impl Progress {
             advanced_at: Time::ZERO,
             storing: Storing::default(),
             disk_check: None,
+            checked_at: None,
             bytes_received: 0,
         }
     }
@@ -160,6 +163,13 @@ impl Progress {
     /// The age of the latest message that the follower or its host has answered, or else of the term.
     pub(super) fn silence(&self, now: Time, elected_at: Time) -> Duration {
         now - self.heard().map_or(elected_at, |it| it.sent)
+    }
+
+    /// A start and a probation end with a check or an echo, so a home that returns need not pass another.
+    pub(super) fn note_phase(&mut self, now: Time, phase: Phase) {
+        if std::mem::replace(&mut self.phase, phase) != phase && phase == Phase::Running {
+            self.checked_at = Some(now);
+        }
     }
 
     /// Records the response to a later round than any before.

@@ -163,7 +163,7 @@ impl Leader {
                 .filter(|it| it.sent > response.round_id.sent && progress.disk_state == Some(sender.disk_state));
             progress.disk_state = Some(sender.disk_state);
             progress.answered = Some(RoundId { round: response.round_id.round, ..later.unwrap_or(response.round_id) });
-            progress.phase = response.phase;
+            progress.note_phase(now, response.phase);
         } else if let Some(answered) = progress.answered.as_mut().filter(|it| it.sent < response.round_id.sent)
             && progress.disk_state == Some(sender.disk_state)
         {

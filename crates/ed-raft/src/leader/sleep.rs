@@ -148,7 +148,7 @@ impl Leader {
     fn is_steady(&self, core: &RaftCore, now: Time) -> bool {
         !self.round_wanted
             && self.serving(core, now).is_ok()
-            && self.draining.is_none()
+            && self.intended.or(self.draining).is_none()
             && self.hold.is_off()
             && self.health.is_untroubled()
             && now >= self.warn_until

@@ -215,12 +215,11 @@ fn a_home_that_restarts_with_no_tail_stays_a_follower_while_its_links_drop_large
 
 /// The links of a pass everything at first.
 #[test]
-#[should_panic(expected = "known issue: the home leads again")]
 fn a_follower_is_not_handed_the_lead_once_its_links_begin_to_drop_large_messages() {
     let mut group = Group::default();
     play(&mut group, "group a b c, crash a, elect b, start a, put x at b, wait 400ms");
     play(&mut group, "lose echoes from a to b c, put y at b, wait 2s, hand over from b to a");
-    assert!(!play(&mut group, "status a").contains("leader"), "known issue: the home leads again");
+    assert!(!play(&mut group, "status a").contains("leader"), "the home leads again");
 }
 
 #[test]
