@@ -438,6 +438,14 @@ impl Replica {
         self.core.probation.as_ref().is_some_and(Probation::yields)
     }
 
+    /// On a leader, reports that the host has had no sign of member `id` `since` then. Otherwise each new leader would wait
+    /// for the whole of [`Config::write_off_after`] again. The [deadline](Self::deadline) may come sooner.
+    pub fn note_absence(&mut self, id: NodeId, since: Time) {
+        if let Ok((leader, _)) = self.as_leader_mut() {
+            leader.note_absence(id, since);
+        }
+    }
+
     /// Prepares for shutdown. The replica then votes only in a handover, and is not chosen as a successor.
     pub fn retire(&mut self) {
         self.core.retiring = true;

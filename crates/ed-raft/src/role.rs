@@ -212,6 +212,7 @@ impl Role {
             Self::Leader(leader) => {
                 core.store_lease(now, core.config.lease);
                 leader.review_standings(core, now);
+                leader.review_idleness(core, now);
                 leader.review_hold(core, now);
                 if let Some(sample) = leader.review_health(core, now) {
                     self.step_down(core, now);

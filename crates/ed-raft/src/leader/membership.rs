@@ -192,8 +192,35 @@ impl Leader {
 
     /// When voter `id` will have been silent for too long.
     pub(super) fn write_off_at(&self, core: &RaftCore, id: NodeId) -> Time {
-        let heard = self.followers.get(&id).map(|it| it.heard().map_or(self.elected_at, |it| it.sent));
-        heard.map_or(Time::NEVER, |heard| write_off::due_at(&core.config, heard))
+        let Some(progress) = self.followers.get(&id) else { return Time::NEVER };
+        let due_at = |since| write_off::due_at(&core.config, since);
+        // Whatever the host has heard, the voter gets ten leases to answer a new leader.
+        let by_host = || due_at(progress.absent_since).max(self.elected_at + core.config.grace_period());
+        progress.heard().map_or_else(|| due_at(self.elected_at).min(by_host()), |it| due_at(it.sent))
+    }
+
+    pub(crate) fn note_absence(&mut self, id: NodeId, since: Time) {
+        self.followers.entry(id).and_modify(|progress| progress.absent_since = since);
+    }
+
+    /// Logs the membership again if the group has long been idle, so that every disk must show that it still stores.
+    pub(crate) fn review_idleness(&mut self, core: &mut RaftCore, now: Time) {
+        if self.written.0 == core.log.last().index
+            && now >= self.trial_write_at(core)
+            && core.log.is_all_committed()
+            && self.serving(core, now).is_ok()
+        {
+            self.wake(core, now);
+            self.adopt(core, core.log.membership().clone());
+        }
+        if self.written.0 != core.log.last().index {
+            self.written = (core.log.last().index, now);
+        }
+    }
+
+    /// With under three voters, none could be written off.
+    pub(super) fn trial_write_at(&self, core: &RaftCore) -> Time {
+        if self.followers.len() < 2 { Time::NEVER } else { write_off::trial_write_at(&core.config, self.written.1) }
     }
 
     /// Adds and removes `Progress` records to match the latest membership.

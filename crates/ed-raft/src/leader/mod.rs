@@ -112,6 +112,8 @@ pub(crate) struct Leader {
     elected_at: Time,
     /// The index of this term's last [`Change`], or else of its settle entry.
     changed_at: Index,
+    /// The end of the log at the last tick, and when a tick first saw that end.
+    written: (Index, Time),
     /// Whether the next round must go to every follower, even without entries.
     round_wanted: bool,
     /// `NEVER` while the leader sleeps.
@@ -156,6 +158,7 @@ impl Leader {
             warn_until: now,
             elected_at: now,
             changed_at: core.log.last().index + 1,
+            written: (core.log.last().index, now),
             round_wanted: true,
             heartbeat_at: now.next_multiple_of(core.config.heartbeat),
             heartbeat_sent: now,

@@ -87,6 +87,8 @@ pub(super) struct Progress {
     pub(super) disk_check: Option<DiskCheck>,
     /// When the follower's links last passed a [check](crate::link_check).
     pub(super) checked_at: Option<Time>,
+    /// See [`Replica::note_absence`](crate::Replica::note_absence).
+    pub(super) absent_since: Time,
     /// The bytes that the follower reported receiving while entries or a snapshot waited only for the link.
     pub(super) bytes_received: u64,
 }
@@ -145,6 +147,7 @@ impl Progress {
             advanced_at: Time::ZERO,
             storing: Storing::default(),
             disk_check: None,
+            absent_since: Time::NEVER,
             checked_at: None,
             bytes_received: 0,
         }

@@ -118,11 +118,11 @@ impl Leader {
         self.next_turn
     }
 
-    /// The only deadline of a sleeping leader: when the next absent voter is to be set aside.
+    /// The only deadline of a sleeping leader: when the next absent voter is to be set aside, or the disks are to be tried.
     pub(crate) fn sleeps_until(&self, core: &RaftCore) -> Time {
         let is_absent = |it: &&Member| self.followers.get(&it.id).is_some_and(|it| !it.is_attached());
         let voters = core.log.membership().voters().filter(|it| it.standing != Standing::WrittenOff).filter(is_absent);
-        voters.map(|it| self.write_off_at(core, it.id)).fold(Time::NEVER, Time::min)
+        voters.map(|it| self.write_off_at(core, it.id)).fold(self.trial_write_at(core), Time::min)
     }
 
     fn is_quiet(&self, core: &RaftCore, now: Time) -> bool {

@@ -11,6 +11,14 @@ pub(super) fn due_at(config: &Config, heard: Time) -> Time {
     config.write_off_after.map_or(Time::NEVER, |after| heard + after.max(config.lease))
 }
 
+/// When a group that has logged nothing `since` then must log something, because a hung disk shows only at a write. That
+/// is after two or three times `write_off_after`, so that a host's groups do not all wake together.
+pub(super) fn trial_write_at(config: &Config, since: Time) -> Time {
+    let sixty_fourths = 128 + fastrand::Rng::with_seed(config.tie_break.into()).u32(..64);
+    let period = config.write_off_after.map(|after| after.max(config.grace_period()) / 64);
+    period.map_or(Time::NEVER, |part| since + part.saturating_mul(sixty_fourths))
+}
+
 /// The step that is due for a voter of this `standing`, if any.
 pub(super) fn next_standing(
     standing: Standing,

@@ -232,15 +232,13 @@ fn a_majority_serves_although_one_of_it_rebooted_before_the_write_off() {
     assert!(!is_down, "known issue: the group waits for the absent replica");
 }
 
-/// With one put after the disk has hung, c is written off, and the last sync succeeds.
 #[test]
-#[should_panic(expected = "known issue: the reboot stops the group")]
 fn a_group_with_no_writes_outlasts_a_reboot_long_after_a_followers_disk_has_hung() {
     let mut group = Group::default();
     play(&mut group, "set write_off_after 2s, group a b c, stall_disk c, wait 10s, power_off b, start b, wait 250ms");
     let put = play(&mut group, "put y at a");
     let is_confirmed = !put.contains("refuses") && play(&mut group, "sync at a from y") == "the sync at a succeeds";
-    assert!(is_confirmed, "known issue: the reboot stops the group");
+    assert!(is_confirmed, "the reboot stops the group");
 }
 
 #[test]

@@ -111,6 +111,10 @@ impl Group {
                 self.host(id(host))
                     .call(|it, now| it.note_link_wait(now, Time::ZERO + (now - Time::ZERO - span(wait))));
             }
+            ["note_absence", "of", member, "for", time, "at", host] => {
+                self.host(id(host))
+                    .call(|it, now| it.note_absence(id(member), Time::ZERO + (now - Time::ZERO - span(time))));
+            }
             ["retire", host] => _ = self.host(id(host)).call(|replica, _| replica.retire()),
             ["add", member, "at", host] => self.ask(host, change(Change::Add(id(member)))),
             ["promote", member, "at", host] => self.ask(host, change(Change::Promote(id(member)))),

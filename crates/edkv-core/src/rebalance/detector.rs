@@ -165,6 +165,14 @@ impl Detector {
         self.state.lock().nodes.get(&node.0).filter(|record| record.is_live(now, timeout(&placement.settings)))?.rose_at
     }
 
+    /// Since when `node` has been silent, if it is. A pause of this node does not count.
+    pub(super) fn silent_since(&self, placement: &Placement, now: Time, node: NodeId) -> Option<Time> {
+        let (state, timeout) = (self.state.lock(), timeout(&placement.settings));
+        let began = state.watches.get(&node.0).filter(|_| now <= state.assessed_at + timeout)?.began;
+        let since = state.nodes.get(&node.0).and_then(|record| record.rose_at).map_or(began, |at| at.max(began));
+        (now > since + timeout).then_some(since)
+    }
+
     /// The nodes that are silent, for a node that has been listening `since` then. That includes this node, if it has
     /// nobody to gossip to.
     pub fn silent_nodes(&self, placement: &Placement, since: Time, now: Time) -> BTreeSet<u32> {

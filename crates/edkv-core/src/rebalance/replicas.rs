@@ -201,6 +201,7 @@ fn reconcile(
     let state = host.with_shard(group, |shard| {
         apply_placement(host, shard, placement, home, zones.clone());
         heard.into_iter().for_each(|it| shard.on_gossiped_leader(host.now(), it.epoch, it.leader));
+        shard.note_absences(|node| host.detector().silent_since(placement, host.now().time, node));
         state_of(shard)
     });
     if state.is_some() || !is_held(host, placement, group) || !may_start_empty(host, placement, group) {

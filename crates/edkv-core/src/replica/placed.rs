@@ -1,6 +1,6 @@
 //! How a replica follows the placement: its settings, its home and its membership.
 
-use ed_raft::{Change, ChangeError, Config, Floor, Index, NodeId, Term};
+use ed_raft::{Change, ChangeError, Config, Floor, Index, NodeId, Term, Time};
 use edkv_store::{DurableRule, FeedKeys, FeedSetting};
 
 use super::feed::FeedEntry;
@@ -189,6 +189,16 @@ impl Shard {
             ..self.replica.config().clone()
         });
         if self.replica.deadline() < deadline || (self.is_resting() && *self.replica.config() != before) {
+            self.schedule(Urgency::Immediate);
+        }
+    }
+
+    /// On a leader, asks since when the node of each other member has been silent, if it is.
+    pub fn note_absences(&mut self, silent_since: impl Fn(NodeId) -> Option<Time>) {
+        let deadline = self.replica.deadline();
+        let absences = Vec::from_iter(self.replica.followers().filter_map(|it| Some((it.id, silent_since(it.id)?))));
+        absences.into_iter().for_each(|(id, since)| self.replica.note_absence(id, since));
+        if self.replica.deadline() < deadline {
             self.schedule(Urgency::Immediate);
         }
     }
