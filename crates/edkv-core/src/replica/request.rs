@@ -127,7 +127,7 @@ pub struct Ran {
     pub lookups: Lookups,
     /// The end of the log afterwards.
     pub(super) last_index: u64,
-    /// Set if the request has touched a durable key, and `receipt` is not durable yet. No reply may be sent until it is.
+    /// Set if the request must get no reply until `receipt` is durable.
     pub withhold: Option<Withhold>,
     /// Whether the request reached a limit, and was rolled back.
     pub is_undone: bool,
@@ -142,6 +142,8 @@ pub enum Withhold {
     Read,
     /// The request has made one.
     Write,
+    /// The request's write is larger than the whole window, which bounds what a failure may erase.
+    OversizedWrite,
 }
 
 impl Ran {

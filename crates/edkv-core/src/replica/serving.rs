@@ -258,7 +258,11 @@ impl Shard {
         }
         // A read has an effect if it finds something expired.
         let why = if outcome.has_write { Withhold::Write } else { Withhold::Read };
-        let withhold = (outcome.has_durable_key && !mutant::on("confirm-a-durable-key-early")).then_some(why);
+        let withhold = if outcome.has_write && ENTRY_WEIGHT + effect_bytes as u64 > self.replica.config().window.bytes {
+            Some(Withhold::OversizedWrite)
+        } else {
+            (outcome.has_durable_key && !mutant::on("confirm-a-durable-key-early")).then_some(why)
+        };
         *ran = Ran { receipt, lookups, last_index: receipt.index, withhold, is_undone: false, work: 0 };
         Ok(rollback)
     }

@@ -1,6 +1,7 @@
 //! Withholds a reply that rests on a durable key, until all that its command wrote or read is durable.
 //!
 //! - A write *waits*, as with `DURABLE`. It has been applied, so it can only succeed, or end in `LOST` or `UNKNOWN`.
+//!   So does a write to any key that is larger than the window.
 //! - A command that has changed nothing is *suspended*, and keeps its reply. If what it read may be lost, it runs again,
 //!   and is then held or redirected like any command. No later command has overtaken it.
 //! - But a read of the connection's own waiting writes waits with those, and shares their errors. Otherwise a pipeline
@@ -61,7 +62,7 @@ pub(super) fn conclude<N: Node>(call: &mut Call<N>, slot: u16, answer: Answer) -
 
 #[inline(never)]
 fn withhold<N: Node>(call: &mut Call<N>, slot: u16, receipt: Receipt, why: Withhold, answer: Answer) -> Result {
-    let must_wait = why == Withhold::Write
+    let must_wait = why != Withhold::Read
         || !call.pushes.outbox.drafts.is_empty()
         || call.replies.waiters().rev().any(|it| it.awaits_write_after(receipt));
     let answer = match (answer, must_wait) {

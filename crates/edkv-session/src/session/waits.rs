@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ed_raft::{Refusal, Time};
 use edkv_core::family::{Query, Step};
-use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Shard, Wait};
+use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Shard, Wait, Withhold};
 use edkv_wire::{ErrorReply, Receipt};
 
 use super::family::FamilyWait;
@@ -17,6 +17,8 @@ use crate::{Call, Caller, Node, forwarding};
 
 /// How long a command waits, unless it has a `TIMEOUT`.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a write waits that is larger than the window. The default window crosses a link of 1 MB a second in that time.
+const OVERSIZED_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A command that is waiting for a [`DurabilityResult`].
 pub(crate) struct Waiter {
@@ -62,7 +64,9 @@ enum End {
 
 /// Withholds the reply that begins at `reply_start` until `receipt` is durable.
 pub(crate) fn await_durable<N: Node>(call: &mut Call<N>, slot: u16, kind: Kind, receipt: Receipt, reply_start: usize) {
-    let waiter = Waiter::new(call, slot, kind, DurabilityQuery::Durable(receipt), DEFAULT_TIMEOUT);
+    let is_oversized = call.ran.withhold == Some(Withhold::OversizedWrite);
+    let timeout = if is_oversized { OVERSIZED_WRITE_TIMEOUT } else { DEFAULT_TIMEOUT };
+    let waiter = Waiter::new(call, slot, kind, DurabilityQuery::Durable(receipt), timeout);
     let number = call.replies.leave_gap(waiter, reply_start);
     poll(call, number);
 }

@@ -1,5 +1,6 @@
 //! End-to-end tests: real `edkv` processes, real sockets and real files. There is a module for each topic.
 
+mod absences;
 mod authentication;
 mod backup_evidence;
 mod backup_moment;
@@ -84,6 +85,7 @@ mod storms;
 mod strays;
 mod support;
 mod synced_pops;
+mod tails;
 mod tools_in_partitions;
 mod transactions;
 mod unborn;
