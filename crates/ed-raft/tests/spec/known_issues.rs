@@ -249,3 +249,23 @@ fn a_put_survives_a_stall_of_its_leader_alone() {
     let fate = play(&mut group, "resume a, wait 1s campaigning a b c, fate x at b");
     assert_eq!(fate, "x is durable", "known issue: the stalled leader passes for a dead one");
 }
+
+#[test]
+#[should_panic(expected = "known issue: each leader counts from its own election")]
+fn a_hung_disk_is_written_off_although_no_leader_lasts_for_the_whole_delay() {
+    let mut group = Group::default();
+    play(&mut group, "set write_off_after 2s, group a b c, stall_disk c");
+    for _ in 0..3 {
+        play(&mut group, "hand over from a to b, wait 1500ms, hand over from b to a, wait 1500ms");
+    }
+    let membership = play(&mut group, "membership a");
+    assert!(membership.contains("written off"), "known issue: each leader counts from its own election");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the faulty follower leads")]
+fn a_follower_whose_links_drop_large_messages_wins_no_election() {
+    let mut group = Group::default();
+    play(&mut group, "group a b c, lose large_messages from b to a c, wait 10s, crash a, wait 250ms campaigning b");
+    assert!(!play(&mut group, "status b").contains("leader"), "known issue: the faulty follower leads");
+}

@@ -215,20 +215,32 @@ fn failures_from_before_a_homes_restart_count_on_no_later_leader() {
     assert!(leaders.contains(&1) && leaders.contains(&2), "only the replica that saw the restart has led");
 }
 
-#[test]
-fn a_home_that_is_well_again_after_many_failed_handovers_leads_within_a_minute() {
+/// The home is cut off thirty times, each time so many `millis` after it got the lead.
+fn is_always_back_within_a_minute(millis: usize) -> bool {
     let mut group = with_a_new_home(Duration::ZERO);
-    for _ in 0..30 {
+    (0..30).all(|_| {
         let is_back = (0..60_000).any(|_| {
             group.tick();
             group.shards[1].replica().leading().is_some()
         });
-        assert!(is_back, "the shard stays away from a healthy home");
+        (0..millis).for_each(|_| group.tick());
         group.cut_off.insert(1);
         group.wait();
         group.cut_off.clear();
         assert!(!is_home(&group));
-    }
+        is_back
+    })
+}
+
+#[test]
+fn a_home_that_is_well_again_after_many_failed_handovers_leads_within_a_minute() {
+    assert!(is_always_back_within_a_minute(0), "the shard stays away from a healthy home");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the shard stays away from a healthy home")]
+fn a_home_that_is_well_again_after_many_terms_of_seconds_leads_within_a_minute() {
+    assert!(is_always_back_within_a_minute(3_000), "known issue: the shard stays away from a healthy home");
 }
 
 /// The home's flush is shorter than a lease, and no other disk is slow.
