@@ -176,10 +176,10 @@ impl StatusReporter {
         self.host.replicas.each_group(skew).flatten().max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
     }
 
-    /// A shard also doubts a clock that its other replicas have outvoted.
+    /// A step that the other clocks outvote, or are about to confirm, needs no operator.
     fn unconfirmed_step_ms(&self) -> u64 {
-        let of_shards = self.host.replicas.each_group(|shard| shard.unconfirmed_step_ms(clock::now()));
-        of_shards.fold(self.host.unconfirmed_step_ms(clock::now()), u64::max)
+        let step = |shard: &mut Shard| shard.doubts_the_time().then(|| shard.unconfirmed_step_ms(clock::now()));
+        self.host.replicas.each_group(step).flatten().max().unwrap_or(0)
     }
 }
 

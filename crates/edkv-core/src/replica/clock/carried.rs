@@ -14,7 +14,7 @@ pub(super) struct Carried {
     earliest: (u64, u64),
     latest: (u64, u64),
     /// Set while the range is in doubt: see [`Self::doubtful_from_ms`].
-    doubtful_from_ms: Option<u64>,
+    pub(super) doubtful_from_ms: Option<u64>,
 }
 
 impl Carried {

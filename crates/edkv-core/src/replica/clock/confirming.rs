@@ -8,6 +8,11 @@ impl Shard {
         self.clock.own.unconfirmed_at(now, self.clock.longest_lease)
     }
 
+    /// Whether the shard's clocks left some deadlines in doubt, when this replica last knew them.
+    pub fn doubts_the_time(&self) -> bool {
+        self.clock.carried.doubtful_from_ms.is_some()
+    }
+
     /// Takes the wall clock as it reads `now`. It still has only one vote.
     pub fn confirm_clock(&mut self, now: Now) {
         let clock = &mut self.clock;
