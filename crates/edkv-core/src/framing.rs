@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = 8;
 
+/// [`has_damaged_length`] takes some milliseconds for so many.
+const MAX_SEARCHED_BYTES: usize = 512 << 10;
+
 /// The stream or file cannot be read any further.
 #[derive(Debug, thiserror::Error)]
 pub enum BadFrame {
@@ -143,6 +146,18 @@ fn header_of<'a>(body: impl IntoIterator<Item = &'a [u8]>) -> [u8; HEADER_BYTES]
     let mut hasher = crc32fast::Hasher::new();
     let length: usize = body.into_iter().inspect(|part| hasher.update(part)).map(<[u8]>::len).sum();
     (u64::from(length as u32) | u64::from(hasher.finalize()) << 32).to_le_bytes()
+}
+
+/// Whether the first frame in `bytes` has arrived whole, and only a damaged length makes it seem unfinished. Its reader
+/// would wait for hours on a quiet connection. This is slow, so ask only about a frame that is overdue.
+pub fn has_damaged_length(bytes: &[u8]) -> bool {
+    let Some((&header, rest)) = bytes.split_first_chunk() else { return false };
+    let Ok(Header { body_bytes, checksum }) = Header::decode(header, usize::MAX) else { return true };
+    let mut hasher = crc32fast::Hasher::new();
+    rest.iter().take(body_bytes.saturating_sub(1).min(MAX_SEARCHED_BYTES)).any(|&byte| {
+        hasher.update(&[byte]);
+        hasher.clone().finalize() == checksum
+    })
 }
 
 /// The length and the checksum at the start of a frame.

@@ -18,6 +18,7 @@
 //! | [`family`] | Which shards a receipt covers, and how a sync asks them all. |
 //! | [`stopping`] | When a node that was told to stop may exit. |
 //! | [`witnesses`] | Whether other nodes have seen more of this node's log than its disk has. |
+//! | [`lost_time`] | Whether other nodes' clocks show that this machine has gone back in time. |
 
 pub mod backup;
 pub mod bootstrap;
@@ -30,6 +31,7 @@ pub mod framing;
 mod group_table;
 pub mod leases;
 pub mod lineage;
+pub mod lost_time;
 pub mod node;
 pub mod rebalance;
 pub mod recovery;

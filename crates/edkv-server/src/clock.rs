@@ -14,7 +14,9 @@ pub(crate) fn now() -> Now {
 
 pub(crate) fn boot_time() -> Time {
     crate::vmclock::check();
-    Time(nanos(ClockId::Boottime))
+    // Through the C library, as the wall clock is, so that a preloaded library can stop both.
+    let reading = nix::time::ClockId::CLOCK_BOOTTIME.now().expect("Linux has a boot clock");
+    Time::ZERO + Duration::from(reading)
 }
 
 /// A monotonic clock that is very cheap to read, with a resolution of a few milliseconds.

@@ -27,7 +27,7 @@
 //! | `state` | What the threads share: the replicas, the view of the cluster, and the queues between threads. |
 //! | `memory` | The accounting that enforces `max_memory`. |
 //! | `net` | The accept loop, read buffers, and access control, for every port. |
-//! | `threads`, `clock`, `vmclock` | Starting threads and event loops, reading the time, and noticing a restored machine. |
+//! | `threads`, `pauses`, `clock`, `vmclock` | Starting threads and event loops, reading the time, and noticing a paused or restored machine. |
 
 mod client;
 mod clock;
@@ -36,6 +36,7 @@ mod lifecycle;
 mod memory;
 mod net;
 mod observe;
+mod pauses;
 mod peer;
 mod replication;
 mod state;

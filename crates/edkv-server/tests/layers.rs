@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// A module may import only the modules before it. `src/lib.rs` describes each.
-const LAYERS: [&str; 13] = [
+const LAYERS: [&str; 14] = [
     "vmclock",
     "clock",
+    "pauses",
     "threads",
     "net",
     "memory",

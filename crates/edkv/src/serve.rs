@@ -39,11 +39,8 @@ pub(crate) struct Args {
     /// the one that holds the cluster file, or else the one that holds the data directory]
     #[arg(long, value_name = "DIR", env = "EDKV_STATE_DIR")]
     state_dir: Option<PathBuf>,
-    // Off by default. With it, a machine that is restored with its memory counts as rebooted, even with no witness. Off
-    // because it has been tried only with a file in the device's place, and an operator must grant access to the device
-    // anyway. Turn it on wherever machines are snapshotted with their memory. See journal/723-asking-the-hypervisor.md.
-    /// The hypervisor's VMClock device, such as /dev/vmclock0. If the machine is restored from a snapshot, the node
-    /// then starts again as after a reboot
+    /// The hypervisor's VMClock device. If the machine is restored from a snapshot, the node starts again as after a
+    /// reboot. A device that is given here must work [default: /dev/vmclock0, if it can be read]
     #[arg(long, value_name = "FILE", env = "EDKV_VMCLOCK")]
     vmclock: Option<PathBuf>,
     /// Listen for clients on this address, instead of the address in the cluster file
@@ -109,7 +106,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
     // Other threads renew the node's leases until it exits, so the last message must not block either.
     let Err(error) = serve(args, allocator) else { return Ok(ExitCode::SUCCESS) };
-    if let Some(edkv_server::Error::Accused(_)) = error.downcast_ref() {
+    if let Some(edkv_server::Error::Accused(_) | edkv_server::Error::LostTime(..)) = error.downcast_ref() {
         tracing::warn!("{error}; starting again");
         drop(log_writer);
         return Err(start_again());
@@ -159,7 +156,7 @@ fn serve(args: Args, allocator: edkv_allocator::Allocator) -> Result<()> {
         data: args.data,
         state_dir: args.state_dir.unwrap_or_else(|| neighbour.parent().unwrap_or(&neighbour).into()),
         runtime_dir: args.runtime_dir.unwrap_or_else(|| format!("/dev/shm/edkv-{}", geteuid().as_raw()).into()),
-        vmclock: args.vmclock.map(|path| edkv_server::VmClock { path, on_restore: start_again_as_restored }),
+        vmclock: edkv_server::VmClock { path: args.vmclock, on_restore: start_again_as_restored },
         listen_client: args.listen_client,
         listen_peer: args.listen_peer,
         listen_http: args.listen_http,

@@ -54,13 +54,17 @@ fn flush_delay(file: c_int) -> Option<Duration> {
 #[unsafe(no_mangle)]
 extern "C" fn clock_gettime(clock: c_int, time: &mut [i64; 2]) -> c_int {
     const CLOCK_REALTIME: c_int = 0;
+    const CLOCK_BOOTTIME: c_int = 7;
     // SAFETY: the C library defines this name, and on a 64-bit machine a `timespec` is seconds and nanoseconds.
     static REAL: LazyLock<extern "C" fn(c_int, &mut [i64; 2]) -> c_int> =
         LazyLock::new(|| unsafe { mem::transmute(dlsym(RTLD_NEXT, c"clock_gettime".as_ptr())) });
     static OFFSET: LazyLock<Option<&AtomicI64>> = LazyLock::new(|| map_fault("clock-offset-seconds"));
+    static LOST: LazyLock<Option<&AtomicI64>> = LazyLock::new(|| map_fault("lost-seconds"));
     let result = REAL(clock, time);
-    if clock == CLOCK_REALTIME {
-        time[0] += OFFSET.map_or(0, |offset| offset.load(Ordering::Relaxed));
+    match clock {
+        CLOCK_REALTIME => time[0] += OFFSET.map_or(0, |offset| offset.load(Ordering::Relaxed)),
+        CLOCK_BOOTTIME => time[0] -= LOST.map_or(0, |lost| lost.load(Ordering::Relaxed)),
+        _ => {}
     }
     result
 }

@@ -6,14 +6,16 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use ed_raft::Time;
+use edkv_core::replica::Now;
 use edkv_session::{Ahead, BRIEF_HOLD};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
 
 use super::pacing::{Pacer, Permit};
 use super::resets::ResetWatch;
-use crate::clock;
 use crate::commands::{self, Session, count_run};
+use crate::{clock, pauses};
 
 /// A session, and what is known of its client's presence.
 pub(super) struct Runner {
@@ -22,6 +24,10 @@ pub(super) struct Runner {
     pacer: &'static Pacer,
     /// This connection's place in the queue for a [`Permit`].
     queued: Option<Pin<Box<dyn Future<Output = Permit<'static>> + Send>>>,
+    /// Runs while the requests wait after a sign of a [pause](pauses).
+    after_pause: Option<Pin<Box<Sleep>>>,
+    /// The last such sign that this connection has waited out.
+    past_sign: Option<Time>,
     /// The client has shut down its side. It may still be waiting for replies.
     at_end: bool,
     /// Requests piled up in the kernel while a command was held, and have not all been read. If that command was refused,
@@ -42,12 +48,14 @@ pub(super) struct Ran {
 
 impl Runner {
     pub(super) fn new(context: &'static commands::Context, session: Session, pacer: &'static Pacer) -> Self {
-        let (queued, at_end, has_backlog, is_hungry) = Default::default();
+        let (queued, after_pause, past_sign, at_end, has_backlog, is_hungry) = Default::default();
         Self {
             context,
             session,
             pacer,
             queued,
+            after_pause,
+            past_sign,
             at_end,
             has_backlog,
             is_hungry,
@@ -64,9 +72,9 @@ impl Runner {
         self.is_hungry && !self.at_end
     }
 
-    /// Whether the session waits for a [`Permit`], which will wake the connection.
+    /// Whether the session waits for a [`Permit`], or after a pause. The end of the wait will wake the connection.
     pub(super) fn is_queued(&self) -> bool {
-        self.queued.is_some()
+        self.queued.is_some() || self.after_pause.is_some()
     }
 
     /// Call after each read, with its `count` of bytes. The last input may have ended `is_within_request`.
@@ -92,12 +100,17 @@ impl Runner {
         if self.session.caller.is_killed() {
             return Err(io::Error::other("it was killed"));
         }
+        let has_waited = self.after_pause.take().is_some();
+        if !input.is_empty() && self.waits_after_pause(cx, ahead.as_ref().map_or_else(clock::now, |it| it.now)) {
+            self.is_hungry = false;
+            return Ok(Ran { consumed: 0, took: Duration::ZERO, ended: began });
+        }
         let permit = self.poll_permit(cx);
         if !input.is_empty() {
             self.resets.check(socket, began)?;
         }
         // A library that has timed out closes the connection, and goes on elsewhere. Its held write must not land later.
-        let was_held = self.has_been_held(began);
+        let was_held = has_waited || self.has_been_held(began);
         // Nor may a pop that has waited take a job for nobody. The push may be noticed before the end of the input is.
         if (was_held || self.session.awaits_data()) && (self.at_end || has_hung_up(socket)?) {
             self.session.drop_requests();
@@ -119,6 +132,22 @@ impl Runner {
     pub(super) fn outlives_client(&mut self) -> bool {
         self.queued = None;
         self.session.outlives_client(self.context)
+    }
+
+    /// After a sign of a pause, no request runs until every earlier lease, and every replica's earlier news, has aged out.
+    #[inline]
+    fn waits_after_pause(&mut self, cx: &mut Context, now: Now) -> bool {
+        let Some(sign) = pauses::last_sign(now).filter(|&sign| Some(sign) != self.past_sign) else { return false };
+        let cluster = self.context.host.cluster;
+        let settings = cluster.settings();
+        let replica_age = if cluster.me.replica.is_some() { settings.replica_max_age } else { Duration::ZERO };
+        let left = sign + settings.timing.lease.max(replica_age) - now.time;
+        if left.is_zero() {
+            self.past_sign = Some(sign);
+        } else if self.after_pause.insert(Box::pin(sleep(left))).as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+        !left.is_zero()
     }
 
     fn poll_permit(&mut self, cx: &mut Context) -> Option<Permit<'static>> {

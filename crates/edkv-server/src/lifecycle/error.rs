@@ -25,6 +25,9 @@ pub enum Error {
         "node {0} has heard of writes that the data directory lacks: the disk or the machine has gone back in time"
     )]
     Accused(String),
+    /// The boot clock has fallen this far behind that peer's. The next start counts as a reboot.
+    #[error("this machine has lost {1:.1?} by the clock of node {0}, so it may have been restored from a snapshot")]
+    LostTime(String, std::time::Duration),
     /// An empty node with a certificate has been given no node to believe.
     #[error("with peer certificates, --join must name the nodes to believe: pass --join ID=HOST:PORT,ID=HOST:PORT")]
     UnnamedSeeds,

@@ -14,6 +14,7 @@ use std::time::Duration;
 use ed_raft::NodeId;
 use edkv_core::bootstrap::{self, Watchwords};
 use edkv_core::covered::{Covered, Finding};
+use edkv_core::lost_time::PeerClocks;
 use edkv_core::rebalance::Preloader;
 use edkv_core::replica::{RecoveryError, borrowed_from};
 use edkv_core::witnesses::Witnesses;
@@ -183,6 +184,7 @@ fn load_small_files(options: &Options, host: LocalHost, log: &Log, recovered: &R
     cluster.heard_of.set(HeardOf::load(&disk, directories.member_file, &placement, options.listed_nodes())?);
     cluster.watchwords.set(Watchwords::load(&disk, me.number, |sealed| key.as_ref()?.open(sealed))?);
     cluster.witnesses.set(Witnesses::load(&disk, NodeId(me.number), log.standing())?);
+    cluster.peer_clocks.set(PeerClocks::load(&disk, recovered.incarnation)?);
     cluster.desk.set_disk_incarnation(recovered.incarnation);
     cluster.clock_record.load(host, &disk)?;
     cluster.imported.load(&disk)

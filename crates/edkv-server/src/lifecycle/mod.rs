@@ -76,7 +76,7 @@ struct Running {
 }
 
 /// Runs a node until SIGTERM or SIGINT, its removal from the cluster, or a disk failure. Threads outlive the call, so
-/// the process must exit afterwards, or after [`Error::Accused`] be replaced by a new one.
+/// the process must exit afterwards, or after [`Error::Accused`] or [`Error::LostTime`] be replaced by a new one.
 ///
 /// `watchdog` must run [`run_watchdog`](crate::run_watchdog) as a direct child. Without a watchdog, failover after a
 /// crash waits for the lease to expire.
@@ -86,9 +86,9 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
         return Err(Error::OtherCluster(other.to_owned(), file.name.clone()));
     }
     descriptors::reserve_for_threads(options.threads.get()).map_err(std::io::Error::other)?;
-    if let Some(vmclock) = &options.vmclock {
-        vmclock.watch().map_err(|error| Error::VmClock(vmclock.path.clone(), error))?;
-    }
+    options.vmclock.watch().map_err(|error| Error::VmClock(options.vmclock.path.clone().unwrap_or_default(), error))?;
+    // The first look only measures the clocks.
+    crate::pauses::last_sign(clock::now());
     let runtime = threads::runtime()?;
     let outcome = runtime.block_on(run(options, watchdog));
     // Dropping the runtime would wait for any task that is writing to a hung disk.
@@ -263,6 +263,7 @@ async fn start(options: &Options, parts: Parts, listeners: &Listeners, loaded: L
     let push_thread = peer::start_pushing(cluster, &host.replicas.hub, memory)?;
     tokio::spawn(peer::accept_peers(host, peer_listener, peer_threads, push_thread));
     tokio::spawn(peer::gossip(host));
+    tokio::spawn(peer::compare_clocks_for_ever(cluster));
     if is_lone {
         tokio::select! {
             () = cluster.hear_witnesses() => host.replicas.end_loading(touch),

@@ -25,7 +25,7 @@ pub struct Options {
     /// A directory that outlasts a reboot and is not on the data's volume, for the member file.
     pub state_dir: PathBuf,
     /// Where the hypervisor reports that the machine was restored from a snapshot.
-    pub vmclock: Option<crate::vmclock::VmClock>,
+    pub vmclock: crate::vmclock::VmClock,
     /// Where to listen for clients, if not on the cluster file's address.
     pub listen_client: Option<String>,
     /// Where to listen for peers, if not on the cluster file's address.

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use ed_raft::NodeId;
 use edkv_core::replica::{Shard, StopStatus};
 use edkv_core::stopping::Stopping;
 use edkv_log::{Reserve, Standing};
@@ -70,13 +71,19 @@ pub(crate) fn close_log(host: LocalHost, standing: Standing, directory: Reserve)
     }
 }
 
-/// Stops a node whose disk has gone back in time, at once: whatever it went on to store or say could be wrong.
+/// Stops a node whose disk or machine has gone back in time, at once: whatever it went on to store or say could be wrong.
 pub(crate) fn close_as_accused(host: LocalHost, standing: Standing) -> Error {
-    let (placement, accuser) = (host.cluster.placement(), host.cluster.witnesses.accuser());
-    let witness = accuser.and_then(|accuser| placement.id_of(accuser.0)).unwrap_or_default().to_owned();
-    let accused = Error::Accused(witness.clone());
-    within_timeout(move || standing.close_as_accused(&witness))
-        .map_or_else(|error| Error::Disk(error.into()), |()| accused)
+    let id_of = |node: NodeId| host.cluster.placement().id_of(node.0).unwrap_or_default().to_owned();
+    let (cause, closed) = match (host.cluster.witnesses.accuser(), host.cluster.peer_clocks.loss()) {
+        (None, Some((peer, lost))) => {
+            (Error::LostTime(id_of(peer), lost), within_timeout(move || standing.close_in_doubt()))
+        }
+        (accuser, _) => {
+            let witness = accuser.map(id_of).unwrap_or_default();
+            (Error::Accused(witness.clone()), within_timeout(move || standing.close_as_accused(&witness)))
+        }
+    };
+    closed.map_or_else(|error| Error::Disk(error.into()), |()| cause)
 }
 
 fn within_timeout(write: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {

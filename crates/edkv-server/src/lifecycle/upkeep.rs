@@ -49,6 +49,7 @@ pub(super) fn save_small_files(host: LocalHost, disk: &Reserve) -> io::Result<()
     let saved = cluster.watchwords.save(disk, &placement, |secret| key.as_ref()?.seal(secret));
     saved
         .and(cluster.witnesses.save(disk, &placement))
+        .and(cluster.peer_clocks.save(disk, &placement))
         .and(cluster.heard_of.save(disk, &placement))
         .and(cluster.imported.save(disk, &placement))
         .and(cluster.clock_record.save(host, disk))

@@ -2,12 +2,14 @@
 //! any TLS starts after its first line: see [`preamble`](super::preamble).
 //!
 //! ```text
-//! dialler:  edkv-peer <versions> <cluster> <from> <to>
+//! dialler:  edkv-peer +<versions> <cluster> <from> <to>
 //!           <cluster id> <worker> <the dialler's number> <revision>
-//! listener: welcome <version of its placement> <testimony>        or        refused: <why>
+//! listener: welcome <version of its placement> <its clock> <testimony>        or        refused: <why>
+//! dialler:  <its clock>
 //! ```
 //!
-//! The [testimony](edkv_core::witnesses) is in JSON. A dialler that it accuses sends nothing more.
+//! The [testimony](edkv_core::witnesses) and the [clocks](edkv_core::lost_time) are in JSON. A node that either accuses
+//! sends nothing more. The clocks are left out unless both ends use [checksums](super::line_check).
 //!
 //! An unknown dialler may have been added while the listener was down, so the listener first
 //! [queries](super::placement_query) the members that it knows. It never takes the dialler's own word, since anybody
@@ -18,9 +20,11 @@ use std::io;
 use std::io::ErrorKind::{ConnectionRefused, ConnectionReset, UnexpectedEof};
 use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Time};
 use edkv_cluster::{ClusterId, Node};
 use edkv_core::bootstrap::{Admission, admit};
+use edkv_core::lost_time::COMPARE_EVERY;
+use edkv_core::witnesses::Witnesses;
 use edkv_log::Sighting;
 use edkv_secure::Stream;
 use tokio::net::TcpStream;
@@ -28,11 +32,12 @@ use tokio::time::{sleep, timeout};
 
 use super::charters::{heed_charter, show_charter};
 use super::introduction::{hear_introduction, introduce_to};
+use super::line_check::LineCheck;
 use super::placement_query::{MemberQueries, OF_OTHER_CLUSTER, answer_query, refuse_foreign};
 use super::preamble::{
-    HANDSHAKE_TIMEOUT, Preamble, accept, check_not_left_behind, check_versions, connect, read_long_line, refusal,
-    refuse, send, tls_error,
+    Answered, HANDSHAKE_TIMEOUT, Preamble, accept, call, check_not_left_behind, check_versions, read_line, refusal,
 };
+use crate::clock;
 use crate::state::Cluster;
 
 /// A node that gets this refusal shuts down, if the version that follows is later than its own.
@@ -120,9 +125,9 @@ pub(super) async fn is_unknown_to(cluster: &Cluster, to: NodeId) -> bool {
 async fn dial_address(cluster: &Cluster, address: &str, peer: &Node, worker: usize) -> io::Result<(Stream, u64)> {
     let to = &*peer.id;
     let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, to]);
-    let (mut stream, _) = connect(address, tls, cluster.versions(), names, &details(cluster, worker)).await?;
-    // If the peer rejects this node's certificate, this read is where the error appears.
-    let answer = read_long_line(&mut stream).await.map_err(|error| tls_error("the call", error))?;
+    let began = clock::boot_time();
+    let Answered { mut stream, answer, lines, .. } =
+        call(address, tls, cluster.versions(), names, &details(cluster, worker)).await?;
     if let Err(why) = check_not_left_behind(&answer) {
         cluster.stop_for(format!("cannot follow the cluster, according to {to}: {why}"));
     }
@@ -135,19 +140,50 @@ async fn dial_address(cluster: &Cluster, address: &str, peer: &Node, worker: usi
         cluster.met_other_cluster.notify_one();
     }
     if answer.ends_with(UNKNOWN) {
-        drop(introduce_to(cluster, peer.number, &mut stream).await);
+        drop(introduce_to(cluster, peer.number, &mut stream, lines).await);
     }
-    let (version, testimony) = parse_welcome(&answer).ok_or_else(|| refusal(format!("it answered {answer:?}")))?;
-    if !cluster.witnesses.hear(NodeId(peer.number), &testimony) {
-        cluster.accused.notify_one();
-        return Err(io::Error::other("this node's disk has been accused"));
+    let (version, shown, testimony) =
+        parse_welcome(&answer, lines).ok_or_else(|| refusal(format!("it answered {answer:?}")))?;
+    let peer = NodeId(peer.number);
+    stop_unless(cluster, cluster.witnesses.hear(peer, &testimony))?;
+    if let Some(shown) = shown {
+        hear_clock(cluster, peer, shown, began)?;
+        lines.send(&mut stream, &show_clock(cluster, peer)?).await?;
     }
     Ok((stream, version))
 }
 
-fn parse_welcome(answer: &str) -> Option<(u64, Vec<Sighting>)> {
-    let (version, testimony) = answer.strip_prefix("welcome ")?.split_once(' ')?;
-    version.parse().ok().zip(serde_json::from_str(testimony).ok())
+fn parse_welcome(answer: &str, lines: LineCheck) -> Option<(u64, Option<&str>, Vec<Sighting>)> {
+    let (version, rest) = answer.strip_prefix("welcome ")?.split_once(' ')?;
+    let (shown, testimony) = if lines.is_on() { rest.split_once(' ').unzip() } else { (None, Some(rest)) };
+    Some((version.parse().ok()?, shown, serde_json::from_str(testimony?).ok()?))
+}
+
+fn show_clock(cluster: &Cluster, peer: NodeId) -> io::Result<String> {
+    Ok(serde_json::to_string(&cluster.peer_clocks.show(peer, clock::boot_time()))?)
+}
+
+/// Judges the clock that `peer` has `shown` since `began`.
+fn hear_clock(cluster: &Cluster, peer: NodeId, shown: &str, began: Time) -> io::Result<()> {
+    stop_unless(cluster, cluster.peer_clocks.hear(peer, serde_json::from_str(shown)?, began, clock::boot_time()))
+}
+
+fn stop_unless(cluster: &Cluster, is_current: bool) -> io::Result<()> {
+    if !is_current {
+        cluster.accused.notify_one();
+        return Err(io::Error::other("this node has gone back in time"));
+    }
+    Ok(())
+}
+
+/// Repeats the handshake with each witness now and then, so that their last exchange of clocks is recent.
+pub(crate) async fn compare_clocks_for_ever(cluster: &'static Cluster) {
+    loop {
+        sleep(COMPARE_EVERY).await;
+        for peer in Witnesses::of(&cluster.placement(), cluster.id()) {
+            tokio::spawn(timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, peer, USERS)));
+        }
+    }
 }
 
 /// The handshake's second line, for a connection from `worker`.
@@ -162,18 +198,18 @@ pub(super) async fn answer(
     queries: &MemberQueries,
     tcp: TcpStream,
 ) -> io::Result<Option<(Stream, Caller)>> {
-    let Preamble { mut stream, from, is_to_any, versions, details } =
+    let Preamble { mut stream, from, is_to_any, versions, details, lines } =
         timeout(HANDSHAKE_TIMEOUT, accept(cluster, tcp)).await??;
     if is_to_any {
-        return answer_query(cluster, &mut stream, &from, versions, &details).await.map(|()| None);
+        return answer_query(cluster, &mut stream, lines, &from, versions, &details).await.map(|()| None);
     }
     let Some((details, REVISION)) = details.rsplit_once(' ') else {
         let why =
             format!("the build of {from:?} cannot be a peer of this one; stop every node, and start all on one build");
-        return refuse(&mut stream, why).await;
+        return lines.refuse(&mut stream, why).await;
     };
     let Some((id, worker, number)) = parse_details(details) else {
-        return refuse(&mut stream, format!("the caller is {from:?}, and did not say of which cluster")).await;
+        return lines.refuse(&mut stream, format!("the caller is {from:?}, and did not say of which cluster")).await;
     };
     let admission = || admit(&cluster.placement(), id, &from, number);
     let may_be_behind =
@@ -184,23 +220,35 @@ pub(super) async fn answer(
     }
     let why = match admission() {
         Admission::Member => {
-            check_versions(cluster, &mut stream, versions).await?;
-            let testimony = serde_json::to_string(&cluster.witnesses.testimony(NodeId(number)))?;
-            send(&mut stream, format!("welcome {} {testimony}\n", cluster.placement().version)).await?;
+            check_versions(cluster, &mut stream, lines, versions).await?;
+            welcome(cluster, &mut stream, lines, NodeId(number)).await?;
             return Ok(Some((stream, Caller { node: NodeId(number), worker })));
         }
         Admission::OtherCluster => refuse_foreign(cluster, &from, id) + &show_charter(cluster),
         Admission::Removed => format!("{REMOVED}{}", cluster.placement().version),
         Admission::Unknown | Admission::Impostor => {
-            let refused = refuse(&mut stream, format!("the caller is {from:?}, number {number}, and {UNKNOWN}")).await;
+            let refused =
+                lines.refuse(&mut stream, format!("the caller is {from:?}, number {number}, and {UNKNOWN}")).await;
             // Whoever once held a member's key may have the watchword, so a node that can ask its peers does not go by it.
             if may_be_behind {
-                drop(timeout(HANDSHAKE_TIMEOUT, hear_introduction(cluster, &mut stream)).await);
+                drop(timeout(HANDSHAKE_TIMEOUT, hear_introduction(cluster, &mut stream, lines)).await);
             }
             return refused;
         }
     };
-    refuse(&mut stream, why).await
+    lines.refuse(&mut stream, why).await
+}
+
+async fn welcome(cluster: &Cluster, stream: &mut Stream, lines: LineCheck, caller: NodeId) -> io::Result<()> {
+    let (version, testimony) =
+        (cluster.placement().version, serde_json::to_string(&cluster.witnesses.testimony(caller))?);
+    if !lines.is_on() {
+        return lines.send(stream, &format!("welcome {version} {testimony}")).await;
+    }
+    let began = clock::boot_time();
+    lines.send(stream, &format!("welcome {version} {} {testimony}", show_clock(cluster, caller)?)).await?;
+    let shown = timeout(HANDSHAKE_TIMEOUT, read_line(stream)).await??;
+    hear_clock(cluster, caller, lines.verify(&shown)?, began)
 }
 
 fn parse_details(details: &str) -> Option<(ClusterId, usize, u32)> {

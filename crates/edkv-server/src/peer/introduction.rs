@@ -15,27 +15,33 @@ use std::io;
 
 use edkv_secure::Stream;
 
-use super::preamble::{read_line, read_long_line, send};
+use super::line_check::LineCheck;
+use super::preamble::{read_line, read_long_line};
 use crate::state::Cluster;
 
 const GO_ON: &str = "go on";
 
 /// The dialler's side, towards the node with this number.
-pub(super) async fn introduce_to(cluster: &Cluster, listener: u32, stream: &mut Stream) -> io::Result<()> {
+pub(super) async fn introduce_to(
+    cluster: &Cluster,
+    listener: u32,
+    stream: &mut Stream,
+    lines: LineCheck,
+) -> io::Result<()> {
     let Some(watchword) = cluster.watchwords.of(listener) else { return Ok(()) };
-    send(stream, serde_json::to_string(&watchword)? + "\n").await?;
-    if read_line(stream).await? == GO_ON {
-        send(stream, serde_json::to_string(&*cluster.placement())? + "\n").await?;
+    lines.send(stream, &serde_json::to_string(&watchword)?).await?;
+    if lines.verify(&read_line(stream).await?)? == GO_ON {
+        lines.send(stream, &serde_json::to_string(&*cluster.placement())?).await?;
     }
     Ok(())
 }
 
 /// The listener's side. Nothing long is read from a caller that lacks the watchword.
-pub(super) async fn hear_introduction(cluster: &Cluster, stream: &mut Stream) -> io::Result<()> {
-    let watchword = serde_json::from_str(&read_line(stream).await?)?;
+pub(super) async fn hear_introduction(cluster: &Cluster, stream: &mut Stream, lines: LineCheck) -> io::Result<()> {
+    let watchword = serde_json::from_str(lines.verify(&read_line(stream).await?)?)?;
     if cluster.watchwords.is_own(&cluster.placement(), watchword) {
-        send(stream, format!("{GO_ON}\n")).await?;
-        let offered = serde_json::from_str(&read_long_line(stream).await?)?;
+        lines.send(stream, GO_ON).await?;
+        let offered = serde_json::from_str(lines.verify(&read_long_line(stream).await?)?)?;
         cluster.placement().replaced_by(offered).into_iter().for_each(|later| cluster.learn(later));
     }
     Ok(())

@@ -27,9 +27,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::charters::ask_for_charter;
-use super::preamble::{
-    ANY, HANDSHAKE_TIMEOUT, check_not_left_behind, check_versions, connect, read_long_line, refusal, refuse, send,
-};
+use super::line_check::LineCheck;
+use super::preamble::{ANY, Answered, HANDSHAKE_TIMEOUT, call, check_not_left_behind, check_versions, refusal};
 use crate::clock;
 use crate::state::{Cluster, LocalHost};
 
@@ -108,8 +107,7 @@ async fn query_one(
     names: [&str; 3],
     details: &str,
 ) -> io::Result<Result<Answer, Unsupported>> {
-    let (mut stream, certified) = connect(address, tls, Versions::of_build(), names, details).await?;
-    let line = read_long_line(&mut stream).await?;
+    let Answered { certified, answer: line, .. } = call(address, tls, Versions::of_build(), names, details).await?;
     if let Err(why) = check_not_left_behind(&line) {
         return Ok(Err(why));
     }
@@ -123,15 +121,12 @@ async fn query_one(
 /// Learns the leaders that `member` knows, for a node that does not gossip yet.
 pub(crate) async fn ask_for_leaders(cluster: &Cluster, member: &edkv_cluster::Node) -> io::Result<()> {
     let details = format!("{}{FOR_LEADERS}", cluster.placement().cluster_id);
-    let asking = async {
-        let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, ANY]);
-        let (mut stream, certified) = connect(&member.peer, tls, cluster.versions(), names, &details).await?;
-        if certified.is_some_and(|certified| certified != member.id) {
-            return Err(refusal("it has another node's certificate".to_owned()));
-        }
-        read_long_line(&mut stream).await
-    };
-    let line = timeout(HANDSHAKE_TIMEOUT, asking).await??;
+    let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, ANY]);
+    let asking = call(&member.peer, tls, cluster.versions(), names, &details);
+    let Answered { certified, answer: line, .. } = timeout(HANDSHAKE_TIMEOUT, asking).await??;
+    if certified.is_some_and(|certified| certified != member.id) {
+        return Err(refusal("it has another node's certificate".to_owned()));
+    }
     let leaders: Vec<LeaderInfo> = serde_json::from_str(welcome(&line)?)?;
     leaders.into_iter().for_each(|leader| cluster.leaders.learn(leader));
     Ok(())
@@ -144,26 +139,29 @@ fn welcome(line: &str) -> io::Result<&str> {
 pub(super) async fn answer_query(
     cluster: &Cluster,
     stream: &mut Stream,
+    lines: LineCheck,
     from: &str,
     versions: Versions,
     details: &str,
 ) -> io::Result<()> {
     let placement = cluster.placement();
     if let Some(id) = details.parse().ok().filter(|id| !placement.ids.contains(id)) {
-        return refuse(stream, refuse_foreign(cluster, from, id)).await;
+        return lines.refuse(stream, refuse_foreign(cluster, from, id)).await;
     }
     if placement.node_named(from).is_none() && !placement.has_removed(from) {
-        return refuse(stream, format!("this cluster has no node {from:?}; waiting for `edkv node add {from}`")).await;
+        return lines
+            .refuse(stream, format!("this cluster has no node {from:?}; waiting for `edkv node add {from}`"))
+            .await;
     }
-    check_versions(cluster, stream, versions).await?;
+    check_versions(cluster, stream, lines, versions).await?;
     if let Some(id) = details.strip_suffix(FOR_LEADERS) {
         let leaders =
             if id.parse().ok() == Some(placement.cluster_id) { cluster.leaders.since(&mut 0) } else { Vec::new() };
-        return send(stream, format!("welcome {}\n", serde_json::to_string(&leaders)?)).await;
+        return lines.send(stream, &format!("welcome {}", serde_json::to_string(&leaders)?)).await;
     }
     let answer =
         Answer { node: cluster.me.id.clone(), placement: Placement::clone(&placement), peer: cluster.me.peer.clone() };
-    send(stream, format!("welcome {}\n", serde_json::to_string(&answer)?)).await
+    lines.send(stream, &format!("welcome {}", serde_json::to_string(&answer)?)).await
 }
 
 /// Remembers a caller of another cluster, and returns the reason to give it.

@@ -1,7 +1,7 @@
 //! The first lines of a connection between nodes, up to the point where each end knows the other's id.
 //!
 //! ```text
-//! dialler:  edkv-peer <versions> <cluster> <from> <to>
+//! dialler:  edkv-peer +<versions> <cluster> <from> <to>
 //!           starttls                                            ┐
 //! listener: proceed <its id>       or       refused: <why>      │ only between nodes that have certificates
 //!           (the TLS handshake, which covers all that follows)  ┘
@@ -13,7 +13,8 @@
 //!
 //! `<versions>` is a range such as `1-2`: from the cluster version that the dialler knows of, to the newest that its
 //! build has. The listener compares that with its own range only after both ends are identified, because a refusal for
-//! that reason can stop the dialler. These lines, and that refusal, are the same in every release.
+//! that reason can stop the dialler. These lines, and that refusal, are the same in every release. The `+` is optional, and
+//! asks for [checksums](super::line_check).
 
 use std::io;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use edkv_wire::{Unsupported, Versions};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+use super::line_check::{ASKING, LineCheck};
 use crate::net::silence::close_after_silence;
 use crate::state::Cluster;
 
@@ -49,20 +51,45 @@ pub(super) struct Preamble {
     pub(super) is_to_any: bool,
     pub(super) versions: Versions,
     pub(super) details: String,
+    pub(super) lines: LineCheck,
 }
 
-/// The dialler's side: connects to `address`, and sends the preamble up to `details`. With TLS, also returns the id that
-/// the listener has proved.
-pub(super) async fn connect(
+/// A dialled connection, and what its listener answered.
+pub(super) struct Answered {
+    pub(super) stream: Stream,
+    /// With TLS, the id that the listener has proved.
+    pub(super) certified: Option<String>,
+    pub(super) answer: String,
+    pub(super) lines: LineCheck,
+}
+
+/// The dialler's side: [connects](connect), and reads the answer.
+pub(super) async fn call(
     address: &str,
     tls: Option<&PeerTls>,
     versions: Versions,
     [cluster, from, to]: [&str; 3],
     details: &str,
+) -> io::Result<Answered> {
+    let greeting = format!("{ASKING}{versions} {cluster} {from} {to}");
+    let (mut stream, certified) = connect(address, tls, &greeting, to, details).await?;
+    let mut lines = LineCheck::after(&greeting, details);
+    // If the peer rejects this node's certificate, this read is where the error appears.
+    let answer = lines.read_answer(&mut stream).await.map_err(|error| tls_error("the call", error))?;
+    Ok(Answered { stream, certified, answer, lines })
+}
+
+/// Connects to `address`, and sends the preamble up to `details`. With TLS, also returns the id that
+/// the listener has proved.
+pub(super) async fn connect(
+    address: &str,
+    tls: Option<&PeerTls>,
+    greeting: &str,
+    to: &str,
+    details: &str,
 ) -> io::Result<(Stream, Option<String>)> {
     let mut tcp = connect_to_any(resolve(address).await?).await?;
     tune(&tcp)?;
-    let greeting = format!("edkv-peer {versions} {cluster} {from} {to}");
     let Some(tls) = tls else {
         send(&mut tcp, format!("{greeting}\n{details}\n")).await?;
         return Ok((tcp.into(), None));
@@ -83,7 +110,7 @@ pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<
     let greeting = read_line(&mut tcp).await?;
     let (versions, from, to) = match check(cluster, &greeting) {
         Ok(ends) => ends,
-        Err(why) => return refuse(&mut tcp, why).await,
+        Err(why) => return LineCheck::NONE.refuse(&mut tcp, why).await,
     };
     let second_line = read_line(&mut tcp).await?;
     let (stream, details) = match (&cluster.peer_tls, second_line == START_TLS) {
@@ -95,9 +122,14 @@ pub(super) async fn accept(cluster: &Cluster, mut tcp: TcpStream) -> io::Result<
             let details = read_line(&mut stream).await?;
             (stream, details)
         }
-        _ => return refuse(&mut tcp, format!("only one of {from:?} and {:?} has a certificate", cluster.me.id)).await,
+        _ => {
+            return LineCheck::NONE
+                .refuse(&mut tcp, format!("only one of {from:?} and {:?} has a certificate", cluster.me.id))
+                .await;
+        }
     };
-    Ok(Preamble { stream, from: from.to_owned(), is_to_any: to == ANY, versions, details })
+    let lines = LineCheck::after(&greeting, &details);
+    Ok(Preamble { stream, from: from.to_owned(), is_to_any: to == ANY, versions, details, lines })
 }
 
 /// Whether the first line is addressed to `node` by id, as a member's connection is and a placement query is not.
@@ -121,9 +153,14 @@ fn check<'a>(cluster: &Cluster, greeting: &'a str) -> Result<(Versions, &'a str,
 }
 
 /// The listener's side: refuses an identified caller that has no version in common with this node.
-pub(super) async fn check_versions(cluster: &Cluster, stream: &mut Stream, theirs: Versions) -> io::Result<()> {
+pub(super) async fn check_versions(
+    cluster: &Cluster,
+    stream: &mut Stream,
+    lines: LineCheck,
+    theirs: Versions,
+) -> io::Result<()> {
     let ours = cluster.versions();
-    if ours.overlaps(theirs) { Ok(()) } else { refuse(stream, format!("{OTHER_VERSIONS}{ours}")).await }
+    if ours.overlaps(theirs) { Ok(()) } else { lines.refuse(stream, format!("{OTHER_VERSIONS}{ours}")).await }
 }
 
 /// The dialler's side: fails if `answer` shows that the cluster has been finalized at a version that this build lacks.
@@ -135,11 +172,6 @@ pub(super) fn check_not_left_behind(answer: &str) -> Result<(), Unsupported> {
 /// An error that retrying will not fix. Errors of this kind are logged for the operator.
 pub(super) fn refusal(why: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, why)
-}
-
-pub(super) async fn refuse<T>(stream: &mut (impl AsyncWrite + Unpin), why: String) -> io::Result<T> {
-    send(stream, format!("refused: {why}\n")).await?;
-    Err(refusal(why))
 }
 
 /// Turns a TLS failure, which rustls reports as invalid data, into a refusal. Other errors are the network's.
@@ -167,8 +199,10 @@ pub(super) async fn read_line(stream: &mut (impl AsyncRead + Unpin)) -> io::Resu
 
 /// Reads a line that may be as long as a placement. The read is buffered, so the other end must send nothing more until answered.
 pub(super) async fn read_long_line(stream: &mut Stream) -> io::Result<String> {
-    let mut line = String::new();
-    BufReader::new(stream.take(MAX_LONG_LINE_BYTES)).read_line(&mut line).await?;
+    let mut line = Vec::new();
+    BufReader::new(stream.take(MAX_LONG_LINE_BYTES)).read_until(b'\n', &mut line).await?;
+    // Invalid data would pass for a failure of TLS.
+    let line = String::from_utf8(line).map_err(io::Error::other)?;
     line.strip_suffix('\n').map(str::to_owned).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 

@@ -4,10 +4,11 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use ed_raft::NodeId;
+use ed_raft::{NodeId, Time};
 use edkv_cluster::Placement;
-use edkv_core::framing::BadFrame;
+use edkv_core::framing::{BadFrame, has_damaged_length};
 use edkv_core::{Frame, FrameReader};
 use edkv_secure::Stream;
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ use crate::state::{LocalHost, Post, Workers};
 use crate::threads::TimeSlice;
 
 const READ_BYTES: usize = 256 << 10;
+/// A frame that has been arriving for this long may have a damaged length.
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
 /// How many bytes this node's workers have read from each peer. The connections are counted together, because a shard's
 /// next entries may be queued on any of them.
@@ -50,7 +53,7 @@ pub(crate) async fn receive_from(
     let cluster_id = host.cluster.placement().cluster_id;
     let is_peer = |placement: &Placement| placement.cluster_id == cluster_id && placement.node(caller.0).is_some();
     let received = counters.counter(caller);
-    let (mut answers, mut slice) = (Answers::default(), TimeSlice::default());
+    let (mut answers, mut slice, mut overdue_at) = (Answers::default(), TimeSlice::default(), Time::NEVER);
     while let read @ 1.. = slice.wait_for(answers.read(&mut input, &mut stream)).await? {
         if worker.is_some() {
             received.fetch_add(read as u64, Relaxed);
@@ -60,8 +63,17 @@ pub(crate) async fn receive_from(
             break;
         }
         let now = clock::now();
+        if input.unread().len() == read {
+            overdue_at = now.time + OVERDUE_AFTER;
+        } else if now.time >= overdue_at {
+            if has_damaged_length(input.unread()) {
+                return Err(io::Error::other(BadFrame::Checksum));
+            }
+            overdue_at = now.time + OVERDUE_AFTER;
+        }
         while let Some((frame, size)) = frames.decode(input.unread()).map_err(|bad| refuse_frame(host, caller, bad))? {
             input.consume(size);
+            overdue_at = now.time + OVERDUE_AFTER;
             slice.pause_if_over().await;
             match frame {
                 Frame::PeerMessage { shard, peer_message } => {

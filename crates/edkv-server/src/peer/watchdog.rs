@@ -71,8 +71,9 @@ async fn deliver_all(mut notice: DeathNotice, tls: Option<PeerTls>) {
 }
 
 async fn deliver(notice: &DeathNotice, tls: Option<&PeerTls>, peer_notice: PeerNotice) -> io::Result<()> {
-    let names = [&*notice.cluster, &notice.from, &peer_notice.to];
-    let (mut stream, _) = connect(&peer_notice.address, tls, Versions::of_build(), names, &notice.details).await?;
+    let (DeathNotice { cluster, from, details, .. }, to) = (notice, &peer_notice.to);
+    let greeting = format!("edkv-peer {} {cluster} {from} {to}", Versions::of_build());
+    let (mut stream, _) = connect(&peer_notice.address, tls, &greeting, to, details).await?;
     let mut packet = Vec::new();
     peer_notice.frames.iter().for_each(|frame| frame.encode(&mut packet));
     // Send without waiting for `welcome`, but read it before closing: unread input would reset the connection.

@@ -5,6 +5,7 @@ use edkv_cluster::NodeEntry;
 use edkv_cluster::{ClusterId, Placement, Settings};
 use edkv_core::bootstrap::Watchwords;
 use edkv_core::covered::Covered;
+use edkv_core::lost_time::PeerClocks;
 use edkv_core::rebalance::{Availability, Detector, Leaders};
 use edkv_core::recovery::Desk;
 use edkv_core::witnesses::Witnesses;
@@ -62,7 +63,8 @@ pub(crate) struct Cluster {
     pub(crate) foreign_callers: ForeignCallers,
     pub(crate) watchwords: Late<Watchwords>,
     pub(crate) witnesses: Late<Witnesses>,
-    /// Notified when a witness has accused this node.
+    pub(crate) peer_clocks: Late<PeerClocks>,
+    /// Notified when a witness has accused this node, or a peer's clock shows that this machine has lost time.
     pub(crate) accused: Notify,
     /// Notified when a node turns out to be of another cluster, which may be a refounding of this one.
     pub(crate) met_other_cluster: Notify,
@@ -117,6 +119,7 @@ impl Cluster {
             foreign_callers: ForeignCallers::default(),
             watchwords: Late::new(),
             witnesses: Late::new(),
+            peer_clocks: Late::new(),
             accused: Notify::new(),
             met_other_cluster: Notify::new(),
             desk: Desk::new(required_id, 0, clock::entropy(), move || on_work.notify_one()),

@@ -9,10 +9,12 @@ use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::support::{EDKV, Records, Router, single, small, start, wait_until};
+use crate::lost_time::get_after_a_pause;
+use crate::support::{EDKV, Records, Router, is_refusal, losing, single, small, start, wait_until};
 
-// The offsets in Linux's `struct vmclock_abi`: of the version, of the byte with bit 8 of the flags, and of the counter.
+// The offsets in Linux's `struct vmclock_abi`: of the version, of the disruption marker, of the byte with bit 8 of the flags, and of the counter.
 const VERSION: u64 = 8;
+const DISRUPTION: u64 = 16;
 const HAS_COUNTER: u64 = 25;
 const COUNTER: u64 = 104;
 const AS_AFTER_A_REBOOT: &str = "no freshness marker shows that it is current";
@@ -104,5 +106,16 @@ fn a_device_that_would_report_no_restore_stops_the_start() -> Result<()> {
         assert!(!node.wait_for_exit()?.success());
         assert!(node.log_tail().contains(reason), "{}", node.log_tail());
     }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_was_paused_with_all_its_clocks_shows_nothing_stale_if_the_hypervisor_says_so() -> Result<()> {
+    let (cluster, device) = start_with_device(Options { shards: 1, ..losing() })?;
+    let reply = get_after_a_pause(&cluster, |lost| {
+        cluster.node("a0").set_clock_offset(-lost)?;
+        Ok(device.as_file().write_all_at(&[1], DISRUPTION)?)
+    })?;
+    assert!(is_refusal(&reply), "the deposed leader answers {reply:?}");
     Ok(())
 }

@@ -15,6 +15,9 @@ use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 
 use super::Node;
 
+const CLOCK_OFFSET: &str = "clock-offset-seconds";
+const LOST_TIME: &str = "lost-seconds";
+
 /// The library is kept in a memfd, since the lab's directories may be mounted `noexec`.
 static LIBRARY: LazyLock<File> = LazyLock::new(|| {
     let mut file = File::from(memfd_create("edkv-lab-preload", MemfdFlags::CLOEXEC).expect("Linux has memfd_create"));
@@ -50,13 +53,19 @@ impl Node {
 
     /// Sets the node's wall clock `seconds` ahead of the true time, immediately. The offset persists across restarts.
     pub fn set_clock_offset(&self, seconds: i64) -> Result<()> {
-        Ok(self.clock_offset_file()?.write_all_at(&seconds.to_ne_bytes(), 0)?)
+        Ok(self.clock_file(CLOCK_OFFSET)?.write_all_at(&seconds.to_ne_bytes(), 0)?)
+    }
+
+    /// Sets the node's boot clock `seconds` behind the machine's, as if it had stood still for so long. The node must have
+    /// been down or paused for that time, or it would see the clock go back.
+    pub fn set_lost_time(&self, seconds: i64) -> Result<()> {
+        Ok(self.clock_file(LOST_TIME)?.write_all_at(&seconds.to_ne_bytes(), 0)?)
     }
 
     /// The node maps this file into memory, so the file must be changed in place.
-    fn clock_offset_file(&self) -> Result<File> {
+    fn clock_file(&self, name: &str) -> Result<File> {
         fs::create_dir_all(self.faults_dir())?;
-        let path = self.faults_dir().join("clock-offset-seconds");
+        let path = self.faults_dir().join(name);
         let file = File::options().create(true).truncate(false).write(true).open(path)?;
         file.set_len(size_of::<i64>() as u64)?;
         Ok(file)
@@ -86,7 +95,7 @@ impl Node {
 
     /// Gives `command` this node's faults, such as its wrong clock.
     pub fn preload_into(&self, command: &mut Command) -> Result<()> {
-        self.clock_offset_file()?;
+        self.clock_file(CLOCK_OFFSET).and(self.clock_file(LOST_TIME))?;
         command.env("LD_PRELOAD", format!("/proc/{}/fd/{}", process::id(), LIBRARY.as_raw_fd()));
         command.env("EDKV_LAB_FAULTS", self.faults_dir());
         Ok(())

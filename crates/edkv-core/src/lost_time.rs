@@ -1,0 +1,194 @@
+//! Whether this machine has lost time, by the clocks of its peers.
+//!
+//! A snapshot with memory takes the process, its disk and its freshness marker back together. The boot clock goes back too,
+//! and the other machines' clocks do not. So the two ends of each handshake show each other their boot clocks, before any
+//! Raft message. A node whose clock has fallen behind since the last exchange starts again as after a reboot. Unlike a
+//! [witness](crate::witnesses), the peer need not have heard of anything that the node has forgotten.
+//!
+//! Each comparison sets the least time that has passed on one clock against the most that has passed on the other. So no
+//! delay, partition or pause of a process looks like lost time.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use ed_raft::{NodeId, Time};
+use edkv_cluster::Placement;
+use edkv_log::Disk;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::bootstrap::{load_hint_despite_bad_sector, save_hint};
+
+const FILE: &str = "clocks";
+/// A live migration may lose this much.
+const TOLERATED_LOSS: Duration = Duration::from_millis(500);
+/// A clock may also run slow by one part in so many.
+const DRIFT_PARTS: u32 = 100;
+/// How often connected nodes repeat the exchange, since the allowance for drift grows with its age.
+pub const COMPARE_EVERY: Duration = Duration::from_secs(60);
+
+/// A reading of a node's boot clock. An incarnation never outlasts a boot, so it has only one such clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Reading {
+    incarnation: u64,
+    time: Time,
+}
+
+/// What a node tells a peer in a handshake.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShownClock {
+    own: Reading,
+    /// The least that the peer's clock should show by now.
+    expected: Option<Reading>,
+}
+
+/// A peer's reading, which was taken between two times on this node's clock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Exchange {
+    began: Time,
+    theirs: Reading,
+    ended: Time,
+}
+
+/// The contents of [`FILE`].
+#[derive(Clone, Serialize, Deserialize)]
+struct Exchanges {
+    /// This node's. Another incarnation's exchanges may be by another clock.
+    incarnation: u64,
+    /// The latest with each peer, by node number.
+    with: BTreeMap<u32, Exchange>,
+}
+
+/// This node's comparisons of its boot clock with those of its peers.
+pub struct PeerClocks(Mutex<State>);
+
+struct State {
+    exchanges: Exchanges,
+    is_unsaved: bool,
+    loss: Option<(NodeId, Duration)>,
+}
+
+impl Reading {
+    /// The least that this clock shows once `passed` has passed on another.
+    fn after(self, passed: Duration) -> Self {
+        Self { time: self.time + (passed - passed / DRIFT_PARTS), ..self }
+    }
+
+    fn lag_behind(self, expected: Option<Self>) -> Duration {
+        expected.filter(|it| it.incarnation == self.incarnation).map_or(Duration::ZERO, |it| it.time - self.time)
+    }
+}
+
+impl PeerClocks {
+    /// Takes up what this `incarnation` has saved on `disk`.
+    pub fn load(disk: &dyn Disk, incarnation: u64) -> io::Result<Self> {
+        let saved = load_hint_despite_bad_sector::<Exchanges>(disk, FILE)?.filter(|it| it.incarnation == incarnation);
+        let exchanges = saved.unwrap_or(Exchanges { incarnation, with: BTreeMap::new() });
+        Ok(Self(Mutex::new(State { exchanges, is_unsaved: false, loss: None })))
+    }
+
+    /// What to tell `peer` at `now`.
+    pub fn show(&self, peer: NodeId, now: Time) -> ShownClock {
+        let Exchanges { incarnation, with } = &self.0.lock().exchanges;
+        let expected = with.get(&peer.0).map(|last| last.theirs.after(now - last.ended));
+        ShownClock { own: Reading { incarnation: *incarnation, time: now }, expected }
+    }
+
+    /// Judges what `peer` has shown between `began` and `ended`. Returns false if this machine has lost time, by this
+    /// peer's clock or an earlier one's. The connection must then not be used.
+    pub fn hear(&self, peer: NodeId, shown: ShownClock, began: Time, ended: Time) -> bool {
+        let State { exchanges: Exchanges { incarnation, with }, is_unsaved, loss } = &mut *self.0.lock();
+        let (own_at, last) = (|time| Reading { incarnation: *incarnation, time }, with.get(&peer.0).copied());
+        // The peer may have forgotten the last exchange in a crash, and this node may have forgotten it in the restore.
+        let by_own_record = last.map(|last| own_at(last.began).after(shown.own.time - last.theirs.time));
+        let lost = own_at(ended).lag_behind(by_own_record).max(own_at(ended).lag_behind(shown.expected));
+        if lost > TOLERATED_LOSS {
+            loss.get_or_insert((peer, lost));
+        }
+        // An exchange that shows either end's loss is kept, in case that end dies before it has acted.
+        let their_lag = shown.own.lag_behind(last.map(|last| last.theirs.after(began - last.ended)));
+        if loss.is_none() && their_lag <= TOLERATED_LOSS {
+            with.insert(peer.0, Exchange { began, theirs: shown.own, ended });
+            *is_unsaved = true;
+        }
+        loss.is_none()
+    }
+
+    /// The first peer by whose clock this machine has lost time, and how much. The host must then
+    /// [close](edkv_log::Standing::close_in_doubt) the log, and start again.
+    pub fn loss(&self) -> Option<(NodeId, Duration)> {
+        self.0.lock().loss
+    }
+
+    /// Saves any new exchanges with the members of `placement`. Call this every few seconds, and at a clean stop.
+    pub fn save(&self, disk: &dyn Disk, placement: &Placement) -> io::Result<()> {
+        let unsaved = {
+            let State { exchanges, is_unsaved, .. } = &mut *self.0.lock();
+            exchanges.with.retain(|&number, _| placement.node(number).is_some());
+            std::mem::take(is_unsaved).then(|| exchanges.clone())
+        };
+        let saved = unsaved.map_or(Ok(()), |exchanges| save_hint(disk, FILE, placement, &exchanges));
+        saved.inspect_err(|_| self.0.lock().is_unsaved = true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edkv_log::MemDisk;
+
+    use super::*;
+
+    const PEER: NodeId = NodeId(0);
+
+    fn node(incarnation: u64) -> PeerClocks {
+        PeerClocks::load(&MemDisk::new(), incarnation).unwrap()
+    }
+
+    fn ms(millis: u64) -> Time {
+        Time::ZERO + Duration::from_millis(millis)
+    }
+
+    /// A handshake that takes no time, at these milliseconds of each clock. Returns whether each end may go on.
+    fn meet((b, at_b): (&PeerClocks, u64), (c, at_c): (&PeerClocks, u64)) -> [bool; 2] {
+        let first = b.hear(PEER, c.show(PEER, ms(at_c)), ms(at_b), ms(at_b));
+        [first, c.hear(PEER, b.show(PEER, ms(at_b)), ms(at_c), ms(at_c))]
+    }
+
+    #[test]
+    fn a_node_that_has_lost_time_stops_if_either_end_remembers_their_last_exchange() {
+        for forgetful in [None, Some(0), Some(1)] {
+            let mut nodes = [node(0), node(1)];
+            meet((&nodes[0], 5_000), (&nodes[1], 90_000));
+            forgetful.inspect(|&it| nodes[it] = node(it as u64));
+            let [b, c] = &nodes;
+            assert_eq!(meet((c, 100_000), (b, 14_000)), [true, false]);
+            assert_eq!(b.loss(), Some((PEER, Duration::from_millis(900))));
+            assert_eq!(meet((b, 14_000), (&node(9), 0)), [false, true]);
+        }
+    }
+
+    #[test]
+    fn a_reboot_of_either_end_is_no_lost_time() {
+        for at in [0, 1 << 30] {
+            let (b, c) = (node(1), node(2));
+            meet((&b, 50_000), (&c, 90_000));
+            assert_eq!(meet((&node(3), at), (&c, 100_000)), [true; 2]);
+        }
+    }
+
+    #[test]
+    fn no_delay_or_small_drift_passes_for_lost_time() {
+        let (mut rng, mut nodes, mut now) = (fastrand::Rng::with_seed(1), [(node(1), 991), (node(2), 1000)], 0);
+        for _ in 0..10_000 {
+            rng.shuffle(&mut nodes);
+            let mut read = |rate: u64| {
+                now += rng.u64(..100_000_000) >> rng.u32(..30);
+                ms(now * rate / 1000)
+            };
+            let [(hearer, own_rate), (teller, rate)] = &nodes;
+            let (began, shown) = (read(*own_rate), teller.show(PEER, read(*rate)));
+            assert!(hearer.hear(PEER, shown, began, read(*own_rate)));
+        }
+    }
+}
