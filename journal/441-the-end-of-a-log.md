@@ -2,6 +2,8 @@
 
 2027-01-08
 
+Partly superseded by [1592](bugs/1592-an-undone-flush-passed-for-a-torn-write.md): a second flush now precedes each confirmation.
+
 ## The end mark
 
 **The problem.** After a power cut no marker says where a log ended. Zeros in place of the last hundred flushes then looked like one write that was never made.

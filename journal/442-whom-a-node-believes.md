@@ -2,6 +2,8 @@
 
 2027-01-08
 
+Partly superseded by [1594](bugs/1594-a-copy-took-a-nodes-place.md): an exact copy needs the operator's word.
+
 Partly superseded by [715](715-sealed-watchwords.md): no disk holds a watchword in clear.
 
 Three known issues were one question: a node has no current list of members, and somebody tells it one. Nothing here was measured.

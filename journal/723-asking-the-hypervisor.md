@@ -2,6 +2,8 @@
 
 2027-01-08
 
+Partly superseded by [1590](1590-old-copies-and-stopped-clocks.md): the device is used by default, and pauses are looked for.
+
 **The problem.** A machine that is restored with its memory, or paused with its clocks, looks to itself as if nothing had happened. Only the hypervisor knows. We read what Linux gives a guest's process.
 
 | Source | What a process gets | Verdict |

@@ -169,6 +169,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a quick restore passes for current")]
+    fn a_restore_that_loses_little_time_is_noticed() {
+        let (b, c) = (node(1), node(2));
+        meet((&b, 5_000), (&c, 5_000));
+        assert_eq!(meet((&b, 7_600), (&c, 8_000)), [false, true], "known issue: a quick restore passes for current");
+    }
+
+    #[test]
     fn a_reboot_of_either_end_is_no_lost_time() {
         for at in [0, 1 << 30] {
             let (b, c) = (node(1), node(2));

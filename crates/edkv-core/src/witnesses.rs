@@ -170,3 +170,29 @@ impl Reporter {
         Some(Frame::Sighting(sighting))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a confirmed flush goes unreported")]
+    fn a_connected_witness_is_told_of_every_confirmed_flush() {
+        let (disk, owner) = (MemDisk::new(), Owner { cluster: "test".to_owned(), node: 0 });
+        let marker = FreshnessMarker::on(&MemDisk::new());
+        let (mut log, _) = edkv_log::open(Arc::new(disk.clone()), marker, &owner, Options::default(), 1).unwrap();
+        let witnesses = Witnesses::load(&disk, NodeId(0), log.standing()).unwrap();
+        let (mut reporter, mut batch) = (Reporter::default(), Batch::new());
+        batch.record(0, |bytes| bytes.push(1));
+        let reported = [Time::ZERO, Time::ZERO + REPORT_EVERY / 2].map(|now| {
+            log.write([&batch]).unwrap();
+            reporter.next(&witnesses, NodeId(1), now).is_some()
+        });
+        assert!(reported[0]);
+        assert!(reported[1], "known issue: a confirmed flush goes unreported");
+    }
+}
