@@ -1,13 +1,10 @@
-"""What `lab.py` builds on: a plain RESP client, a proxy between nodes, and a cluster of real processes."""
+"""What `lab.py` builds on: a plain RESP client, and a cluster of real processes."""
 
-import asyncio
 import binascii
 import contextlib
 import dataclasses
-import functools
 import itertools
 import json
-import multiprocessing
 import os
 import random
 import shutil
@@ -19,7 +16,9 @@ import threading
 import time
 from pathlib import Path
 
-KIB = 1 << 10
+from ports import Ports
+from proxy import Proxy
+
 HOST = "127.0.0.1"
 EDKV = None  # The binary under test. `run.py` sets it.
 
@@ -129,120 +128,7 @@ class Router:
         self.connection = None
 
 
-# ---- The proxy ----
-
-
-@dataclasses.dataclass
-class Link:
-    """What happens to the bytes that one node sends to another."""
-
-    delay: float = 0  # In seconds.
-    rate: int = 0  # Bytes a second for each connection; 0 for no limit.
-    largest: int = 0  # A larger write never arrives, and its connection breaks 2 s later; 0 for no limit.
-    blocked: bool = False
-
-
-class Proxy:
-    """Stands at every node's peer address. It is a process of its own, so that a busy scenario cannot delay it."""
-
-    TICK_S = 0.01
-
-    def __init__(self, ports):
-        self.ports, self.links, self.lags = ports, {}, []
-        self.control, far_end = multiprocessing.Pipe()
-        self.process = multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(self._serve(far_end)))
-        self.process.start()
-        far_end.close()
-        self.control.recv()
-
-    def update(self, links):
-        """Sets links, by (sender, receiver)."""
-        self.control.send(links)
-        self.control.recv()
-
-    def fetch_lags(self):
-        """When the proxy ran late, as (since, seconds): each lag of over a tick, and each that was the longest yet."""
-        self.control.send(None)
-        return self.control.recv()
-
-    def close(self):
-        self.process.kill()
-        self.process.join()
-
-    async def _serve(self, control):
-        self.control.close()
-        for node, ports in self.ports.items():
-            await asyncio.start_server(functools.partial(self._relay, node), HOST, ports.peer)
-        self.watch = asyncio.create_task(self._watch_for_lags())
-        with contextlib.suppress(EOFError):
-            control.send(None)
-            while True:
-                links = await asyncio.to_thread(control.recv)
-                self.links.update(links or {})
-                control.send(self.lags if links is None else None)
-
-    async def _watch_for_lags(self):
-        longest, now = 0, time.monotonic()
-        while True:
-            due = now + self.TICK_S
-            await asyncio.sleep(self.TICK_S)
-            now = time.monotonic()
-            lag = now - due
-            if lag > min(longest, self.TICK_S):
-                self.lags.append((due, lag))
-                longest = max(longest, lag)
-
-    async def _relay(self, callee, from_caller, to_caller):
-        with contextlib.suppress(OSError), contextlib.closing(to_caller):
-            greeting = await from_caller.readline()  # It is plain text, and names the caller.
-            words = greeting.decode("latin-1").split()
-            caller = next((word for word in words if word in self.ports and word != callee), None)
-            from_callee, to_callee = await asyncio.open_connection(HOST, self.ports[callee].behind_proxy)
-            to_callee.write(greeting)
-            await asyncio.gather(
-                self._pump(from_caller, to_callee, (caller, callee)),
-                self._pump(from_callee, to_caller, (callee, caller)),
-            )
-
-    async def _pump(self, reader, writer, ends):
-        def link():
-            return self.links.get(ends, Link())
-
-        def deliver(data):
-            if not writer.is_closing():
-                writer.write(data)
-
-        with contextlib.suppress(OSError), contextlib.closing(writer):
-            while data := await reader.read(link().rate // 50 or 256 * KIB):
-                while link().blocked:
-                    await asyncio.sleep(0.01)
-                if 0 < link().largest < len(data):
-                    await asyncio.sleep(2)
-                    break
-                asyncio.get_running_loop().call_later(link().delay, deliver, data)
-                await asyncio.sleep(len(data) / link().rate if link().rate else 0)
-                await writer.drain()
-            await asyncio.sleep(link().delay + 0.001)
-
-
 # ---- The cluster ----
-
-_port_numbers = itertools.count(random.randrange(20_000))
-
-
-def free_port():
-    """A port below the range of outgoing connections, so that it stays free while its node is down."""
-    while True:
-        port = 10_000 + next(_port_numbers) % 20_000
-        with contextlib.suppress(OSError), socket.socket() as probe:
-            probe.bind((HOST, port))
-            return port
-
-
-class Ports:
-    def __init__(self):
-        self.client, self.peer, self.behind_proxy = free_port(), free_port(), free_port()
-        self.replica = free_port()
 
 
 class Cluster:
@@ -270,7 +156,10 @@ class Cluster:
                 Path(self.cleanup.enter_context(tempfile.TemporaryDirectory(prefix="edkv-promises-", dir=parent)))
                 for parent in (None, "/dev/shm")
             )
-            self.proxy = self.closing(Proxy(self.ports))
+            for ports in self.ports.values():
+                self.closing(ports)
+            relayed = {node: (ports.peer, ports.behind_proxy) for node, ports in self.ports.items()}
+            self.proxy = self.closing(Proxy(self.dir, relayed))
             self.cleanup.callback(lambda: self.kill(*self.processes))
             self.write_file()
             self.create()

@@ -1,13 +1,8 @@
 """The parts of the lab that decide or measure something."""
 
-import contextlib
-import os
-import signal
-import time
 import unittest
 
-import harness
-from lab import Errand, is_frozen
+from lab import Errand
 
 NO_ROOM = "error: the nodes that could take shards 0, 2 have no room, so nothing changed"
 
@@ -25,20 +20,3 @@ class TestErrands(unittest.TestCase):
         full = [("b0", 9, 12)]
         self.assertFalse(Errand(("node", "drain", "b1"), 10, 11, 2, "error: no such node").is_expected(full))
         self.assertFalse(Errand(("node", "undrain", "b1"), 10, 11, 2, NO_ROOM).is_expected(full))
-
-
-class TestProxy(unittest.TestCase):
-    def test_a_stall_is_recorded_with_its_time(self):
-        with contextlib.closing(harness.Proxy({})) as proxy:
-            self.assertTrue(harness.eventually(proxy.fetch_lags, 60))
-            os.kill(proxy.process.pid, signal.SIGSTOP)
-            self.assertTrue(harness.eventually(lambda: is_frozen(proxy.process.pid), 60))
-            time.sleep(0.1)
-            middle = time.monotonic()
-            time.sleep(0.1)
-            os.kill(proxy.process.pid, signal.SIGCONT)
-
-            def is_recorded():
-                return any(since < middle < since + lag for since, lag in proxy.fetch_lags())
-
-            self.assertTrue(harness.eventually(is_recorded, 60))
