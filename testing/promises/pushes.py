@@ -51,6 +51,8 @@ class Connection(harness.Connection):
 class Audience:
     def __init__(self, lab: Any) -> None:
         self.lab, self.numbers, self.told = lab, itertools.count(), set[tuple[str, str]]()
+        self.failed = set[str]()
+        """The keys of the scripts that ended in `LOST` or `UNKNOWN`."""
         self.sound = frozenset[str](lab.nodes)
         """The nodes that no fault has touched yet. The scenario shrinks this before each fault."""
 
@@ -83,7 +85,9 @@ class Audience:
             for _ in range(50):
                 if is_durable:
                     script = f"redis.call('SET', KEYS[1], 1) redis.call('PUBLISH', 'made-{node}', KEYS[1])"
-                    connection("EVAL", script, 1, self.key(MARKER.decode() + "told"))
+                    key = self.key(MARKER.decode() + "told")
+                    if harness.refused(connection("EVAL", script, 1, key), "LOST", "UNKNOWN"):
+                        self.failed.add(key)
                 else:
                     connection("SADD", self.key("told"), 1)
                 connection("PING")
@@ -94,7 +98,7 @@ class Audience:
         for promise, prefix in ("M3", "__keyevent"), ("M4", "made"):
             keys = [key for channel, key in self.told if channel.startswith(prefix) and "told" in key]
             with contextlib.closing(harness.Router(self.lab)) as router:
-                absent = [key for key in sorted(keys) if router.call("EXISTS", key) != 1]
+                absent = [key for key in sorted(keys) if key in self.failed or router.call("EXISTS", key) != 1]
             self.lab.note("told", promise=promise, keys=len(keys), absent=absent)
 
     def cache_and_write(self) -> None:

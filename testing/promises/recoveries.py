@@ -29,8 +29,8 @@ class Recoveries:
     """`notes` are those of the kind "recovery". Each has the `shards` that may get one new history, between
     its `since` and the next note's."""
 
-    def __init__(self, batches, notes):
-        self.history_of = Histories(batches).of
+    def __init__(self, batches, notes, has_splits):
+        self.history_of = Histories(batches, has_splits).of
         self.histories = set()  # The (shard, history) that a recovery explains.
         self.replaced = {}  # By (shard, history): when its successor first answered.
         self.since = {}  # By shard: when the first recovery that took effect began.

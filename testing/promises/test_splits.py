@@ -6,6 +6,7 @@ from typing import Any
 import busy
 import scans
 import splits
+from histories import FACTOR
 from history import History
 from judge import Judge
 from marked import Batch, Record
@@ -26,12 +27,22 @@ def link(*more: Batch, **fields: Any) -> set[str]:
     return judge("link", *more, **usual | fields)
 
 
-def with_splits(*steps: tuple[str, str]) -> set[str]:
+def split_story() -> Story:
     story = Story()
     story.notes[0] = SETTINGS | {"has_splits": True}
+    return story
+
+
+def verdict_on(story: Story) -> set[str]:
+    return set(Judge(History(story.batches, story.notes)).verdict.broken)
+
+
+def with_splits(*steps: tuple[str, str]) -> set[str]:
+    """The steps follow a fault."""
+    story = split_story().note("fault", what="a crash")
     for command, reply in steps:
         story(command, reply)
-    return set(Judge(History(story.batches, story.notes)).verdict.broken)
+    return verdict_on(story)
 
 
 class Splits(unittest.TestCase):
@@ -69,8 +80,7 @@ class Splits(unittest.TestCase):
         self.assertEqual(broken(scans.findings([note])), {"V4"})
 
     def test_the_receipt_that_lost_names_skips_only_earlier_cuts(self) -> None:
-        story = Story()
-        story.notes[0] = SETTINGS | {"has_splits": True}
+        story = split_story()
         story("ED.SET k 1", ["OK", "@2-9"])("ED.GET k", [None, "@3-9"])("ED.SYNC k @1-5", "LOST 0 0 h-0-3-9")
         story("ED.MARK k", "@3-9")("ED.SYNC k @3-9", "@3-9")
         self.assertFalse(Judge(History(story.batches, story.notes)).verdict.broken)
@@ -88,3 +98,18 @@ class Splits(unittest.TestCase):
         self.assertEqual(with_splits(("ED.SYNC k @2-5", "LOST 0 0 h-0-2-5")), {"D2"})
         self.assertEqual(with_splits(("ED.FATE k @2-5", "LOST 0 0 g-0-3-9")), {"D2"})
         self.assertEqual(with_splits(("ED.SYNC k", "@3-9"), ("ED.GET k DURABLE", "LOST 0 0 g-0-3-9")), {"B5"})
+
+    def test_a_cut_in_a_family_needs_a_cause(self) -> None:
+        def heal(story: Story) -> Story:
+            return story.wait(2).note("healed", is_healthy=True, since=story.now, status="").wait(2)
+
+        mark, cut = ("ED.MARK k", "@2-5"), ("ED.SYNC k @2-5", "LOST 0 0 g-0-3-9")
+        self.assertEqual(verdict_on(split_story()(*mark)(*cut)), {"D2"})
+        self.assertEqual(verdict_on(split_story()(*mark)(*cut).note("fault", what="a crash")), {"D2"})
+        self.assertEqual(verdict_on(heal(split_story().note("fault", what="a crash"))(*mark)(*cut)), {"D2"})
+        self.assertEqual(verdict_on(heal(split_story()(*mark).note("fault", what="a crash"))(*cut)), set())
+
+    def test_only_a_split_explains_a_tagged_history(self) -> None:
+        for story, promises in (Story(), {"B4"}), (split_story(), set()):
+            story("ED.SET k 1", ["OK", "1-0-1-1"])("ED.SET k 2", ["OK", f"{1 + FACTOR:x}-0-1-2"])
+            self.assertEqual(verdict_on(story), promises)

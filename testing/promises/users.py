@@ -50,15 +50,31 @@ class Operator:
         return not harness.refused(self._lab.ask(node, "ACL", *words))
 
     def live_one_life(self) -> None:
-        name, nodes = f"user{next(self._numbers)}", list(self._lab.nodes)
+        name = f"user{next(self._numbers)}"
         with contextlib.suppress(OSError):
-            if self._change(self._random.choice(nodes), "SETUSER", name, "on", ">pw", "+@all", f"~{self._own}"):
-                self._lab.note("user", name=name, exists=True)
-                self._use_and_narrow(name, self._random.choice(nodes))
+            if self._settle(name, exists=True):
+                self._use_and_narrow(name, self._random.choice(self._lab.nodes))
                 if self._random.random() < 0.7:
-                    self._lab.note("user", name=name, exists=None)
-                    if self._change(self._random.choice(nodes), "DELUSER", name):
-                        self._lab.note("user", name=name, exists=False)
+                    self._settle(name, exists=False)
+
+    def _settle(self, name: str, exists: bool) -> bool:
+        """Makes or deletes the user. After `UNKNOWN` it orders the opposite, which the first change must not overtake."""
+
+        def is_reversed() -> bool:
+            with contextlib.suppress(OSError):
+                return not harness.refused(self._order(name, not exists))
+            return False
+
+        if harness.refused(reply := self._order(name, exists), "UNKNOWN"):
+            harness.eventually(is_reversed, 5)
+        return not harness.refused(reply)
+
+    def _order(self, name: str, exists: bool) -> Any:
+        words = ["SETUSER", name, "on", ">pw", "+@all", f"~{self._own}"] if exists else ["DELUSER", name]
+        self._lab.note("user", name=name, exists=None)
+        if not harness.refused(reply := self._lab.ask(self._random.choice(self._lab.nodes), "ACL", *words)):
+            self._lab.note("user", name=name, exists=exists)
+        return reply
 
     def _use_and_narrow(self, name: str, node: str) -> None:
         with contextlib.closing(harness.Connection(self._lab.ports[node].client, 6)) as user:
@@ -98,7 +114,7 @@ def changing(lab: Any) -> Iterator[None]:
 
 
 def findings(notes: list[dict[str, Any]]) -> Iterator[Finding]:
-    """A user whose deletion got no confirmation may exist or not."""
+    """A user whose last change got no confirmation may exist or not."""
     exists: dict[str, bool | None] = {}
     for note in notes:
         if note["kind"] == "user":
