@@ -92,7 +92,8 @@ impl ScanStep {
             [&self.pattern, &self.type_name].map(|word| word.as_ref().map(|word| word.as_slice()));
         let (scan, mut keys) = (Scan { pattern, type_name, count: self.count }, Vec::new());
         let found = |key: &[u8]| keys.push(ByteBuf::from(key));
-        let user = Actor { name: &self.user, is_durable: false };
+        // The errand does not say whether its client has asked for durable state, by `READONLY`.
+        let user = Actor { name: &self.user, is_durable: true };
         Ok(Answer::Page(Page::read(shard, now, self.cursor, &scan, user, &mut { Work::LIMIT }, found)?, keys))
     }
 }

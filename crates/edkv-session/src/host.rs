@@ -68,7 +68,7 @@ pub trait Node: Sized + 'static {
     /// See [`Censuses::join`](edkv_core::family::Censuses::join).
     fn join_census(&self, family: Family, deadline: Time, waker: Waker) -> Arc<OnceLock<Census>>;
     /// See [`Censuses::recent`](edkv_core::family::Censuses::recent). Takes no shard's lock.
-    fn recent_counts(&self, family: Family, now: Now) -> Option<Counts>;
+    fn recent_counts(&self, family: Family, since: Time, now: Now) -> Option<Counts>;
 
     /// Waits for the lock of this node's replica of `shard`, if the node has one.
     fn lock(&self, shard: u32) -> Option<Self::Locked<'_>>;

@@ -65,6 +65,9 @@ struct Recent {
     /// Whether a census has begun since the last news of a member's leader, and whether one has also ended.
     has_begun: bool,
     is_current: bool,
+    /// When the latest census began, and when the one began that gave `counts`.
+    begun_at: Time,
+    counted_at: Time,
     /// When a mark first found the counts out of date.
     wanted_since: Option<Time>,
 }
@@ -91,8 +94,9 @@ impl Censuses {
         audience.result.clone()
     }
 
-    /// Counts for a mark. They may be too low, but rarely are. After `None`, poll the taker, and ask again soon.
-    pub fn recent(&self, host: &impl Host, family: Family, now: Time) -> Option<Counts> {
+    /// Counts for a mark, from a census that began no earlier than `since`. They may be too low, but rarely are. After `None`,
+    /// poll the taker, and ask again soon.
+    pub fn recent(&self, host: &impl Host, family: Family, since: Time, now: Time) -> Option<Counts> {
         let mut state = self.0.lock();
         let recent = state.for_marks.entry(family).or_default();
         let news = host.leaders().since(&mut recent.leaders_seen);
@@ -102,19 +106,20 @@ impl Censuses {
                 (recent.has_begun, recent.is_current) = (false, false);
             }
         }
-        (recent.is_current || now >= *recent.wanted_since.get_or_insert(now) + MARKS_WAIT)
+        ((recent.is_current && recent.counted_at >= since)
+            || now >= *recent.wanted_since.get_or_insert(now) + MARKS_WAIT)
             .then(|| recent.counts.clone())
     }
 
     /// Hands over the censuses that are wanted, but for the families that `is_busy`.
-    pub(super) fn begin(&self, is_busy: impl Fn(Family) -> bool) -> Vec<(Family, Audience)> {
+    pub(super) fn begin(&self, now: Time, is_busy: impl Fn(Family) -> bool) -> Vec<(Family, Audience)> {
         let State { next, for_marks } = &mut *self.0.lock();
         for (&family, _) in for_marks.iter().filter(|&(&family, it)| it.wanted_since.is_some() && !is_busy(family)) {
             next.entry(family).or_default();
         }
         let begun = Vec::from_iter(next.extract_if(.., |&family, _| !is_busy(family)));
         for (family, _) in &begun {
-            for_marks.entry(*family).and_modify(|recent| recent.has_begun = true);
+            for_marks.entry(*family).and_modify(|recent| (recent.has_begun, recent.begun_at) = (true, now));
         }
         begun
     }
@@ -126,7 +131,7 @@ impl Censuses {
 
     pub(super) fn end(&self, family: Family, audience: Audience, census: Census) {
         if let (Some(recent), Census::Counted(counts)) = (self.0.lock().for_marks.get_mut(&family), &census) {
-            (recent.counts, recent.is_current) = (counts.clone(), recent.has_begun);
+            (recent.counts, recent.is_current, recent.counted_at) = (counts.clone(), recent.has_begun, recent.begun_at);
             recent.wanted_since.take_if(|_| recent.is_current);
         }
         _ = audience.result.set(census);

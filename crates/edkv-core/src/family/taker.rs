@@ -84,7 +84,7 @@ impl CensusTaker {
     pub fn poll(&mut self, host: &impl Host, censuses: &Censuses) -> (Vec<(NodeId, Letter)>, Time) {
         let now = host.now().time;
         loop {
-            for (family, audience) in censuses.begin(|family| self.rounds.contains_key(&family)) {
+            for (family, audience) in censuses.begin(now, |family| self.rounds.contains_key(&family)) {
                 let (members, open, counts) = Default::default();
                 self.rounds.insert(family, Round { audience, members, open, counts, ends_at: now + TIMEOUT });
                 self.ask_members(host, family, family.first_members(&host.placement()));

@@ -104,9 +104,9 @@ impl Node for Context {
         census
     }
 
-    fn recent_counts(&self, family: Family, now: Now) -> Option<Counts> {
+    fn recent_counts(&self, family: Family, since: Time, now: Now) -> Option<Counts> {
         let errands = &self.host.cluster.errands;
-        let counts = errands.censuses.recent(&self.host, family, now.time);
+        let counts = errands.censuses.recent(&self.host, family, since, now.time);
         if counts.is_none() {
             errands.changed.notify_one();
         }

@@ -143,9 +143,7 @@ fn scan_family<N: Node>(
     cursor: u64,
     scan: &Scan,
 ) -> Result {
-    // Another leader would show speculation to a client that has asked for durable state.
-    let is_all_here = call.is_on_replica() && family.iter().all(|&it| call.node.lock(it).is_some());
-    if (call.is_on_replica() || call.routing.is_readonly) && !is_all_here {
+    if call.is_on_replica() && family.iter().any(|&it| call.node.lock(it).is_none()) {
         return Err(bad_input(
             "this key's shard has been split; scan each part that ED.SLOTS shows, with the last word SHARD",
         ));

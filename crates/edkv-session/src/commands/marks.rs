@@ -4,6 +4,7 @@
 //! covers every shard that the client could take the key to name, unless the client asks for less. A sync may also start
 //! from a data command's receipt, which therefore covers its shard's relatives too.
 
+use ed_raft::{Refusal, Time};
 use edkv_core::family::{Counts, Coverage, Family};
 use edkv_core::replica::{Awaited, Shard};
 use edkv_wire::{Receipt, slot};
@@ -48,16 +49,17 @@ fn await_counts<'a, N: Node>(
     slot: u16,
     family: Family,
 ) -> Result<(N::Locked<'a>, Counts), Stop> {
-    let now = call.now.time;
-    match call.node.recent_counts(family, call.now) {
+    let (now, since) = (call.now.time, call.routing.batch.began().unwrap_or(call.now.time));
+    // Among all shards, some failover is often under way, of which no news has come yet.
+    let counted_since = if family == Family::Cluster { since } else { Time::ZERO };
+    match call.node.recent_counts(family, counted_since, call.now) {
         Some(counts) => Ok((shard, counts)),
         None if now < route::held_until(call) + BRIEF_HOLD => {
-            let since = call.routing.batch.arrived_by().unwrap_or(now).min(now);
             Err(route::suspend(call, &mut shard, Awaited::Deadline, route::next_look(since, now)))
         }
         None => {
             drop(shard);
-            Err(route::refuse(call, slot, ed_raft::Refusal::Settling))
+            Err(route::refuse(call, slot, Refusal::Settling))
         }
     }
 }
@@ -101,7 +103,11 @@ impl Stamp {
         // The shard may have begun to serve, or have been split, since the stamp was prepared.
         let late = || {
             let (shard, kin) = lock_with_kin(call, place.shard)?;
-            Some(Coverage::of_command(&shard, kin, &call.node.recent_counts(kin, call.now).unwrap_or_default()))
+            Some(Coverage::of_command(
+                &shard,
+                kin,
+                &call.node.recent_counts(kin, Time::ZERO, call.now).unwrap_or_default(),
+            ))
         };
         self.0.or_else(late).map_or(place, |it| it.at(place, &[]))
     }

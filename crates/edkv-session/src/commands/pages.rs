@@ -50,7 +50,9 @@ impl Step<'_> {
             return Err(Stop::Suspend(Suspended::OnErrands));
         }
         let (slot, refusals) = (call.node.first_slot(shard), call.routing.batch.refusals());
-        let page = route::read(call, slot, |it, now| Page::read(it, now, cursor, scan, grant.actor(), work, found));
+        let mut user = grant.actor();
+        user.is_durable |= call.routing.is_readonly;
+        let page = route::read(call, slot, |it, now| Page::read(it, now, cursor, scan, user, work, found));
         let page = page.map_err(|stop| follow_leader(call, shard, refusals, stop))?;
         note_unsettled(call, page.unsettled);
         Ok(page)

@@ -205,7 +205,7 @@ impl Node for LoneNode {
         unreachable!("no shard is split")
     }
 
-    fn recent_counts(&self, _: Family, _: Now) -> Option<Counts> {
+    fn recent_counts(&self, _: Family, _: Time, _: Now) -> Option<Counts> {
         unreachable!("no shard is split")
     }
 

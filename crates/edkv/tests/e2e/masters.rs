@@ -370,6 +370,22 @@ fn the_keys_of_other_nodes_are_listed_in_few_round_trips() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn after_readonly_no_scan_or_total_shows_a_put_that_can_be_lost() -> Result<()> {
+    let cluster = crate::support::ready_to_lose()?;
+    let connect = || cluster.node("a0").connect();
+    let (mut writer, mut readers) = (connect()?, [connect()?, connect()?, connect()?]);
+    readers.iter_mut().try_for_each(|it| it.call(&["READONLY"]).map(drop))?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    assert_eq!(writer.call(&["SET", "doomed", "1"])?, ok());
+    let commands = ["SCAN 0\r\n", "KEYS *\r\n", "ED.DBSIZE\r\n"];
+    readers.iter_mut().zip(commands).try_for_each(|(it, command)| it.send_raw(command.as_bytes()))?;
+    for reader in &mut readers {
+        assert!(is_refusal(&reader.receive()?));
+    }
+    Ok(())
+}
+
 fn keys_on(node: &Node) -> Result<usize> {
     wait_for("a count", || node.connect()?.call(&["DBSIZE", "LOCAL"])?.as_int().context("it is refused"))
 }

@@ -146,8 +146,8 @@ impl edkv_session::Node for Node {
         self.censuses.join(family, deadline, waker)
     }
 
-    fn recent_counts(&self, family: Family, now: Now) -> Option<Counts> {
-        self.censuses.recent(self, family, now.time)
+    fn recent_counts(&self, family: Family, since: Time, now: Now) -> Option<Counts> {
+        self.censuses.recent(self, family, since, now.time)
     }
 
     /// A session that takes a second lock panics here, where a real one might deadlock.

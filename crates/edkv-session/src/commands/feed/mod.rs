@@ -135,9 +135,7 @@ fn try_read<N: Node>(call: &mut Call<N>, request: &Request, read: &mut BlockedRe
     let mut shard = route::enter(call, slot(name), false)?;
     read.after = read.after.or_else(|| Some(shard.feed_end(now).ok()?.ok()?.1));
     let after = read.after.unwrap_or_default();
-    if let Some(era) = history_of_feed(name).filter(|_| call.routing.generation == splits::Generation::None) {
-        shard.note_feed_reader(now, era, after);
-    }
+    splits::note_reader(call, &mut shard, name, after);
     let answer = changes_after(&mut shard, now, name, after, &read.prefixes);
     if matches!(&answer, Ok(Ok(changes)) if changes.is_empty()) && now.time < read.deadline {
         read.found_nothing = true;

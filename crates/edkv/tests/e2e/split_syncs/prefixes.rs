@@ -56,6 +56,20 @@ fn only_a_plain_command_on_a_key_of_the_same_stem_shows_that_ioredis_adds_no_pre
     Ok(())
 }
 
+/// The node has counted every shard's cuts, and no news of the failover has come yet.
+#[test]
+fn a_mark_of_every_shard_skips_a_failover_that_was_under_way() -> Result<()> {
+    let (cluster, [bare, ..]) = (two_shards()?, quarters());
+    let mut node = connect_as(&cluster, "")?;
+    receipt(&node.call(&["ED.MARK", &bare])?)?;
+    cluster.change_network(|network| network.set_round_trip("b", "c", std::time::Duration::from_millis(60)));
+    cluster.node("a0").kill();
+    let (began, mark) = (std::time::Instant::now(), receipt(&node.call(&["ED.MARK", &bare])?)?);
+    let has_given_up = began.elapsed().as_secs() >= 2;
+    assert!(!is_lost(&sync(&mut node, &bare, &mark)?) || has_given_up);
+    Ok(())
+}
+
 /// Each command has a connection of its own, as with a pool.
 #[test]
 fn a_stored_key_or_a_hash_tag_keeps_an_unnamed_clients_sync_to_one_shard() -> Result<()> {
