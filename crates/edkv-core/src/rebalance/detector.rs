@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::rosters::Rosters;
+use super::silences::Silences;
 use super::traffic::Traffic;
 use crate::group_table::Marks;
 use crate::replica::{Life, Now, Shard};
@@ -31,6 +32,8 @@ pub struct Detector {
     pub(super) rosters: Rosters,
     pub(super) traffic: Traffic,
     pub(super) polled: Marks,
+    /// The host loads these at its start, and saves them every few seconds.
+    pub silences: Silences,
 }
 
 /// The sender's latest known heartbeats, by node number.
@@ -167,10 +170,8 @@ impl Detector {
 
     /// Since when `node` has been silent, if it is. A pause of this node does not count.
     pub(super) fn silent_since(&self, placement: &Placement, now: Time, node: NodeId) -> Option<Time> {
-        let (state, timeout) = (self.state.lock(), timeout(&placement.settings));
-        let began = state.watches.get(&node.0).filter(|_| now <= state.assessed_at + timeout)?.began;
-        let since = state.nodes.get(&node.0).and_then(|record| record.rose_at).map_or(began, |at| at.max(began));
-        (now > since + timeout).then_some(since)
+        let is_current = now <= self.state.lock().assessed_at + timeout(&placement.settings);
+        self.silences.since(node).filter(|_| is_current)
     }
 
     /// The nodes that are silent, for a node that has been listening `since` then. That includes this node, if it has
@@ -197,6 +198,8 @@ impl Detector {
         let (mut state, timeout) = (self.state.lock(), timeout(&placement.settings));
         let State { nodes, watches, assessed_at } = &mut *state;
         let was_paused = now > *assessed_at + timeout;
+        let listened = if was_paused { Duration::ZERO } else { now - *assessed_at };
+        self.silences.review(placement, now, listened, |node| nodes.get(&node).map(|it| it.latest.counter));
         *assessed_at = now.max(*assessed_at);
         watches.retain(|&number, _| !was_paused && placement.node(number).is_some());
 

@@ -21,6 +21,7 @@ mod repair_status;
 mod replicas;
 mod rosters;
 mod routes;
+mod silences;
 mod splits;
 mod traffic;
 mod users;
@@ -43,6 +44,7 @@ pub use self::replicas::{
     Preloader, Reconciling, concerns, groups_to_start, has_own_data, shared_slots, start_replica,
 };
 pub use self::routes::{Route, neighbours, routes};
+pub use self::silences::Silences;
 pub(crate) use self::splits::unlisted_descendants;
 pub use self::splits::{adopt_newborns, is_unborn};
 pub use self::users::{UsersOutcome, has_committed_rule, submit_users};

@@ -187,6 +187,7 @@ fn load_small_files(options: &Options, host: LocalHost, log: &Log, recovered: &R
     cluster.peer_clocks.set(PeerClocks::load(&disk, recovered.incarnation)?);
     cluster.desk.set_disk_incarnation(recovered.incarnation);
     cluster.clock_record.load(host, &disk)?;
+    cluster.detector.silences.load(&disk)?;
     cluster.imported.load(&disk)
 }
 
