@@ -12,7 +12,7 @@
 | ioredis | Lets each command find its own way, so a second move shuffles them. |
 | node-redis | Fails the pipeline. |
 | fred | Reads the slots anew for each command, and puts the unread rest of a dropped connection elsewhere in its queue. It cannot be given `ASK`. |
-| valkey-glide | Reorders. Its core is compiled, and was not read. |
+| valkey-glide | Gives up after a few redirections. Its core is compiled, and was not read. |
 
 ## The options
 
@@ -23,7 +23,7 @@
 | Forward the rest of what arrived together | No timing shows where a pipeline ends. |
 | Forward one command at a time, as an errand | A round trip for each command of a connection, on all of its shards. |
 | Forward through the client port | It would reach the last release too, but a node would have to keep passwords, and trust the clients' authority. |
-| **Forward for a connection that has written, until it has written nothing for 10 s** | Built. fred and valkey-glide are forwarded with no limit, since they can shuffle a pipeline that is redirected whole. |
+| **Forward for a connection that has written, until it has written nothing for 10 s** | Built. fred is forwarded with no limit, since it can shuffle a pipeline that is redirected whole. So was valkey-glide in `fb32e5ae`, [by a wrong guess](bugs/1537-valkey-glide-shuffles-a-pipeline-after-a-crash.md). |
 
 Only the last was built. redis-py and clients with no name are still redirected: they follow `MOVED` in order.
 
@@ -53,7 +53,7 @@ Each has two runs that look the same to every node.
 
 **A library that must leave a node.** A node is stopping, or is cut off from the leader. It has applied one write of redis-rs, and then a second arrives by itself. In one run the two are a pipeline that the network has cut, and in the other they are two calls.
 Only `MOVED` or a closed connection makes the library leave, and after either it sends the whole pipeline again. If the node does neither, it never stops, or the library never reaches the majority. Where the two writes arrive together, the node forwards the second, or
-[refuses it for good](bugs/1533-three-libraries-were-held-without-limit.md). The same holds for what fred, valkey-glide and ioredis shuffle after that `MOVED`: the new leader gets the commands in the wrong order, like any new calls.
+[refuses it for good](bugs/1533-three-libraries-were-held-without-limit.md). The same holds for what fred and ioredis shuffle after that `MOVED`: the new leader gets the commands in the wrong order, like any new calls.
 
 **fred overtakes a refused write after a partition.** A cut-off node redirects a write, gets the lead back, and reads a second write on that connection. In one run the network has delayed the rest of a pipeline for all that time. In the other fred has followed the redirection, and come back with a new call.
 fred sends nothing else on that connection in either. To refuse both stops fred on that node after every partition, since it never replaces the connection. `ASK` mixes up its replies, and a closed connection strands it.

@@ -4,7 +4,7 @@
 
 Found by independent testing of stock libraries.
 
-- **How it showed.** When the lead moved in the middle of a pipeline, redis-rs applied its start twice, and fred, ioredis and valkey-glide reordered it.
+- **How it showed.** When the lead moved in the middle of a pipeline, redis-rs applied its start twice, and fred and ioredis could reorder it.
 - **Cause.** The old leader answered the rest with `MOVED`, and each library sent that again in its own way.
 - **Fix.** The old leader [forwards](../1530-forwarding-to-the-leader.md) the rest. If it cannot, redis-rs gets an error that it does not retry.
 - **Tests.** `redis_rs_applies_a_pipeline_once_without_its_recipe`, `every_library_s_pipelines_are_applied_once_and_in_order_through_handovers`, and those in `holding/forwarding.rs`.

@@ -80,7 +80,7 @@ impl Library {
 
     /// Whether the library can shuffle even a pipeline that is redirected as a whole.
     pub(crate) fn is_always_tied(self) -> bool {
-        matches!(self, Self::Fred | Self::Glide)
+        self == Self::Fred
     }
 
     /// Whether the library sends a whole pipeline again if any of its commands is refused.

@@ -167,6 +167,15 @@ fn redis_rs_gets_no_refusal_that_would_repeat_the_start_of_its_pipeline() -> Res
     wait_until("a redirection", || Ok(redirection(library.call(&["INCR", "trips"])?).starts_with("MOVED")))
 }
 
+/// After a crash, valkey-glide sends each command to a random node, until one redirects it.
+#[test]
+fn a_library_that_has_written_nothing_here_is_redirected() -> Result<()> {
+    let cluster = start(one_shard())?;
+    let reply = connect_as(&cluster, "b0", "GlidePySync")?.call(&["SET", "trip", "booked"])?;
+    assert_eq!(redirection(reply), format!("MOVED {}", address(&cluster, "a0")));
+    Ok(())
+}
+
 #[test]
 fn node_redis_is_served_as_soon_as_the_lead_is_back() -> Result<()> {
     let (_cluster, mut library) = super::order::after_a_refusal(|cluster| connect_as(cluster, "a0", "node-redis"))?;
