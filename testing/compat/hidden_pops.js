@@ -20,7 +20,9 @@ const ways = {
     (command) => redis.eval(lua, { keys: ["todo"], arguments: [command] }),
   ],
 };
-for (const send of ways[library]) {
+const alone = (command) => (redis.call ? redis.call(command, "todo") : redis.sendCommand("todo", false, [command, "todo"]));
+const nested = (command) => durably(redis, "todo", () => alone(command));
+for (const send of [...ways[library], nested]) {
   console.log(await durably(redis, "todo", () => send("lpop")).catch(() => durably(redis, "todo", () => send("llen"))));
 }
 process.exit();

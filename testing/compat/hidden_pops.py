@@ -19,7 +19,11 @@ def script(command: str) -> Any:
     return redis.register_script("return redis.call(ARGV[1], KEYS[1])")(["todo"], [command])
 
 
-for send in partial(batch, False), partial(batch, True), script:
+def nested(command: str) -> Any:
+    return durably(redis, "todo", partial(redis.execute_command, command, "todo"))
+
+
+for send in partial(batch, False), partial(batch, True), script, nested:
     try:
         print(durably(redis, "todo", partial(send, "LPOP")))
     except RedisError:

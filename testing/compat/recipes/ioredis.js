@@ -268,6 +268,7 @@ class Taken {
   unfinished = new Set();
   deadline = Date.now() + 30_000;
   isGivenUp = false;
+  isNested = Boolean(running.getStore()?.redis);
 
   constructor(redis, key) {
     Object.assign(this, { redis, key });
@@ -275,6 +276,7 @@ class Taken {
 
   // `popWithReceipt` runs the pop in a transaction, where it never waits.
   pop(words, popWithReceipt) {
+    if (this.isNested) return Promise.reject(new Error("The outer `durably` may run again, so an inner one must not pop."));
     const command = JSON.stringify(words);
     const earlier = [...this.pops].find((pop) => !pop.isGiven && pop.command === command);
     if (earlier) return Promise.resolve(Object.assign(earlier, { isGiven: true }).value);

@@ -49,7 +49,11 @@ async function leaveSilentMasters(redis) {
   const ifSilent = ({ client, address }) => Promise.race([client?.ping().then(() => {}, () => {}), pause(address)]);
   for (await pause(); redis.isOpen; await pause()) {
     const silent = new Set((await Promise.all(redis.masters.map(ifSilent))).filter(Boolean));
+    // node-redis would fail the calls that an old leader is still forwarding.
+    const sound = redis.masters.filter(({ client, address }) => client?.isReady && !silent.has(address)).map((it) => it.client);
+    for (const client of sound) client.destroy = () => void client.close().catch(() => {});
     if (redis.isOpen) await redis._self._slots.rediscover(undefined, silent).catch(console.error);
+    for (const client of sound) delete client.destroy;
   }
 }
 
@@ -60,12 +64,15 @@ function keepCallsInOrder(redis) {
   const latest = new Map(); // The end of each busy tag's last call. One under `null` counts for every other tag.
   const unfinished = new Set(); // The end of each call, which gives its error if it stayed unserved.
   const isUnserved = (error) => (error instanceof ErrorReply ? UNSERVED.test(error.message) : !(error instanceof WatchError));
+  // These two errors would tell of the wrong call's fate.
+  const notSent = (cause) =>
+    /^(LOST|UNKNOWN) /.test(cause.message) ? new Error("An earlier call failed, so this one was not sent.", { cause }) : cause;
 
   function takeTurn(keys, name, run) {
     const tags = FOR_EVERY_TAG.test(name) ? [null] : keys.map(tagOf);
     const earlier = keys.length > 0 ? tags.map((tag) => latest.get(tag) ?? latest.get(null)) : [...unfinished];
     if (tags.includes(null)) latest.clear();
-    const runIfServed = (errors) => (errors.some(Boolean) ? Promise.reject(errors.find(Boolean)) : run());
+    const runIfServed = (errors) => (errors.some(Boolean) ? Promise.reject(notSent(errors.find(Boolean))) : run());
     const result = earlier.some(Boolean) ? Promise.all(earlier).then(runIfServed) : run();
     function finish(error) {
       unfinished.delete(end);
@@ -151,6 +158,7 @@ class Taken {
   unfinished = new Set();
   deadline = Date.now() + 30_000;
   isGivenUp = false;
+  isNested = Boolean(running.getStore()?.redis);
 
   constructor(redis, key) {
     Object.assign(this, { redis, key });
@@ -158,6 +166,7 @@ class Taken {
 
   // `popWithReceipt` runs the pop in a transaction, where it never waits.
   pop(words, popWithReceipt) {
+    if (this.isNested) return Promise.reject(new Error("The outer `durably` may run again, so an inner one must not pop."));
     const command = JSON.stringify(words);
     const earlier = [...this.pops].find((pop) => !pop.isGiven && pop.command === command);
     if (earlier) return Promise.resolve(Object.assign(earlier, { isGiven: true }).value);

@@ -204,6 +204,7 @@ class Taken:
     def __init__(self, redis: Cluster, key: str) -> None:
         self.redis, self.key = redis, key
         self.pops: list[tuple[tuple[Any, ...], Any]] = []
+        self.is_nested = TAKEN.get() is not None
         self.given = 0
         self.waited = 0.0
 
@@ -212,6 +213,8 @@ class Taken:
         return time.monotonic() - self.waited
 
     def pop(self, args: tuple[Any, ...], options: dict[str, Any]) -> Any:
+        if self.is_nested:
+            raise exceptions.DataError("The outer `durably` may run again, so an inner one must not pop.")
         began, at = time.monotonic(), TIMEOUT_AT.get(args[0].upper())
         deadline = began + ((float(args[at]) or float("inf")) if at else 0)
         try:

@@ -235,6 +235,7 @@ async fn keep_looking_for_leaders(mut redis: ClusterConnection) {
 #[derive(Default)]
 struct Taken {
     key: String,
+    is_nested: bool,
     /// Each pop of the present run of `read`, and its reply.
     given: Vec<(Vec<u8>, Value)>,
     /// Those of earlier runs. The same pop gives the same reply again.
@@ -244,6 +245,9 @@ struct Taken {
 
 impl Taken {
     async fn pop(&mut self, redis: &mut ClusterConnection, command: &Cmd) -> RedisResult<Value> {
+        if self.is_nested {
+            return Err((ErrorKind::Client, "the outer `durably` may run again, so an inner one must not pop").into());
+        }
         let (began, request) = (Instant::now(), command.get_packed_command());
         if let Some(at) = self.kept.iter().position(|(earlier, _)| *earlier == request) {
             let (_, value) = self.kept.remove(at);
@@ -318,7 +322,8 @@ pub(crate) async fn durably<T>(
     key: &str,
     mut read: impl AsyncFnMut(&mut Connection) -> RedisResult<T>,
 ) -> RedisResult<T> {
-    let (began, taken) = (Instant::now(), Arc::new(Mutex::new(Taken { key: key.into(), ..Taken::default() })));
+    let taken = Taken { key: key.into(), is_nested: redis.3.is_some(), ..Taken::default() };
+    let (began, taken) = (Instant::now(), Arc::new(Mutex::new(taken)));
     let redis = &mut Connection { 3: Some(taken.clone()), ..redis.clone() };
     let mut attempt = async || {
         let mark: String = cmd("ED.MARK").arg(key).query_async(redis).await?;

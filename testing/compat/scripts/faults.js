@@ -31,6 +31,13 @@ async function untilAnswered(call) {
 }
 
 const scenarios = {
+  async othersLoss() {
+    const redis = await nodeRedis.connect(host, port);
+    const mark = await nodeRedis.call(redis, "ED.MARK", "todo", "SHARD");
+    redis.eval("return redis.error_reply('LOST by another call')", { keys: ["todo"] }).catch(() => {});
+    await assert.rejects(nodeRedis.call(redis, "ED.FATE", "todo", mark), /not sent/);
+  },
+
   async popWithinWatch() {
     const [redis, rival] = [await ioredis.connect(host, port), new Redis(port, host)];
     await redis.watch("seat");

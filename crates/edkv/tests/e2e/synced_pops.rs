@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, Result};
-use edkv_lab::{Cluster, Options};
+use edkv_lab::{Cluster, Flushes, Options, wait_for};
 use redis::AsyncCommands;
 
 use crate::libraries::{id_of, recipe};
@@ -49,7 +49,7 @@ fn redis_rs_keeps_the_job_that_it_pops_after_a_crash_during_its_wait() -> Result
     worker.join().expect("it does not panic")
 }
 
-/// Each program tries a pipeline, a transaction and a script. When the pop is refused, it counts the jobs in the same way.
+/// Each program tries a pipeline, a transaction, a script and an inner `durably`. When the pop is refused, it counts the jobs in the same way.
 #[test]
 #[ignore = "cargo xtask compat"]
 fn the_recipes_for_python_and_javascript_take_no_job_whose_fate_they_cannot_ask() -> Result<()> {
@@ -62,7 +62,7 @@ fn the_recipes_for_python_and_javascript_take_no_job_whose_fate_they_cannot_ask(
     ] {
         let mut program = Command::new(words[0]);
         program.current_dir(format!("{ROOT}/testing/compat")).args(&words[1..]).arg(address(&cluster, "a0"));
-        assert_eq!(crate::redis_tools::run(&mut program)?.trim(), "1\n1\n1", "{words:?}");
+        assert_eq!(crate::redis_tools::run(&mut program)?.trim(), "1\n1\n1\n1", "{words:?}");
     }
     Ok(())
 }
@@ -73,11 +73,16 @@ fn the_recipe_for_redis_rs_takes_no_job_whose_fate_it_cannot_ask() -> Result<()>
     Router::new(&cluster).call(&["RPUSH", "todo", "trip:1"])?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "a0"), &id_of(&cluster)?, None, None))?;
-    for way in ["pipeline", "transaction", "script"] {
+    for way in ["pipeline", "transaction", "nested", "script"] {
         let mut send = |command: &str| {
             runtime.block_on(recipe::durably::<(String,)>(&mut redis, "todo", async |redis| match way {
                 "pipeline" => redis::pipe().cmd(command).arg("todo").query_async(redis).await,
                 "transaction" => redis::pipe().atomic().cmd(command).arg("todo").query_async(redis).await,
+                "nested" => {
+                    let send =
+                        async |redis: &mut recipe::Connection| redis::cmd(command).arg("todo").query_async(redis).await;
+                    recipe::durably(redis, "todo", send).await.map(|reply| (reply,))
+                }
                 _ => {
                     let args = ["return {redis.call(ARGV[1], KEYS[1])}", "1", "todo", command];
                     redis::cmd("EVAL").arg(&args).query_async(redis).await
@@ -98,6 +103,23 @@ fn the_recipe_for_redis_rs_gives_no_nil_to_an_endless_wait_in_a_pipeline() -> Re
     let reply = runtime.block_on(redis::pipe().blpop("todo", 0.0).query_async::<redis::Value>(&mut redis));
     assert_eq!(reply.map_err(|error| error.kind()), Err(redis::ErrorKind::Client));
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the job is gone")]
+fn a_pop_of_a_durable_key_loses_no_job_in_a_stall() {
+    let is_kept = || -> Result<bool> {
+        let cluster = start(single())?;
+        crate::redis_tools::run(&mut cluster.tool(&["config", "set", "durable_keys", "todo"])?)?;
+        let mut worker = cluster.node("a0").connect()?;
+        Router::new(&cluster).call(&["RPUSH", "todo", "trip:1"])?;
+        cluster.node("a0").set_flushes(Flushes::Hung)?;
+        let job = worker.call(&["LPOP", "todo"])?;
+        cluster.node("a0").set_flushes(Flushes::Normal)?;
+        let left: u64 = wait_for("the length", || worker.call(&["LLEN", "todo"])?.as_int().context("it was refused"))?;
+        Ok(job.as_str().is_some() || left > 0)
+    };
+    assert!(is_kept().unwrap(), "known issue: the job is gone");
 }
 
 fn check_program(interpreter: &str, args: &[&str], seed: &str) -> Result<()> {

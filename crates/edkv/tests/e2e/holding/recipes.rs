@@ -76,6 +76,12 @@ fn a_pop_of_the_ioredis_recipe_ends_no_watch() -> Result<()> {
 
 #[test]
 #[ignore = "cargo xtask compat"]
+fn the_node_redis_recipe_takes_no_other_call_s_loss_for_a_fate() -> Result<()> {
+    play("node", "othersLoss", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
 fn the_ioredis_recipe_sends_a_call_again_after_clusterdown() -> Result<()> {
     play("node", "clusterDown", single())
 }
