@@ -222,7 +222,8 @@ impl Node {
         self.former_clients.iter().chain([&self.client])
     }
 
-    pub(crate) fn is_active(&self) -> bool {
+    /// Whether the node is neither drained nor given up.
+    pub fn is_active(&self) -> bool {
         self.state == NodeState::Active
     }
 }

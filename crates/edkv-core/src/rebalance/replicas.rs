@@ -237,6 +237,10 @@ fn apply_placement(host: &impl Host, shard: &mut Shard, placement: &Placement, h
     }
     shard.set_replica_max_age(placement.settings.replica_max_age);
     shard.set_home(NodeId(home.number));
+    // A drained node stays the home until its replica begins to move.
+    let must_leave = placement.node(host.id().0).is_some_and(|me| !me.is_active() && me != home);
+    let stand_ins = placement.replicas(group).filter(|node| must_leave && node.is_active());
+    shard.set_stand_ins(stand_ins.map(|node| NodeId(node.number)).collect());
     shard.set_zones(zones);
     let (members, leaving) = (ids(&placed.replicas), ids(&placed.leaving));
     shard.set_target(Target { members, leaving, revision: placed.revision, rate: Some(placement.settings.move_rate) });

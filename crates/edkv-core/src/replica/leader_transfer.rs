@@ -1,5 +1,5 @@
 //! When to transfer leadership, and to whom. Leadership returns to the home node when that is safe. It also leaves a
-//! node that is stopping, that is [short of disk or memory](super::gate), or that the shard is [moving](super::moving) from.
+//! node that is stopping or drained, that is [short of disk or memory](super::gate), or that the shard is [moving](super::moving) from.
 
 use ed_raft::{Config, Fate, Index, NodeId, Phase, Receipt, Refusal, Release, Replica, Term, Time};
 
@@ -12,7 +12,7 @@ use crate::flow::{Limits, Load};
 
 /// The fewest leases between one leader's attempts to hand over. [`Homecoming`] adds to that after a failure.
 const LEASES_BETWEEN_HANDOVERS: u32 = 5;
-/// A leader that must leave for a move waits this many leases for the home node, and then accepts any successor.
+/// A leader that must leave for a move or a drain waits this many leases for the home node, and then accepts any successor.
 const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
 /// Heavy writers wait at most this many leases for one change of home, since the new home may never be fit.
 const LEASES_TO_DRAIN_FOR_HOME: u32 = 150;
@@ -59,6 +59,10 @@ pub(super) struct LeaderTransfer {
     next_trial_flush: Time,
     /// Since when a move has been waiting only for this leader to hand over.
     blocks_move_since: Option<Time>,
+    /// If this replica's node is drained, the members that are not. Otherwise empty.
+    stand_ins: Vec<NodeId>,
+    /// Since when this replica has led although it has stand-ins.
+    leads_drained_since: Option<Time>,
     stage: Stage,
     retiring_since: Option<Time>,
     /// Whether this replica leads a group that is shutting down. The replica then behaves as in [`Stage::Closed`].
@@ -102,6 +106,11 @@ impl LeaderTransfer {
             replica.begin_probation();
         }
         replica.configure(Config { preferred: home == replica.id(), ..replica.config().clone() });
+    }
+
+    /// Returns whether they have changed.
+    pub(super) fn set_stand_ins(&mut self, stand_ins: Vec<NodeId>) -> bool {
+        std::mem::replace(&mut self.stand_ins, stand_ins) != self.stand_ins
     }
 
     /// The new home, if heavy writers must now wait for it to take over. In an overload that follower would otherwise
@@ -165,7 +174,7 @@ impl LeaderTransfer {
     /// Forgets a replica that was replaced by an empty one. Returns the stage from which its shutdown continues.
     pub(super) fn reset(&mut self) -> Stage {
         let Self { home, stage, retiring_since, .. } = *self;
-        *self = Self { home, retiring_since, ..Self::default() };
+        *self = Self { home, retiring_since, stand_ins: std::mem::take(&mut self.stand_ins), ..Self::default() };
         stage
     }
 
@@ -222,11 +231,13 @@ impl LeaderTransfer {
             && now - *self.retiring_since.get_or_insert(now) >= replica.config().lease * LEASES_TO_FIND_A_SUCCESSOR
     }
 
-    /// Notes whether the group is stopping, and since when this leader `blocks_move`.
+    /// Notes whether the group is stopping, and since when this leader `blocks_move` or a drain.
     pub(super) fn review_group(&mut self, now: Time, replica: &Replica, blocks_move: bool) {
         // When the whole cluster is stopping, the followers must receive the release before they exit.
         self.is_quorum_leaving = replica.is_quorum_leaving(now);
         self.blocks_move_since = blocks_move.then(|| self.blocks_move_since.unwrap_or(now));
+        let blocks_drain = replica.leading().is_some() && !self.stand_ins.is_empty();
+        self.leads_drained_since = blocks_drain.then(|| self.leads_drained_since.unwrap_or(now));
     }
 
     /// Whether this replica leads, and should look for a successor.
@@ -240,7 +251,7 @@ impl LeaderTransfer {
             return true;
         }
         let may_try = self.may_try_handover(now, replica);
-        if may_try && gate.should_leave_for_room() {
+        if may_try && (gate.should_leave_for_room() || self.stand_in(gate).is_some()) {
             return true;
         }
         let elsewhere = home.filter(|&home| home != replica.id() && may_try);
@@ -261,7 +272,7 @@ impl LeaderTransfer {
                 || is_catching_up(gate, home)
                 || gate.is_too_short_to_lead(home)
         };
-        self.home.is_none_or(|home| home == replica.id() || must_wait_for(home))
+        self.stand_ins.is_empty() && self.home.is_none_or(|home| home == replica.id() || must_wait_for(home))
     }
 
     /// Whether a sleeping leader keeps the lead on a report of its home that a grant has yet to confirm.
@@ -276,7 +287,7 @@ impl LeaderTransfer {
     }
 
     /// The home node, if it is fit and has not just failed to take over. Otherwise any fit voter: at once during a
-    /// shutdown, and after a delay during a move. A voter whose disk is too short is only such a last resort.
+    /// shutdown, and after a delay during a move or a drain. A voter whose disk is too short is only such a last resort.
     pub(super) fn successor(&self, gate: &Gate) -> Option<NodeId> {
         let Gate { now, replica, .. } = *gate;
         let Self { home, stage, blocks_move_since, .. } = *self;
@@ -288,9 +299,23 @@ impl LeaderTransfer {
         let has_room = |id: &NodeId| !gate.is_too_short_to_lead(*id);
         let must_leave = stage != Stage::Running || has_waited;
         let anyone = fit.iter().copied().find(has_room).filter(|_| must_leave || gate.should_leave_for_room());
-        home.filter(|home| fit.contains(home) && has_room(home) && self.homecoming.is_due(now))
+        self.stand_in(gate)
+            .or(home.filter(|home| fit.contains(home) && has_room(home) && self.homecoming.is_due(now)))
             .or(anyone)
             .or(fit.first().copied().filter(|_| must_leave))
+    }
+
+    /// A sound successor for a drained leader that has waited in vain for the home node, which may be down.
+    fn stand_in(&self, gate: &Gate) -> Option<NodeId> {
+        let Gate { now, replica, .. } = *gate;
+        self.leads_drained_since.filter(|&since| now - since >= replica.config().lease * LEASES_TO_WAIT_FOR_HOME)?;
+        replica.successors(now).into_iter().find(|&id| {
+            self.stand_ins.contains(&id)
+                && !self.is_home(id)
+                && !gate.is_too_short_to_lead(id)
+                && !is_catching_up(gate, id)
+                && !would_be_outrun(replica, gate.reports.loads(id)[1])
+        })
     }
 
     /// Whether `home` has just flushed an entry within half a lease of its commit. A successor must flush its own vote

@@ -211,6 +211,13 @@ impl Shard {
         self.leader_transfer.set_home(&mut self.replica, home);
     }
 
+    /// Names the members that should lead in the place of this one, whose node is drained. If it is not, there are none.
+    pub fn set_stand_ins(&mut self, stand_ins: Vec<NodeId>) {
+        if self.leader_transfer.set_stand_ins(stand_ins) && self.replica.is_asleep() {
+            self.schedule(Urgency::Immediate);
+        }
+    }
+
     /// Gives the home time to start, if the shard has never had an election. Any other winner would hand the lead home at
     /// once, and yet [cover](crate::covered) the shard for ever.
     pub fn leave_first_election_to_home(&mut self) {

@@ -367,6 +367,17 @@ fn leaders_go_to_a_new_home_and_leave_a_drained_node_that_is_alone_in_its_zone()
 }
 
 #[test]
+fn a_drain_ends_although_the_node_that_should_lead_instead_is_dead() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let marks = Router::new(&cluster).mark_all()?;
+    cluster.node("b0").kill();
+    succeed(&cluster, "node drain a0 --no-wait")?;
+    wait_until("a0 to lead nothing", || Ok(cluster.node("a0").serving()?.is_empty()))?;
+    succeed(&cluster, "node drain a0")?;
+    Router::new(&cluster).sync_from(&marks)
+}
+
+#[test]
 fn progress_is_not_taken_from_a_node_that_has_missed_the_last_order() -> Result<()> {
     let cluster = start(Options { spares_per_zone: 1, ..small() })?;
     cluster.admin(&AdminOp::Pace(0))?;
