@@ -65,7 +65,7 @@ fn a_write_torn_by_a_full_disk_is_not_confirmed_and_is_repaired() -> Result<()> 
     router.save(&records)?;
 
     // The log is still shorter than the size limit, so the disk accepts the start of this write and refuses the rest.
-    node.fill_disk()?;
+    node.limit_file_size()?;
     let outcome = node.connect()?.call(&["ED.SET", "torn", &"x".repeat(1 << 20), "DURABLE"]);
     assert!(matches!(outcome, Err(_) | Ok(Reply::Error(_))), "{outcome:?}");
     assert!(node.wait_for_exit()?.code().is_some_and(|code| code != 0));
@@ -83,7 +83,7 @@ fn a_follower_with_a_full_disk_completes_no_majority() -> Result<()> {
     let (mut router, records) = (Router::new(&cluster), Records::small(0..200));
     router.save(&records)?;
     cluster.node("c0").kill();
-    cluster.node("b0").fill_disk()?;
+    cluster.node("b0").limit_file_size()?;
 
     let mut client = cluster.node("a0").connect()?;
     let put = receipt(&client.call(&["ED.SET", "trip", &"x".repeat(1 << 20)])?)?;

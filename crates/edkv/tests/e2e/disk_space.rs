@@ -227,6 +227,15 @@ fn filled_disks_serve_and_take_deletes_although_one_is_far_behind() -> Result<()
 
 #[test]
 fn a_write_that_even_the_reserve_cannot_take_waits_unconfirmed() -> Result<()> {
+    write_beyond_the_reserve(false)
+}
+
+#[test]
+fn a_crash_after_a_write_that_found_no_room_loses_only_that_write_and_says_so() -> Result<()> {
+    write_beyond_the_reserve(true)
+}
+
+fn write_beyond_the_reserve(is_killed_while_full: bool) -> Result<()> {
     let window = Window { age: Duration::from_secs(600), ..Window::default() };
     let cluster = start(Options { shards: 1, window, ..single() })?;
     let (node, mut router, records) = (cluster.node("a0"), Router::new(&cluster), large(0..40));
@@ -244,13 +253,23 @@ fn a_write_that_even_the_reserve_cannot_take_waits_unconfirmed() -> Result<()> {
     assert_eq!(router.call(&["SET", "first", &value])?, ok());
     wait_until("the first put to be written", || Ok(logged()? >= before + MIB))?;
     assert_eq!(router.call(&["SET", "second", &value])?, ok());
-    node.set_disk_size(LARGE_DISK, LARGE_DISK)?;
+    node.fill_disk()?;
     node.set_flushes(Flushes::Normal)?;
     wait_until("the reserve to be used up", || node.status().map(|it| it.disk.is_full && it.disk.reserved_bytes == 0))?;
     let synced = node.connect()?.call(&["ED.SYNC", "second", &marks[0].1, "TIMEOUT", "1000"])?;
     assert!(matches!(synced, Reply::Error(ErrorReply::Timeout(_))), "{synced:?}");
     router.check(&records)?;
 
+    if is_killed_while_full {
+        node.kill();
+        node.set_disk_size(LARGE_DISK, 0)?;
+        node.start()?;
+        router.check(&records)?;
+        assert_eq!(router.call(&["GET", "second"])?, Reply::Nil);
+        let synced = router.call(&["ED.SYNC", "second", &marks[0].1])?;
+        assert!(matches!(synced, Reply::Error(ErrorReply::Lost { .. })), "{synced:?}");
+        return wait_for_puts(&mut router, true);
+    }
     node.set_disk_size(LARGE_DISK, 0)?;
     router.sync_from(&marks)?;
     wait_for_puts(&mut router, true)?;

@@ -1,4 +1,4 @@
-//! Disk faults. All but a full disk require the node to be down.
+//! Disk faults. All but a full disk and a limit on file size require the node to be down.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -81,9 +81,16 @@ impl Node {
         Ok(())
     }
 
-    /// Simulates a full disk on a running node, until its next start. Writes fail beyond a few kilobytes past the
-    /// current length of [`Node::log`], in any file.
+    /// Simulates another program that takes all the free space, and any that the node frees. Every write that needs a
+    /// new block fails with `ENOSPC`, until the next [`Node::set_disk_size`].
     pub fn fill_disk(&self) -> Result<()> {
+        const DISK_BYTES: u64 = 1 << 40;
+        self.set_disk_size(DISK_BYTES, DISK_BYTES)
+    }
+
+    /// Makes a running node's writes fail for good with `EFBIG`, until its next start. That happens beyond a few
+    /// kilobytes past the current length of [`Node::log`], in any file.
+    pub fn limit_file_size(&self) -> Result<()> {
         let mut process = self.process.lock();
         let pid = process.as_mut().and_then(Process::pid).with_context(|| format!("{} is not running", self.id))?;
         let limit = Some(fs::metadata(self.log_path())?.len() + ROOM_FOR_LAST_WORDS);

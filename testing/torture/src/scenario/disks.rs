@@ -47,7 +47,7 @@ pub(super) fn damaged(harness: &mut Harness) -> Result<()> {
 
 pub(super) fn full(harness: &mut Harness) -> Result<()> {
     twice(harness, "ran out of disk, and exited", |_, node, _| {
-        node.fill_disk()?;
+        node.limit_file_size()?;
         let status = node.wait_for_exit()?;
         ensure!(status.code().is_some_and(|code| code != 0), "with a full disk, {} ended with {status}", node.id());
         Ok(())
