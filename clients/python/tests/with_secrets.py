@@ -48,7 +48,10 @@ for text in (
 ):
     saved.write_bytes(text.encode())
     edkv.Client(seed, password=f"\ufeff{password}\r\n", tls_ca=str(saved)).close()
-saved.write_text(ours + os.environ["REVOKING_LIST"])
+with edkv.Client(seed, password=password, tls_ca=str(saved)) as running:
+    running.get("trip:19")
+    saved.write_text(ours + os.environ["REVOKING_LIST"])
+    check.assertRaises(edkv.Unavailable, running.get, "trip:19")
 with check.assertRaisesRegex(edkv.Unavailable, "certificate revoked"):
     edkv.Client(seed, password=password, tls_ca=str(saved))
 for contents, cause in (ours.encode("utf-16"), "UTF-16"), ((other + ours[30:]).encode(), "cut short"), (b"", "no cert"):

@@ -124,6 +124,11 @@ impl NodeCertificate {
         self.in_use().identity.sealing_key().clone()
     }
 
+    /// Whether the peers' authorities come with a list of revoked certificates.
+    pub fn has_revocation_list(&self) -> bool {
+        self.in_use().trust.as_ref().is_some_and(|trust| !trust.authorities.lists.is_empty())
+    }
+
     /// Performs the handshake with a caller.
     pub async fn accept(&self, tcp: TcpStream) -> io::Result<Stream> {
         let used = self.in_use();
@@ -176,7 +181,7 @@ impl Open {
         if let Some((cutoff, trust)) = self.cutoff.upgrade().zip(loaded.trust.as_ref())
             && !trust.authorities.lists.is_empty()
             && !passes(&*trust.verifier)
-            && passes(&*Authorities { roots: trust.authorities.roots.clone(), lists: Vec::new() }.caller_verifier())
+            && passes(&*trust.authorities.with_lists(Vec::new()).caller_verifier())
         {
             cutoff.cut();
         }
@@ -206,7 +211,7 @@ impl Files {
         if lists.is_empty() || lists == earlier.lists {
             return None;
         }
-        let authorities = Authorities { roots: earlier.roots.clone(), lists };
+        let authorities = earlier.with_lists(lists);
         let loaded = self.assemble(Vec::new(), in_use.identity.clone(), Some(authorities)).ok()?;
         // A list with a bad signature would shut out every peer.
         let at = UnixTime::since_unix_epoch(Duration::from_secs(loaded.valid_from.try_into().unwrap_or(0)));
@@ -229,7 +234,7 @@ impl Files {
         }
         let acceptor = Acceptor::new(&identity, authorities.as_ref());
         let trust = authorities.map(|authorities| Trust {
-            connector: Connector::new(&authorities, Some(&identity)),
+            connector: Connector::build(&authorities, Some(&identity), false),
             verifier: authorities.caller_verifier(),
             authorities,
         });

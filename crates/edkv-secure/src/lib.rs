@@ -7,6 +7,7 @@
 
 #[cfg(feature = "node")]
 mod certificate;
+mod connector;
 pub mod names;
 mod password;
 #[cfg(feature = "node")]
@@ -25,13 +26,14 @@ use tokio::net::TcpStream;
 
 #[cfg(feature = "node")]
 pub use certificate::NodeCertificate;
+pub use connector::Connector;
 pub use password::Password;
 #[cfg(feature = "node")]
 pub use peer::PeerTls;
 pub use revocation::Cutoff;
 pub use sealing::SealingKey;
 pub use stream::Stream;
-pub use tls::{Acceptor, Authorities, Connector, Identity};
+pub use tls::{Acceptor, Authorities, Identity};
 
 const PEER_SUFFIX: &str = ".edkv";
 

@@ -82,6 +82,11 @@ impl Password {
         &self.secret
     }
 
+    /// Whether the secret begins with a mark that many files use for comments.
+    pub fn begins_like_a_comment(&self) -> bool {
+        has_comment_mark(&self.secret)
+    }
+
     /// Compares digests in constant time, so the timing reveals neither the password's length nor how much of a guess
     /// is right.
     pub fn matches(&self, guess: &[u8]) -> bool {
@@ -95,6 +100,10 @@ impl fmt::Debug for Password {
     }
 }
 
+fn has_comment_mark(line: &[u8]) -> bool {
+    ["#", ";", "//", "--"].iter().any(|mark| line.starts_with(mark.as_bytes()))
+}
+
 fn check_line(line: &str, is_alone: bool) -> Result<(), String> {
     let is_invisible = |it: char| it.is_control() || matches!(it, '\u{200b}'..='\u{200f}' | '\u{2060}' | '\u{feff}');
     if line.contains(char::REPLACEMENT_CHARACTER) {
@@ -105,7 +114,7 @@ fn check_line(line: &str, is_alone: bool) -> Result<(), String> {
         Err(format!("is longer than {MAX_BYTES} bytes, which no client could send. {MAKE_ONE}"))
     } else if line == "#" || line.starts_with("# ") {
         Err("looks like a comment, and would log in as a password. Remove it".into())
-    } else if !is_alone && (["#", ";", "//", "--"].iter().any(|mark| line.starts_with(mark)) || line.contains(' ')) {
+    } else if !is_alone && (has_comment_mark(line.as_bytes()) || line.contains(' ')) {
         Err(format!("looks like a comment, and would log in as a password. Remove it. {KEEP_APART}"))
     } else {
         Ok(())

@@ -23,7 +23,7 @@ const UNREAD_BYTES: usize = 36 << 10;
 pub enum Stream {
     /// Not encrypted.
     Plain(TcpStream),
-    /// Encrypted, with the handshake done. Only a connection between nodes has a cutoff.
+    /// Encrypted, with the handshake done. There is a cutoff if the other end has shown a certificate.
     Tls(Box<TlsStream<TcpStream>>, Option<Arc<Cutoff>>),
 }
 

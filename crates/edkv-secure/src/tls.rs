@@ -1,23 +1,23 @@
 //! Certificates from PEM files, and the two ends of a TLS handshake.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::{CryptoProvider, ring};
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{CertificateError, ClientConfig, ClientConnection, NamedGroup, RootCertStore, ServerConfig};
+use rustls::{CertificateError, NamedGroup, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
-use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::revocation::{REVOKED, check_lists};
 use crate::{Error, SealingKey, Stream, pem_file, text};
 
-const HAS_SAFE_VERSIONS: &str = "ring has cipher suites for TLS 1.2 and 1.3";
+pub(crate) const HAS_SAFE_VERSIONS: &str = "ring has cipher suites for TLS 1.2 and 1.3";
 const WERE_CHECKED: &str = "there is a root, and the lists have been parsed";
 const UNSUPPORTED_KEY: &str =
     "its key is damaged, or of another kind than RSA with 2,048 to 4,096 bits, ECDSA on P-256 or P-384, and Ed25519";
@@ -28,7 +28,7 @@ const QUICK_GROUP: NamedGroup = NamedGroup::X25519;
 
 /// Chosen explicitly, so that it does not matter which other providers the program links.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/operations/security.md owns up to")]
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     let mut provider = ring::default_provider();
     // A client sends a key for its first group.
     provider.kx_groups.sort_by_key(|group| group.name() != QUICK_GROUP);
@@ -60,7 +60,7 @@ pub(crate) fn explain(error: &rustls::Error) -> String {
     format!("invalid peer certificate: {words}")
 }
 
-fn explain_handshake(error: io::Error) -> io::Error {
+pub(crate) fn explain_handshake(error: io::Error) -> io::Error {
     let words = error.get_ref().and_then(|cause| cause.downcast_ref()).map(explain);
     match words {
         Some(words) => io::Error::new(error.kind(), words),
@@ -76,6 +76,7 @@ fn explain_handshake(error: io::Error) -> io::Error {
 pub struct Authorities {
     pub(crate) roots: Arc<RootCertStore>,
     pub(crate) lists: Vec<CertificateRevocationListDer<'static>>,
+    pub(crate) file: PathBuf,
 }
 
 impl Authorities {
@@ -86,7 +87,12 @@ impl Authorities {
             roots.add(root).map_err(|why| Error::new(path, format!("its certificate {number} is damaged ({why})")))?;
         }
         check_lists(&lists, &roots).map_err(|why| Error::new(path, why))?;
-        Ok(Self { roots: Arc::new(roots), lists })
+        Ok(Self { roots: Arc::new(roots), lists, file: path.into() })
+    }
+
+    /// The same authorities, with other `lists`.
+    pub(crate) fn with_lists(&self, lists: Vec<CertificateRevocationListDer<'static>>) -> Self {
+        Self { roots: self.roots.clone(), lists, file: self.file.clone() }
     }
 
     pub(crate) fn caller_verifier(&self) -> Arc<dyn ClientCertVerifier> {
@@ -94,7 +100,7 @@ impl Authorities {
         builder.with_crls(self.lists.clone()).allow_unknown_revocation_status().build().expect(WERE_CHECKED)
     }
 
-    fn listener_verifier(&self) -> Arc<WebPkiServerVerifier> {
+    pub(crate) fn listener_verifier(&self) -> Arc<WebPkiServerVerifier> {
         let builder = WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider());
         builder.with_crls(self.lists.clone()).allow_unknown_revocation_status().build().expect(WERE_CHECKED)
     }
@@ -133,42 +139,9 @@ impl Identity {
         &self.sealing_key
     }
 
-    fn resolver(&self) -> Arc<SingleCertAndKey> {
+    pub(crate) fn resolver(&self) -> Arc<SingleCertAndKey> {
         Arc::new(self.key.clone().into())
     }
-}
-
-/// The client side of TLS.
-#[derive(Clone, Debug)]
-pub struct Connector(Arc<ClientConfig>);
-
-impl Connector {
-    /// A connector that trusts `authorities`, and presents `identity` if the server asks for a certificate.
-    pub fn new(authorities: &Authorities, identity: Option<&Identity>) -> Self {
-        let builder = ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
-        let builder = builder.expect(HAS_SAFE_VERSIONS).with_webpki_verifier(authorities.listener_verifier());
-        Self(Arc::new(match identity {
-            Some(identity) => builder.with_client_cert_resolver(identity.resolver()),
-            None => builder.with_no_client_auth(),
-        }))
-    }
-
-    /// Performs the handshake. The server's certificate must be for `name`.
-    pub async fn connect(&self, name: &str, tcp: TcpStream) -> io::Result<Stream> {
-        let tls =
-            TlsConnector::from(self.0.clone()).connect(server_name(name)?, tcp).await.map_err(explain_handshake)?;
-        Ok(Stream::Tls(Box::new(tls.into()), None))
-    }
-
-    /// Begins a TLS session with `name`, for a caller that does its own I/O.
-    pub fn begin(&self, name: &str) -> io::Result<ClientConnection> {
-        ClientConnection::new(self.0.clone(), server_name(name)?).map_err(io::Error::other)
-    }
-}
-
-fn server_name(name: &str) -> io::Result<ServerName<'static>> {
-    let unfit = |_| io::Error::new(io::ErrorKind::InvalidInput, format!("no certificate can be for {name:?}"));
-    ServerName::try_from(name.to_owned()).map_err(unfit)
 }
 
 /// The server side of TLS.

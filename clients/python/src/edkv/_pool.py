@@ -19,6 +19,7 @@ from ._deadline import Deadline
 from ._names import Name
 from ._replies import Dismissal
 from ._runtime import Args, Connection, Runtime
+from ._secrets import Edition, edition_of
 
 MAX_IDLE_PER_NODE = 128
 
@@ -49,6 +50,8 @@ class Dialled(NamedTuple):
     ticket: bytes | None
     deadline: Deadline | None
     ordering: Ordering
+    authorities: Edition
+    """The edition of the file by which the node's certificate was checked."""
 
 
 GiveUp = Callable[[float], Awaitable[bool]]
@@ -116,7 +119,7 @@ class Pool:
             dialled = await self._reuse(address) or await self._dial(address, give_up, until)
         except redis.RedisError as error:
             return [NotApplied(f"{address}: {error}")] * len(requests)
-        connection, _, issuer, ticket, deadline, _ = dialled
+        connection, _, issuer, ticket, deadline, *_ = dialled
         replies: list[Any] = []
 
         async def exchange() -> None:
@@ -175,9 +178,11 @@ class Pool:
                 if not self._idle.get(address):
                     return None
                 dialled = self._idle[address].pop()
+            # A changed file may revoke the node's certificate, which only a new handshake would show.
+            is_trusted = edition_of(self._tls_ca) in (None, dialled.authorities)
             with suppress(redis.RedisError):
                 # Since the dial, the client may have heard of a recovery that gave the node up.
-                if dialled.cluster_id == self._cluster.id and await dialled.connection.is_reusable():
+                if is_trusted and dialled.cluster_id == self._cluster.id and await dialled.connection.is_reusable():
                     return dialled
             await dialled.connection.close()
 
@@ -236,7 +241,7 @@ class Pool:
         # No call is sent before these replies arrive, so a paused node, whose kernel still accepts connections,
         # receives no write.
         questions: list[Args] = [("ED.IDS",), ("ED.TICKET",), ("ED.DEADLINE",), ("ED.FAMILIES",)]
-        asked_at = time.monotonic()
+        asked_at, authorities = time.monotonic(), edition_of(self._tls_ca)
         connection, (ids, pair, node_ms, _) = await self._greet(address, route, questions, give_up, until)
         try:
             cluster_id = self._cluster.accept(ids)
@@ -245,7 +250,7 @@ class Pool:
             raise
         issuer, ticket = pair if isinstance(pair, list) and len(pair) == 2 else (None, None)
         deadline = Deadline(node_ms, asked_at, self._reply_timeout) if isinstance(node_ms, int) else None
-        return Dialled(connection, cluster_id, issuer, ticket, deadline, Ordering())
+        return Dialled(connection, cluster_id, issuer, ticket, deadline, Ordering(), authorities)
 
     async def _prepare_and_exchange(
         self,

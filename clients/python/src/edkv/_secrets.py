@@ -7,6 +7,8 @@ import tempfile
 
 EDGES = re.compile(r"\A[\s\ufeff]+|[\s\ufeff]+\Z")
 
+Edition = tuple[int, int, int] | None
+
 
 def clean_password(password: str | bytes) -> str:
     """Leaves out any line ending, byte order mark or space around the password, as a node does."""
@@ -16,6 +18,15 @@ def clean_password(password: str | bytes) -> str:
     if "\n" in text or "\r" in text:
         raise ValueError("the password has several lines: give one password, with no comment, and join a wrapped one")
     return text
+
+
+def edition_of(tls_ca: str | None) -> Edition:
+    """Changes whenever the file does. `None` if there is no such file."""
+    try:
+        found = os.stat(tls_ca) if tls_ca else None
+    except OSError:
+        return None
+    return (found.st_ino, found.st_size, found.st_mtime_ns) if found else None
 
 
 def trusting_only(tls_ca: str) -> ssl.SSLContext:

@@ -39,7 +39,9 @@ pub(super) async fn introduce_to(
 /// The listener's side. Nothing long is read from a caller that lacks the watchword.
 pub(super) async fn hear_introduction(cluster: &Cluster, stream: &mut Stream, lines: LineCheck) -> io::Result<()> {
     let watchword = serde_json::from_str(lines.verify(&read_line(stream).await?)?)?;
-    if cluster.watchwords.is_own(&cluster.placement(), watchword) {
+    // The holder of a revoked key may have learnt any watchword, even a new one, from a member that got the list late.
+    let may_have_leaked = cluster.peer_tls.as_ref().is_some_and(|tls| tls.certificate().has_revocation_list());
+    if !may_have_leaked && cluster.watchwords.is_own(&cluster.placement(), watchword) {
         lines.send(stream, GO_ON).await?;
         let offered = serde_json::from_str(lines.verify(&read_long_line(stream).await?)?)?;
         cluster.placement().replaced_by(offered).into_iter().for_each(|later| cluster.learn(later));

@@ -6,6 +6,7 @@
 mod clocks;
 pub(crate) mod placement;
 mod progress;
+mod removal;
 mod room;
 
 use std::ffi::OsString;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use edkv_core::bootstrap::Watchwords;
 use edkv_lab::{Authority, Cluster, Issued, Options, PATIENCE, wait_for};
 use edkv_secure::{Authorities, Connector, Identity, PeerTls, Stream};
 use edkv_wire::Versions;
@@ -13,21 +14,34 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::impostors::line;
+use crate::init::edkv;
 use crate::support::{Records, Router, complaint, single, small, start, wait_until};
 
 fn authority(cluster: &Cluster) -> Result<&Authority> {
     Ok(&cluster.secrets().context("it is secure")?.authority)
 }
 
-/// A connection that `a0` has welcomed as one from `b0`.
-async fn call_as_b0(cluster: &Cluster, connector: &Connector) -> Result<Stream> {
+/// Dials `a0` as the node with this id and number. Returns the connection, and the first line of the answer.
+async fn call_as(cluster: &Cluster, (id, number): (&str, u32), connector: &Connector) -> Result<(Stream, String)> {
     let a0 = cluster.node("a0");
     let mut tcp = TcpStream::connect(a0.addresses().listen_peer).await?;
-    tcp.write_all(format!("edkv-peer {} lab b0 a0\nstarttls\n", Versions::of_build()).as_bytes()).await?;
+    tcp.write_all(format!("edkv-peer {} lab {id} a0\nstarttls\n", Versions::of_build()).as_bytes()).await?;
     line(&mut tcp).await?;
     let mut stream = connector.connect("a0.lab.edkv", tcp).await?;
-    stream.write_all(format!("{} 0 1 r3\n", a0.placement()?.cluster_id).as_bytes()).await?;
-    ensure!(line(&mut stream).await?.starts_with("welcome"));
+    stream.write_all(format!("{} 0 {number} r3\n", a0.placement()?.cluster_id).as_bytes()).await?;
+    let answer = line(&mut stream).await?;
+    Ok((stream, answer))
+}
+
+fn holder_of(authority: &Authority, issued: &Issued) -> Result<Connector> {
+    let identity = Identity::load(&issued.certificate, &issued.key)?;
+    Ok(Connector::new(&Authorities::load(&authority.certificate())?, Some(&identity)))
+}
+
+/// A connection that `a0` has welcomed as one from `b0`.
+async fn call_as_b0(cluster: &Cluster, connector: &Connector) -> Result<Stream> {
+    let (stream, answer) = call_as(cluster, ("b0", 1), connector).await?;
+    ensure!(answer.starts_with("welcome"));
     Ok(stream)
 }
 
@@ -53,8 +67,7 @@ async fn a_stolen_key_is_shut_out_while_the_members_lose_no_put() -> Result<()> 
     let cluster = start(Options { secure: true, timing, ..small() })?;
     let (authority, marks) = (authority(&cluster)?, Router::new(&cluster).mark_all()?);
     let stolen = authority.issue_until("b0.lab.edkv", 2100)?;
-    let identity = Identity::load(&stolen.certificate, &stolen.key)?;
-    let thief = Connector::new(&Authorities::load(&authority.certificate())?, Some(&identity));
+    let thief = holder_of(authority, &stolen)?;
     let mut open = call_as_b0(&cluster, &thief).await?;
 
     authority.revoke(&[&stolen])?;
@@ -152,5 +165,65 @@ fn the_command_line_refuses_a_node_whose_certificate_is_revoked() -> Result<()> 
     assert!(status.output()?.status.success());
     authority.revoke(&[&authority.files(&host)])?;
     assert!(complaint(&mut status)?.contains("has been revoked"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_running_client_leaves_a_node_whose_certificate_is_revoked() -> Result<()> {
+    let cluster = start(Options { secure: true, ..single() })?;
+    let (authority, address) = (authority(&cluster)?, cluster.node("a0").addresses().client);
+    let (host, credentials) = (address.ip().to_string(), cluster.credentials());
+    let (connector, password) = credentials.tls.zip(credentials.password).context("it is secure")?;
+    let (mut open, mut login) = (connector.connect(&host, TcpStream::connect(address).await?).await?, Vec::new());
+    edkv_wire::resp::encode_request(&mut login, &password.login());
+    open.write_all(&login).await?;
+    assert_eq!(line(&mut open).await?, "+OK\r\n");
+
+    authority.revoke(&[&authority.files(&host)])?;
+    assert!(is_refused(timeout(PATIENCE, open.read_u8()).await?));
+    assert!(is_refused(connector.connect(&host, TcpStream::connect(address).await?).await));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_watchword_does_not_outlive_the_revocation_of_a_key_that_could_read_it() -> Result<()> {
+    let cluster = start(Options { secure: true, ..small() })?;
+    let (authority, a0) = (authority(&cluster)?, cluster.node("a0"));
+    let stolen = authority.files("b0.lab.edkv");
+    let (key, disk) = (Identity::load(&stolen.certificate, &stolen.key)?, cluster.node("b0").data_dir());
+    let watchword = wait_for("b0 to save the watchword", || {
+        let saved = Watchwords::load(&edkv_log::RealDisk::existing(&disk)?, 1, |it| key.sealing_key().open(it))?;
+        Ok(serde_json::to_string(&saved.of(0).context("it has not")?)? + "\n")
+    })?;
+    ["b0", "c0"].iter().for_each(|node| cluster.node(node).kill());
+    let stranger = holder_of(authority, &authority.issue("z9.lab.edkv")?)?;
+    let is_heard = async || {
+        let (mut stream, refusal) = call_as(&cluster, ("z9", 3), &stranger).await?;
+        ensure!(refusal.ends_with("no such node\n"), "{refusal}");
+        stream.write_all(watchword.as_bytes()).await?;
+        Ok(line(&mut stream).await.is_ok_and(|answer| answer == "go on\n"))
+    };
+    assert!(is_heard().await?);
+
+    authority.revoke(&[&stolen])?;
+    wait_until("a0 to load the list", || Ok(a0.log().contains("loaded a new peer certificate")))?;
+    assert!(!is_heard().await?);
+    Ok(())
+}
+
+#[test]
+fn a_removal_is_not_done_while_a_member_would_take_the_removed_nodes_key() -> Result<()> {
+    let cluster = start(Options { secure: true, nodes_per_zone: 2, shards: 2, ..small() })?;
+    let secrets = cluster.secrets().context("it is secure")?;
+    let trust = format!("--tls-ca={}", secrets.authority.certificate().display());
+    let password = format!("--password-file={}", secrets.admin_password_file.display());
+    let on_a1 = |verb, code| edkv(&cluster, &["node", verb, "a1", "--timeout=60s", &trust, &password], code);
+    on_a1("drain", 0)?;
+    cluster.node("c1").stop()?;
+    assert!(on_a1("remove", 5)?.contains("may still count on c1"));
+    cluster.node("c1").start()?;
+    cluster.node("c1").wait_ready()?;
+    on_a1("remove", 0)?;
+    assert!(cluster.node("c1").placement()?.node_named("a1").is_none());
     Ok(())
 }
