@@ -18,7 +18,8 @@ impl PasswordHash {
         Self(digest(&SHA256, password).as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }
 
-    pub(crate) fn parse(hex: &[u8]) -> Result<Self, Problem> {
+    /// Reads a hash as `ACL GETUSER` shows it.
+    pub fn parse(hex: &[u8]) -> Result<Self, Problem> {
         let digit = |digit: &u8| b"0123456789abcdef".iter().position(|it| it == digit);
         let byte = |pair: &[u8]| Some((16 * digit(&pair[0])? + digit(pair.get(1)?)?) as u8);
         let bytes: Option<Vec<u8>> = hex.chunks(2).map(byte).collect();

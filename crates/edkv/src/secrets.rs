@@ -47,12 +47,12 @@ impl CredentialFlags {
 pub(crate) struct SecurityFlags {
     // Off by default, when a node listens only on loopback. Keeps strangers from the keys. Set it before listening on
     // any other address. See journal/024-where-strangers-wait.md, which timed it only together with TLS.
-    /// A file of passwords for reading and writing keys, one on each line. May be repeated [default: $EDKV_PASSWORD]
+    /// A file with the password for reading and writing keys. May be repeated [default: $EDKV_PASSWORD]
     #[arg(long, env = "EDKV_PASSWORD_FILE", value_name = "FILE")]
     password_file: Vec<PathBuf>,
     // Keeps admin commands from those who have only the data password. Set it with --password-file, or the node refuses
     // every admin command. See docs/operations/security.md.
-    /// A file of admin passwords, one on each line. May be repeated [default: $EDKV_ADMIN_PASSWORD]
+    /// A file with the admin password. May be repeated [default: $EDKV_ADMIN_PASSWORD]
     #[arg(long, env = "EDKV_ADMIN_PASSWORD_FILE", value_name = "FILE")]
     admin_password_file: Vec<PathBuf>,
     // Off by default, with --tls-key. Encrypts clients' passwords and data. With a password, it raised a client
@@ -64,12 +64,17 @@ pub(crate) struct SecurityFlags {
     /// The private key for --tls-cert
     #[arg(long, env = "EDKV_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    // Off by default. Spares the certificate for clients, and the CPU of TLS. Off because whoever can read the network
+    // then has the passwords. Turn it on where the network is encrypted already. See journal/1680-access-rules.md.
+    /// Allow clients to send passwords and data without TLS on non-loopback addresses
+    #[arg(long, env = "EDKV_PLAINTEXT_CLIENTS", value_parser = clap::builder::BoolishValueParser::new())]
+    plaintext_clients: bool,
     #[command(flatten)]
     pub(crate) peer: PeerFlags,
     // Off by default. Spares setting up passwords and certificates. Off because whoever reaches the node can then use
     // its keys or pose as a peer. Turn it on only on a network that nobody else can reach.
     // journal/020-on-separate-machines.md uses it for tests.
-    /// Allow listening on non-loopback addresses without a password or peer certificates
+    /// Allow listening on non-loopback addresses without a password, TLS or peer certificates
     #[arg(long)]
     insecure: bool,
 }
@@ -87,7 +92,13 @@ impl SecurityFlags {
             tracing::warn!("clients will refuse this node until its certificate is replaced: {problem}");
         }
         let peer_tls = self.peer.load(node)?;
-        Ok(Security { logins, client_tls, peer_tls, insecure: self.insecure })
+        Ok(Security {
+            logins,
+            client_tls,
+            peer_tls,
+            insecure: self.insecure,
+            plaintext_clients: self.plaintext_clients,
+        })
     }
 }
 

@@ -40,7 +40,8 @@ pub(crate) async fn authenticate(
         let mut refusal = Writer::default();
         match parser.parse(input.unread()) {
             Ok(Some(request)) => {
-                match login.attempt(security, &request.args.iter().collect::<Vec<_>>()) {
+                let args = Vec::from_iter(request.args.iter());
+                match login.await_turn(security, &args).await.and_then(|()| login.attempt(security, &args)) {
                     Ok(()) => return Ok((stream, login.is_operator())),
                     Err(error) if !request.args.is_empty() => refusal.error(error),
                     Err(_) => {}

@@ -5,15 +5,17 @@
 
 use std::sync::Arc;
 
+use edkv_acl::PasswordHash;
 use edkv_cluster::ClusterId;
 use edkv_session::{Args, Flags, Grant, Result, quoted};
 use edkv_wire::resp::Protocol;
 use edkv_wire::{ErrorReply, REDIS_VERSION};
+use tokio::time::{Instant, sleep_until};
 
 use super::client::set_name;
 use super::{Call, Caller, Command, Context, acl};
 use crate::net::security::Security;
-use crate::net::users::{Directory, Rights};
+use crate::net::users::{Directory, Rights, Shown};
 use crate::observe::audit::{self, Topic, Who};
 use crate::observe::denials::{self, Denied};
 
@@ -89,6 +91,17 @@ pub(crate) struct Login {
     pub(super) rights: Rights,
     /// The client gave a wrong password or cluster id, and its connection must be closed.
     pub(crate) has_failed: bool,
+    /// The password that gave `grant`.
+    password: Option<PasswordHash>,
+    turn: Turn,
+}
+
+/// The place of a connection's next login among [the guesses](crate::net::guesses) of its host.
+#[derive(Clone, Copy)]
+enum Turn {
+    Untaken,
+    /// With the end of the wait, if there is one.
+    Taken(Option<Instant>),
 }
 
 impl Login {
@@ -96,7 +109,47 @@ impl Login {
     pub(crate) fn new(security: &Security, who: Who) -> Self {
         let directory = security.logins.directory();
         let grant = directory.guest().cloned().unwrap_or_else(|| Grant::nobody().into());
-        Self { who, rights: directory.rights(grant.name()), grant, has_failed: false }
+        Self {
+            who,
+            rights: directory.rights(grant.name()),
+            grant,
+            has_failed: false,
+            password: None,
+            turn: Turn::Untaken,
+        }
+    }
+
+    /// For a client that [has been let in](crate::client::authenticate). If that took a login, the client's first request
+    /// is the same login, which has had its turn.
+    pub(crate) fn after_entrance(security: &Security, who: Who) -> Self {
+        let login = Self::new(security, who);
+        Self { turn: if login.grant.is_logged_in() { Turn::Untaken } else { Turn::Taken(None) }, ..login }
+    }
+
+    /// When the password in a request may be [checked](Self::attempt), if not at once. Gives the same answer until then.
+    fn take_turn(&mut self, security: &Security, args: Args) -> Result<Option<Instant>, ErrorReply> {
+        if let Turn::Taken(turn) = self.turn {
+            return Ok(turn);
+        }
+        let (login, directory) = (HelloArgs::parse(args)?.login, security.logins.directory());
+        let Some((user, password)) = login else { return Ok(None) };
+        let Some(grant) = directory.grant(split_user(&directory, user).0) else { return Ok(None) };
+        let (guesses, password) = (&security.logins.guesses, PasswordHash::of(password));
+        let Ok(turn) = guesses.take_turn(self.who.address, grant.name(), password, Instant::now()) else {
+            self.has_failed = true;
+            audit::record(Topic::FailedLogin, self.who.named(grant.name()), "too many guesses");
+            return Err(refusal("ERR this host has sent too many wrong passwords for this user; try again later"));
+        };
+        self.turn = Turn::Taken(turn);
+        Ok(turn)
+    }
+
+    /// Call this before each check of a password.
+    pub(crate) async fn await_turn(&mut self, security: &Security, args: Args<'_>) -> Result<(), ErrorReply> {
+        if let Some(turn) = self.take_turn(security, args)? {
+            sleep_until(turn).await;
+        }
+        Ok(())
     }
 
     pub(crate) fn is_operator(&self) -> bool {
@@ -112,8 +165,13 @@ impl Login {
             (HelloArgs::parse(args)?.login.filter(|_| !self.has_failed), security.logins.directory());
         let (user, password) = login.ok_or(refusal("NOAUTH Authentication required."))?;
         let (user, _) = split_user(&directory, user);
+        let hash = PasswordHash::of(password);
+        self.turn = Turn::Untaken;
         let Some(grant) = directory.log_in(user, password) else {
             self.has_failed = true;
+            if let Some(grant) = directory.grant(user) {
+                security.logins.guesses.note_wrong(self.who.address, grant.name(), hash, Instant::now());
+            }
             let user = directory.grant(user).map_or("unknown", |grant| grant.name());
             audit::record(Topic::FailedLogin, self.who.named(user), "wrong password");
             let object = quoted(args[0]).to_lowercase();
@@ -122,7 +180,17 @@ impl Login {
             return Err(refusal("WRONGPASS invalid username-password pair or user is disabled."));
         };
         (self.rights, self.who, self.grant) = (directory.rights(grant.name()), self.who.named(grant.name()), grant);
+        self.password = Some(hash);
         Ok(())
+    }
+
+    /// Whether the login would still succeed.
+    pub(crate) fn still_holds(&self, security: &Security) -> bool {
+        security.logins.directory().latest(&self.grant).is_some_and(|latest| self.shown().satisfies(latest.user()))
+    }
+
+    fn shown(&self) -> Shown {
+        Shown { at_login: self.password, ..Shown::default() }
     }
 
     /// Checks the password in a request that has one, and then any cluster id against `ids`. So only a client with the
@@ -152,6 +220,7 @@ impl Caller {
         let Some(grant) = directory.grant(user).filter(|grant| grant.user().is_on) else { return false };
         let login = &mut self.login;
         (login.rights, login.who, login.grant) = (directory.rights(user), login.who.named(user), grant.clone());
+        self.client.shown.lock().is_forwarded = true;
         self.client.permissions.update(|_| grant.clone());
         acl::bring_up_to_date(context, &self.client);
         true
@@ -207,7 +276,18 @@ fn hello(call: &mut Call, args: Args) -> Result {
 
 fn log_in(call: &mut Call, args: Args) -> Result {
     let (security, ids) = (&call.node.security, call.node.host.cluster.desk.ids());
-    let outcome = call.caller.login.admit(security, &ids, args);
+    let turn = call.caller.login.take_turn(security, args);
+    if let Ok(Some(turn)) = turn {
+        let main_thread = &call.node.main_thread;
+        call.await_host(|verdict, waker| {
+            main_thread.spawn(async move {
+                sleep_until(turn).await;
+                _ = verdict.set(Ok(0));
+                drop(waker);
+            });
+        })?;
+    }
+    let outcome = turn.and_then(|_| call.caller.login.admit(security, &ids, args));
     take_up_login(call);
     if call.caller.login.has_failed {
         call.close_after_reply();
@@ -216,7 +296,11 @@ fn log_in(call: &mut Call, args: Args) -> Result {
 }
 
 fn take_up_login(call: &mut Call) {
-    call.caller.client.permissions.update(|_| call.caller.login.grant.clone());
+    let (client, login) = (&call.caller.client, &call.caller.login);
+    client.permissions.update(|_| {
+        *client.shown.lock() = login.shown();
+        login.grant.clone()
+    });
     acl::bring_up_to_date(call.node, &call.caller.client);
     call.take_up_permissions();
     if call.caller.monitor.is_some() && !acl::may_run(&call.caller.client.permissions.grant(), "monitor") {

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use edkv_acl::{ADMIN, AnyCommand, BadRule, CATEGORIES, DEFAULT, Selector, User, UsersChange, check_name};
+use edkv_acl::{
+    ADMIN, AnyCommand, BadRule, CATEGORIES, DEFAULT, PasswordHash, Selector, User, UsersChange, check_name,
+};
 use edkv_session::{Args, Denial, Flags, Grant, Node, Result, Stop, bad_input, quoted};
+use edkv_wire::ErrorReply;
 use edkv_wire::resp::Writer;
 
 use super::{Call, Command, Context};
@@ -36,28 +39,32 @@ pub(super) fn rows() -> Vec<Command> {
     vec![Command::with_subcommands("acl", Flags::NONE, subcommands)]
 }
 
-/// Gives each new version of the users to the logins, and then to every connection.
+/// Gives each new version of the users to the logins, and then holds every connection to those, and to the node's
+/// password files.
 pub(crate) async fn follow_users(context: &'static Context) {
     let (cluster, logins) = (context.host.cluster, &context.security.logins);
-    let mut placements = cluster.placements();
+    let (mut placements, mut enforced) = (cluster.placements(), logins.directory());
     loop {
         let users = placements.borrow_and_update().users.clone();
         if users != logins.directory().stored {
             logins.set_users(&users);
+        }
+        let directory = logins.directory();
+        if !Arc::ptr_eq(&std::mem::replace(&mut enforced, directory.clone()), &directory) {
             context.metrics.clients.all().iter().for_each(|client| bring_up_to_date(context, client));
         }
         cluster.enforced_users.store(users.version, SeqCst);
-        drop(placements.changed().await);
+        tokio::select! { _ = placements.changed() => {}, () = logins.reloaded.notified() => {} }
     }
 }
 
-/// Gives a connection its user's latest rules, or closes it if the user is gone or off, or may no longer monitor.
-/// Call this after each login too, since the users may have changed during that.
+/// Gives a connection its user's latest rules, or closes it if the user is gone or off, has lost the connection's
+/// password, or may no longer monitor. Call this after each login too, since the users may have changed during that.
 pub(super) fn bring_up_to_date(context: &Context, client: &Client) {
     let has_changed = client.permissions.update(|earlier| match context.security.logins.directory().latest(earlier) {
-        Some(latest) => latest,
-        None if earlier.is_logged_in() => Grant::nobody().into(),
-        None => earlier.clone(),
+        Some(latest) if client.shown.lock().satisfies(latest.user()) => latest,
+        _ if earlier.is_logged_in() => Grant::nobody().into(),
+        _ => earlier.clone(),
     });
     if has_changed {
         let (grant, is_monitor) = (client.permissions.grant(), client.labels.lock().is_monitor);
@@ -76,8 +83,17 @@ fn set_user(call: &mut Call, args: Args) -> Result {
     let name = check_name(args[2]).map_err(|why| bad_input(why.0))?;
     let (own_name, rules) = (name.to_owned(), Vec::from_iter(args[3..].iter().map(|rule| rule.to_vec())));
     call.caller.describe_for_audit(name);
-    change_users(call, move |directory| {
-        let entry = directory.entry_after(&own_name, &rules, Context::table())?;
+    let (client, given) = (&call.caller.client, rules.iter().rev().find_map(|rule| rule.strip_prefix(b">")));
+    if let Some(given) = given.filter(|_| client.permissions.grant().name() == name) {
+        client.shown.lock().given = Some(PasswordHash::of(given));
+    }
+    let is_reset = |rule: &Vec<u8>| rule.eq_ignore_ascii_case(b"resetpass") || rule.eq_ignore_ascii_case(b"reset");
+    let reach = Reach {
+        is_removal: call.node.security.logins.directory().is_removal(name, &rules),
+        files_of: [DEFAULT, ADMIN].into_iter().find(|&built_in| built_in == name && rules.iter().any(is_reset)),
+    };
+    change_users(call, reach, move |directory, elsewhere| {
+        let entry = directory.entry_after(&own_name, &rules, elsewhere, Context::table())?;
         Ok(vec![(own_name.clone(), Some(entry))])
     })?;
     let mut rules = call.node.security.logins.directory().grant(name).map_or(Vec::new(), |it| it.user().rules());
@@ -93,28 +109,47 @@ fn delete_users(call: &mut Call, args: Args) -> Result {
         return Err(bad_input(format!("The '{name}' user cannot be removed")));
     }
     call.caller.describe_for_audit(names.join(" "));
-    let deleted = change_users(call, move |directory| {
+    let deleted = change_users(call, Reach { is_removal: true, files_of: None }, move |directory, _| {
         Ok(names.iter().filter(|name| directory.grant(name).is_some()).map(|name| (name.clone(), None)).collect())
     })?;
     call.out().int(deleted);
     Ok(())
 }
 
-/// Suspends the command until the entries that `plan` gives are in force. Returns their number.
+/// What a change of the users needs of the other nodes.
+struct Reach {
+    /// Every node must confirm the change.
+    is_removal: bool,
+    /// The change ends this built-in user's passwords in every node's files.
+    files_of: Option<&'static str>,
+}
+
+/// Suspends the command until the entries that `plan` gives are in force. Returns their number. `plan` gets the
+/// passwords that [`Reach::files_of`] has found.
 fn change_users(
     call: &mut Call,
-    plan: impl Fn(&Directory) -> Result<Vec<(String, Option<edkv_acl::Entry>)>, BadRule> + Send + 'static,
+    reach: Reach,
+    plan: impl Fn(&Directory, &[PasswordHash]) -> Result<Vec<(String, Option<edkv_acl::Entry>)>, BadRule> + Send + 'static,
 ) -> Result<i64> {
     super::check_loaded(call)?;
     let (host, logins, main_thread) = (call.node.host, call.node.security.logins.clone(), &call.node.main_thread);
-    let plan = move || {
+    let plan = move |elsewhere: &[PasswordHash]| {
         let directory = logins.directory();
-        Ok(UsersChange { base: directory.stored.version, entries: plan(&directory)?.into_iter().collect() })
+        Ok(UsersChange { base: directory.stored.version, entries: plan(&directory, elsewhere)?.into_iter().collect() })
     };
+    let asker = call.caller.client.permissions.grant();
     call.caller.client.is_changing_users.store(true, SeqCst);
     let outcome = call.await_host(|verdict, waker| {
         main_thread.spawn(async move {
-            _ = verdict.set(peer::change_users(host, plan).await.map(|change| change.entries.len() as i64));
+            let (elsewhere, is_complete) = match reach.files_of {
+                Some(name) => peer::passwords_elsewhere(host.cluster, asker.name(), name).await,
+                None => (Vec::new(), Ok(())),
+            };
+            let changed = peer::change_users(host, reach.is_removal, move || plan(&elsewhere)).await;
+            _ = verdict.set(match (changed, is_complete) {
+                (Ok(_) | Err(ErrorReply::Unknown(_)), Err(incomplete)) => Err(incomplete),
+                (changed, _) => changed.map(|change| change.entries.len() as i64),
+            });
             drop(waker);
         });
     });

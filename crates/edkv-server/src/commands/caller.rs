@@ -52,7 +52,7 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub(crate) fn new(context: &'static Context, who: Who, local_address: SocketAddr, account: Arc<Account>) -> Self {
-        let login = Login::new(&context.security, who);
+        let login = Login::after_entrance(&context.security, who);
         let permissions = login.grant.clone().into();
         let client = context.metrics.clients.add(who.address, local_address, clock::now().time, permissions);
         acl::bring_up_to_date(context, &client);

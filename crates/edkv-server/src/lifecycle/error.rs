@@ -45,6 +45,12 @@ pub enum Error {
         "the {0} address {1} is beyond loopback, and would accept anybody without authentication; pass {2}, or else --insecure"
     )]
     Exposed(&'static str, String, &'static str),
+    /// An address beyond loopback would take passwords without TLS.
+    #[error(
+        "the {0} address {1} is beyond loopback, and passwords would cross the network in clear text; pass --tls-cert \
+         and --tls-key, or to go on without TLS, pass --plaintext-clients or set EDKV_PLAINTEXT_CLIENTS=true"
+    )]
+    ClearText(&'static str, String),
     /// The data directory cannot be used.
     #[error("cannot use the data directory {0}: {1}")]
     Open(PathBuf, bootstrap::Error),

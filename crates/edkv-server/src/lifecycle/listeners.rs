@@ -55,6 +55,9 @@ async fn bind(options: &Options, port: Port, address: &str) -> Result<TcpListene
     if let Some(flags) = resolved.iter().find_map(|&resolved| options.security.missing_for(port, resolved)) {
         return Err(Error::Exposed(port.name(), address.into(), flags));
     }
+    if resolved.iter().any(|&resolved| options.security.exposes_passwords(port, resolved)) {
+        return Err(Error::ClearText(port.name(), address.into()));
+    }
     let listener = TcpListener::bind(resolved.as_slice()).await.map_err(failed)?;
     rustix::net::listen(&listener, BACKLOG).map_err(io::Error::from)?;
     Ok(listener)

@@ -28,7 +28,7 @@ pub(crate) async fn accept_each<Task>(
     let mut limiter = HandshakeLimiter::for_port(port);
     loop {
         match listener.accept().await {
-            Ok((tcp, _)) => drop(tokio::spawn(handle(tcp, limiter.enter().await))),
+            Ok((tcp, from)) => drop(tokio::spawn(handle(tcp, limiter.enter(from).await))),
             Err(error) => {
                 if error.kind() == io::ErrorKind::InvalidInput
                     && let Ok(listening) = listen_again(&listener)

@@ -3,7 +3,9 @@
 pub(crate) mod accept;
 pub(crate) mod buffer;
 pub(crate) mod descriptors;
+pub(crate) mod guesses;
 pub(crate) mod limiter;
+mod origin;
 pub(crate) mod passwords;
 pub(crate) mod security;
 pub(crate) mod silence;

@@ -7,9 +7,14 @@ use std::sync::Arc;
 use edkv_acl::{PasswordHash, Users};
 use edkv_secure::Password;
 use parking_lot::RwLock;
+use tokio::sync::Notify;
 
+use super::guesses::Guesses;
 use super::security::RELOAD_EVERY;
 use super::users::{Directory, OwnPasswords};
+
+/// So many hexadecimal digits are a secret, and no word, name or date.
+const FEWEST_DIGITS: usize = 32;
 
 /// Some passwords of a built-in user.
 #[derive(Clone)]
@@ -26,14 +31,21 @@ pub struct Logins {
     /// For the users `default` and `admin`.
     sources: Arc<[Vec<PasswordSource>; 2]>,
     directory: Arc<RwLock<Arc<Directory>>>,
+    /// Notified when the files have given other passwords.
+    pub(crate) reloaded: Arc<Notify>,
+    pub(crate) guesses: Arc<Guesses>,
 }
 
 impl Logins {
     /// A `data` password reads and writes keys. An `admin` password changes the cluster, backs it up or empties it.
     pub fn new(data: Vec<PasswordSource>, admin: Vec<PasswordSource>) -> Result<Self, String> {
         let sources = Arc::new([data, admin]);
+        for PasswordSource { file, passwords } in sources.iter().flatten() {
+            let Some(file) = file else { continue };
+            check_has_no_comment(passwords).map_err(|why| format!("cannot use {}: {why}", file.display()))?;
+        }
         let directory = Directory::new(hashes(&sources)?, Users::default(), None);
-        Ok(Self { sources, directory: Arc::new(RwLock::new(directory.into())) })
+        Ok(Self { sources, directory: Arc::new(RwLock::new(directory.into())), ..Self::default() })
     }
 
     pub(crate) fn directory(&self) -> Arc<Directory> {
@@ -62,7 +74,8 @@ impl Logins {
                 let Some(contents) = read(file.clone()).await else { continue };
                 let (last, times) = seen.entry(place).or_default();
                 (*times, *last) = (if *last == contents { *times + 1 } else { 1 }, contents);
-                match (*times == 2).then(|| Password::parse_all(last)) {
+                let parse = || Password::parse_all(last).and_then(|all| check_has_no_comment(&all).map(|()| all));
+                match (*times == 2).then(parse) {
                     Some(Ok(passwords)) => (source.passwords, is_news) = (passwords, true),
                     Some(Err(problem)) => {
                         tracing::error!("keeping the earlier passwords of {}: {problem}", file.display())
@@ -73,6 +86,7 @@ impl Logins {
             match is_news.then(|| hashes(&sources)) {
                 Some(Ok(own)) if own != self.directory().own => {
                     self.set_own(own);
+                    self.reloaded.notify_one();
                     tracing::info!("loaded new passwords");
                 }
                 Some(Err(problem)) => tracing::error!("keeping the earlier passwords: {problem}"),
@@ -84,6 +98,23 @@ impl Logins {
     fn set_own(&self, own: OwnPasswords) {
         let mut directory = self.directory.write();
         *directory = Directory::new(own, directory.stored.clone(), Some(&directory)).into();
+    }
+}
+
+/// Every line of a node's file logs in, and any word may be a comment. So several lines must all be plain secrets.
+fn check_has_no_comment(lines: &[Password]) -> Result<(), String> {
+    let is_secret = |line: &[u8]| line.len() >= FEWEST_DIGITS && line.iter().all(u8::is_ascii_hexdigit);
+    match lines {
+        [only] if only.begins_like_a_comment() => {
+            Err("its line begins like a comment, and would log in. If the line is the password, give it to the node \
+                 in the password's variable"
+                .into())
+        }
+        [_, _, ..] if !lines.iter().all(|line| is_secret(line.reveal())) => Err(format!(
+            "one of its lines may be a comment, and would log in. A file may have several passwords only if each is \
+             {FEWEST_DIGITS} or more hexadecimal digits. Put any other password in a file of its own, and repeat the flag"
+        )),
+        _ => Ok(()),
     }
 }
 

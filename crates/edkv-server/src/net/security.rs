@@ -23,6 +23,8 @@ pub struct Security {
     pub peer_tls: Option<PeerTls>,
     /// Whether a port without authentication may listen beyond loopback.
     pub insecure: bool,
+    /// Whether clients may send their passwords without TLS beyond loopback.
+    pub plaintext_clients: bool,
 }
 
 /// One of a node's addresses.
@@ -60,7 +62,17 @@ impl Security {
             }
             Port::Peer => self.peer_tls.is_none().then_some("--peer-cert, --peer-key and --peer-ca"),
         };
-        missing.filter(|_| !self.insecure && !address.ip().to_canonical().is_loopback())
+        missing.filter(|_| self.guards(address))
+    }
+
+    /// Whether passwords would cross a network to `address` in clear text, which the operator has not allowed.
+    pub(crate) fn exposes_passwords(&self, port: Port, address: SocketAddr) -> bool {
+        let is_clear = matches!(port, Port::Client | Port::Replica) && self.client_tls.is_none();
+        is_clear && !self.plaintext_clients && self.guards(address)
+    }
+
+    fn guards(&self, address: SocketAddr) -> bool {
+        !self.insecure && !address.ip().to_canonical().is_loopback()
     }
 }
 

@@ -23,6 +23,22 @@ pub(crate) struct OwnPasswords {
     pub(crate) admin: Vec<PasswordHash>,
 }
 
+/// The passwords that a connection has shown that it knows. The connection stays only while its user accepts one.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Shown {
+    pub(crate) at_login: Option<PasswordHash>,
+    /// The last password that the connection has given to its own user.
+    pub(crate) given: Option<PasswordHash>,
+    /// The connection is another node's, which holds its own client to a password.
+    pub(crate) is_forwarded: bool,
+}
+
+impl Shown {
+    pub(crate) fn satisfies(&self, user: &User) -> bool {
+        self.is_forwarded || user.is_open || [self.at_login, self.given].iter().flatten().any(|it| user.accepts(it))
+    }
+}
+
 /// One version of the node's users.
 pub(crate) struct Directory {
     pub(super) own: OwnPasswords,
@@ -103,8 +119,14 @@ impl Directory {
         }
     }
 
-    /// What to store for the user `name` after `rules`.
-    pub(crate) fn entry_after(&self, name: &str, rules: &[Vec<u8>], catalog: &dyn Catalog) -> Result<Entry, BadRule> {
+    /// What to store for the user `name` after `rules`. The passwords `elsewhere` end too, unless the rules add them.
+    pub(crate) fn entry_after(
+        &self,
+        name: &str,
+        rules: &[Vec<u8>],
+        elsewhere: &[PasswordHash],
+        catalog: &dyn Catalog,
+    ) -> Result<Entry, BadRule> {
         let (mut user, own) = (self.user(name).with(rules, catalog)?, self.own_passwords(name));
         let has_all_rights = user.is_on && !user.is_open && user.selectors()[0].allows_everything();
         if name == ADMIN && !has_all_rights {
@@ -117,11 +139,33 @@ impl Directory {
             return Err(BadRule("The users 'default' and 'admin' must not share a password".into()));
         }
         let stored = self.stored.get(name).cloned().unwrap_or_default();
-        let mut retired = Vec::from_iter(stored.retired.iter().filter(|hash| !own.contains(hash)).chain(own).copied());
+        let mut retired = stored.retired.clone();
+        // A stored password may be in another node's file as well.
+        let stored_passwords = stored.user.passwords.iter().filter(|_| [DEFAULT, ADMIN].contains(&name));
+        for hash in own.iter().chain(elsewhere).chain(stored_passwords) {
+            if !retired.contains(hash) {
+                retired.push(*hash);
+            }
+        }
         retired.retain(|hash| !user.passwords.contains(hash));
         // A password that is only in the files must end when it is taken out of them.
         user.passwords.retain(|hash| !own.contains(hash) || stored.user.passwords.contains(hash));
         Ok(Entry { user: user.into(), retired, ..stored })
+    }
+
+    /// Whether `rules` may take a login or a right from the user `name`. The answer stays true once the rules have been
+    /// applied, since a command that is sent again must wait for the same nodes.
+    pub(crate) fn is_removal(&self, name: &str, rules: &[Vec<u8>]) -> bool {
+        let user = self.user(name);
+        // A first password ends `nopass`. One that the user has already may have done so.
+        let may_be_first = |hash| user.is_open || user.passwords.first() == Some(&hash);
+        rules.iter().any(|rule| match (rule.to_ascii_lowercase().as_slice(), rule.as_slice()) {
+            (_, [b'>', password @ ..]) => may_be_first(PasswordHash::of(password)),
+            (_, [b'#', hex @ ..]) => PasswordHash::parse(hex).is_ok_and(may_be_first),
+            (_, [b'+' | b'~' | b'%' | b'&' | b'(', ..]) => false,
+            (b"on" | b"nopass" | b"allkeys" | b"allchannels" | b"allcommands" | b"durable" | b"nodurable", _) => false,
+            _ => true,
+        })
     }
 
     fn own_passwords(&self, name: &str) -> &[PasswordHash] {

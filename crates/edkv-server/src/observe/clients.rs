@@ -12,6 +12,8 @@ use edkv_push::Inbox;
 use edkv_session::Permissions;
 use parking_lot::Mutex;
 
+use crate::net::users::Shown;
+
 /// Labels are cut to this length, so that a connection's fixed charge of memory covers them.
 const MAX_LABEL_BYTES: usize = 64;
 
@@ -41,6 +43,7 @@ pub(crate) struct Client {
     pub(crate) inbox: OnceLock<Arc<Inbox>>,
     /// The connection awaits a change of the users. If that removes its own user, it must still get the reply.
     pub(crate) is_changing_users: AtomicBool,
+    pub(crate) shown: Mutex<Shown>,
     is_killed: AtomicBool,
     is_dismissed: AtomicBool,
     task: Mutex<Waker>,
@@ -129,6 +132,7 @@ impl Clients {
             secret: OnceLock::new(),
             inbox: OnceLock::new(),
             is_changing_users: AtomicBool::new(false),
+            shown: Mutex::default(),
             is_killed: AtomicBool::new(false),
             is_dismissed: AtomicBool::new(false),
             task: Mutex::new(Waker::noop().clone()),

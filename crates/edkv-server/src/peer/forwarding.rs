@@ -36,7 +36,7 @@ pub(crate) fn dial_as(thread: &Handle, cluster: &'static Cluster, to: NodeId, us
 }
 
 /// Tries again after a failure, since the node may not have heard yet that `to` has died.
-async fn dial(cluster: &Cluster, to: NodeId, login: String) -> io::Result<Stream> {
+pub(super) async fn dial(cluster: &Cluster, to: NodeId, login: String) -> io::Result<Stream> {
     let mut stream = loop {
         match dial_once(cluster, to, FORWARDING).await {
             Ok((stream, _)) => break stream,

@@ -16,7 +16,7 @@ use edkv_secure::Stream;
 use edkv_wire::{ErrorReply, META_GROUP};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::backup_points::{read, write};
 use super::handshake::{USERS, dial_once};
@@ -28,6 +28,8 @@ const TIME_LIMIT: Duration = Duration::from_secs(5);
 /// How long a node waits for what it is asked about, and (below) how long the asker waits for that node.
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A node gives the same answer when its wait has run out. So only an answer that comes well before then confirms.
+const CONFIRMED_WITHIN: Duration = Duration::from_millis(1200);
 const POLL_EVERY: Duration = Duration::from_millis(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
@@ -58,18 +60,32 @@ enum Answer {
     Submitted(Option<Result<u64, String>>),
 }
 
-/// Makes the change that `plan` gives for the node's latest users, and returns it.
+/// Makes the change that `plan` gives for the node's latest users, and returns it. A change that `is_removal`, and so
+/// may take a login or a right away, succeeds only once every node enforces it.
 pub(crate) async fn change_users(
     host: LocalHost,
+    is_removal: bool,
     plan: impl Fn() -> Result<UsersChange, BadRule>,
 ) -> Result<UsersChange, ErrorReply> {
     let unknown = |why: &str| ErrorReply::Unknown(format!("{why}; send the command again").into());
     let stored = timeout(TIME_LIMIT, store(host, plan)).await;
     let (change, wanted) =
         stored.map_err(|_| unknown("the meta group has not confirmed the change, which may still take effect"))??;
-    let confirmed = timeout(TIME_LIMIT, confirm(host, wanted)).await;
-    confirmed.map_err(|_| unknown("the change is stored, but this node or some shard has not confirmed it"))?;
-    Ok(change)
+    let mut silent = Vec::new();
+    match timeout(TIME_LIMIT, confirm(host, wanted, is_removal, &mut silent)).await {
+        Ok(()) => Ok(change),
+        Err(_) if silent.is_empty() => {
+            Err(unknown("the change is stored, but this node or some shard has not confirmed it"))
+        }
+        Err(_) => Err(ErrorReply::Unknown(
+            format!(
+                "the change is stored, but the old rules may still hold on {}; `edkv status` names a node until it has \
+                 the change",
+                silent.join(", ")
+            )
+            .into(),
+        )),
+    }
 }
 
 /// Sets one of the cluster's settings, and gives every node a chance to take that up.
@@ -118,21 +134,27 @@ async fn store(
     }
 }
 
-/// Gives every node a chance to confirm. A revocation must not need a node that is down, but a durable user needs
-/// every shard.
-async fn confirm(host: LocalHost, wanted: Wanted) {
-    let placement = host.cluster.placement();
-    let mut lacking = BTreeSet::from_iter(placement.slots.shards().filter(|_| wanted.rule_version.is_some()));
+/// Gives every node a chance to confirm. A removal needs every node, and a durable user needs every shard. Keeps the ids
+/// of the nodes that a removal still needs in `silent`.
+async fn confirm(host: LocalHost, wanted: Wanted, is_removal: bool, silent: &mut Vec<String>) {
+    let mut lacking =
+        BTreeSet::from_iter(host.cluster.placement().slots.shards().filter(|_| wanted.rule_version.is_some()));
+    let mut enforcing = BTreeSet::new();
     loop {
-        let asking = JoinSet::from_iter(
-            placement.nodes.iter().map(|node| call(host, NodeId(node.number), Ask::Confirm(wanted))),
-        );
-        for answer in asking.join_all().await {
-            if let Some(Answer::Confirmed(shards)) = answer {
+        let ask = |number| async move { Some((number, timed_call(host, NodeId(number), Ask::Confirm(wanted)).await?)) };
+        let asking = JoinSet::from_iter(host.cluster.placement().nodes.iter().map(|node| ask(node.number)));
+        for (number, (answer, took)) in asking.join_all().await.into_iter().flatten() {
+            if let Answer::Confirmed(shards) = answer {
                 shards.iter().for_each(|shard| _ = lacking.remove(shard));
+                enforcing.extend((took < CONFIRMED_WITHIN).then_some(number));
             }
         }
-        if lacking.is_empty() && host.cluster.enforced_users.load(SeqCst) >= wanted.users_version {
+        // Read first, so that the placement below lists every node that was added before the change.
+        let is_enforced_here = host.cluster.enforced_users.load(SeqCst) >= wanted.users_version;
+        let placement = host.cluster.placement();
+        let needed = placement.nodes.iter().filter(|node| is_removal && !enforcing.contains(&node.number));
+        *silent = needed.map(|node| node.id.clone()).collect();
+        if is_enforced_here && lacking.is_empty() && silent.is_empty() {
             return;
         }
         sleep(10 * RETRY_PAUSE).await;
@@ -140,13 +162,19 @@ async fn confirm(host: LocalHost, wanted: Wanted) {
 }
 
 async fn call(host: LocalHost, node: NodeId, ask: Ask) -> Option<Answer> {
+    Some(timed_call(host, node, ask).await?.0)
+}
+
+/// Also returns how long the answer took, without the dial.
+async fn timed_call(host: LocalHost, node: NodeId, ask: Ask) -> Option<(Answer, Duration)> {
     if node == host.cluster.id() {
-        return Some(answer(host, ask).await);
+        let asked = Instant::now();
+        return Some((answer(host, ask).await, asked.elapsed()));
     }
     let exchange = async {
-        let (mut stream, _) = dial_once(host.cluster, node, USERS).await?;
+        let ((mut stream, _), asked) = (dial_once(host.cluster, node, USERS).await?, Instant::now());
         write(&mut stream, &ask).await?;
-        read(&mut stream).await
+        read(&mut stream).await.map(|answer| (answer, asked.elapsed()))
     };
     timeout(PATIENCE, exchange).await.ok()?.ok()
 }

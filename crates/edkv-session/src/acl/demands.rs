@@ -82,6 +82,8 @@ enum Uses {
     /// Only feeds, whose keys are checked as they are shown.
     Feeds,
     AllKeys(KeyAccess),
+    /// Every key, if the subcommand counts keys.
+    SlotCounts,
     /// The first argument.
     Channel,
     Channels {
@@ -145,7 +147,8 @@ fn uses<N: Node>(command: &Command<N>, name: &str) -> Uses {
         ("xread", Handler::Function(_)) => Uses::Feeds,
         ("xread", _) => Uses::Streams,
         ("flushall" | "flushdb", _) => Uses::AllKeys(Write),
-        ("ed.backup" | "randomkey", _) => Uses::AllKeys(Read),
+        ("dbsize" | "ed.backup" | "randomkey", _) => Uses::AllKeys(Read),
+        ("cluster", _) => Uses::SlotCounts,
         ("ed.recover", _) => Uses::AllKeys(ReadWrite),
         ("publish" | "spublish", _) => Uses::Channel,
         ("subscribe" | "ssubscribe" | "psubscribe", _) => Uses::Channels { are_patterns: name == "psubscribe" },
@@ -184,6 +187,10 @@ impl<N: Node> Command<N> {
         let (first, others) = match self.demands.uses {
             Uses::Nothing => return None,
             Uses::AllKeys(access) => return unmet(Need::AllKeys(access)),
+            Uses::SlotCounts => {
+                let is = |name: &str| args.get(1).is_some_and(|word| word.eq_ignore_ascii_case(name.as_bytes()));
+                return (is("countkeysinslot") || is("slot-stats")).then_some(Need::AllKeys(Read)).and_then(unmet);
+            }
             Uses::Channel => return unmet(Need::Channel(args[1], false)),
             Uses::Channels { are_patterns } => {
                 return args[1..].iter().find_map(|it| unmet(Need::Channel(it, are_patterns)));

@@ -535,7 +535,10 @@ fn run_keyless<N: Node>(call: &mut Call<N>, step: Step, position: usize) {
         Err(Stop::Error(error)) => call.out().error(error),
         Err(Stop::Suspend(_)) => {
             *call.progress = None;
-            call.out().error("ERR this list is too long for a MULTI");
+            call.out().error(match command.name {
+                "auth" | "hello" => "ERR this host has sent too many wrong passwords to log in inside a MULTI",
+                _ => "ERR this list is too long for a MULTI",
+            });
         }
     }
 }

@@ -5,7 +5,7 @@
 //! the shards' marks show.
 
 use anyhow::{Context, Result};
-use edkv_client::Connection;
+use edkv_client::{Connection, Reply};
 use edkv_wire::{Receipt, ShardInfo};
 
 use super::source::{ask, field};
@@ -23,6 +23,7 @@ pub(super) struct Led {
     pub(super) marks: Vec<Receipt>,
     /// A key of each shard.
     pub(super) shard_keys: Vec<String>,
+    /// 0 if the user may not count the keys.
     pub(super) keys: u64,
 }
 
@@ -46,6 +47,8 @@ impl Led {
         let size = match ask(connection, &["DBSIZE", "LOCAL"]).await {
             // Earlier builds lack the word, and always count the shards that they lead.
             Err(error) if format!("{error:#}").contains("wrong number") => ask(connection, &["DBSIZE"]).await?,
+            // The user may not read every key. A build that refuses for that reason counts each `FLUSHALL`.
+            Err(error) if format!("{error:#}").contains("No permissions to access a key") => Reply::Int(0),
             size => size?,
         };
         let keys = size.as_int().context("DBSIZE got a malformed reply")?;

@@ -12,6 +12,8 @@ mod fingerprint;
 mod from_edkv;
 mod hidden;
 mod list;
+#[cfg(test)]
+mod odd_replies;
 mod pass;
 mod pipeline;
 mod source;
@@ -144,7 +146,10 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
 async fn prepare(args: &Args, client: &Client) -> Result<Source> {
     let source = Source::discover(&args.source, RateLimit::new(args.rate)).await?;
-    ensure!(source.key_count() > 0 || !args.policy.delete, "the source is empty, so --delete would delete every key");
+    ensure!(
+        source.key_count() > 0 || !args.policy.delete,
+        "the source is empty, so --delete would delete every key. An edkv also looks empty to a user without `~*`"
+    );
     source.check_hides_no_key(args.policy.pattern()).await?;
     // Every key would verify, and the operator might then delete the only copy.
     let history = client.query("EXISTS", "", &[]).await.context("cannot reach edkv")?.receipt.history;

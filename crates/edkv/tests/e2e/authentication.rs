@@ -276,10 +276,20 @@ fn a_node_does_not_listen_beyond_loopback_in_the_open_unless_it_is_told_to() -> 
 
     let [mut told, mut locked] = [(); 2].map(|()| serve_listening(&cluster, &["--listen-client"]));
     told.arg("--insecure");
-    locked.env("EDKV_PASSWORD", "sesame");
+    locked.env("EDKV_PASSWORD", "sesame").env("EDKV_PLAINTEXT_CLIENTS", "true");
     for mut allowed in [told, locked] {
         let _node = Process(allowed.spawn()?);
         wait_for("it to start", || Ok(TcpStream::connect(cluster.node("a0").addresses().http)?))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_takes_no_password_in_clear_text_beyond_loopback_unless_it_is_told_to() -> Result<()> {
+    let cluster = Cluster::prepare(single())?;
+    for flag in ["--listen-client", "--listen-replica"] {
+        let said = complaint(serve_listening(&cluster, &[flag]).env("EDKV_PASSWORD", "sesame"))?;
+        assert!(said.contains("--tls-cert") && said.contains("--plaintext-clients"), "{said}");
     }
     Ok(())
 }

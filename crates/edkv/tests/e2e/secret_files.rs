@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Options, wait_for};
 
-use crate::support::{EDKV, address, complaint, ok, serve, single, start};
+use crate::support::{EDKV, address, complaint, ok, serve, single, start, wait_until};
 
 fn save(cluster: &Cluster, name: &str, contents: impl AsRef<[u8]>) -> Result<PathBuf> {
     let path = cluster.dir().join(name);
@@ -32,12 +32,15 @@ fn accepts(cluster: &Cluster, password: &str) -> Result<bool> {
 #[test]
 fn a_node_takes_the_passwords_in_its_files_and_nothing_else() -> Result<()> {
     let cluster = start(single())?;
-    let files =
-        [save(&cluster, "windows", utf16("old\nnew\n"))?, save(&cluster, "marked", "\u{feff}\r\n#open sesame")?];
+    let [old, new] = ["0a", "1b"].map(|digits| digits.repeat(24));
+    let files = [
+        save(&cluster, "windows", utf16(&format!("{old}\n{new}\n")))?,
+        save(&cluster, "marked", "\u{feff}\r\nopen #sesame")?,
+    ];
     let mut node = serve(&cluster);
     node.arg("--password-file").arg(&files[0]).arg("--password-file").arg(&files[1]).env("EDKV_PASSWORD", "unused");
     restart_as(&cluster, &mut node)?;
-    for password in ["old", "new", "#open sesame", "\0", "\u{feff}", "", "unused"].into_iter().enumerate() {
+    for password in [&old, &new, "open #sesame", "\0", "\u{feff}", "", "unused"].into_iter().enumerate() {
         assert_eq!(accepts(&cluster, password.1)?, password.0 < 3, "{password:?}");
     }
     let mut put = cluster.tool(&["put", "trip", "paid", "--timeout=60s", "--password-file"])?;
@@ -68,6 +71,26 @@ fn a_node_does_not_start_with_what_may_be_no_password() -> Result<()> {
     }
     for (value, cause) in [(&b"\xff\xfesesame"[..], "not UTF-8"), (b"open\nsesame", "several lines")] {
         assert!(complaint(serve(&cluster).env("EDKV_PASSWORD", OsStr::from_bytes(value)))?.contains(cause));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_comment_of_one_word_in_a_password_file_is_no_password() -> Result<()> {
+    let cluster = start(single())?;
+    let file = save(&cluster, "password", "7f3a9c41d2e86b05\n")?;
+    restart_as(&cluster, serve(&cluster).arg("--password-file").arg(&file))?;
+    assert!(accepts(&cluster, "7f3a9c41d2e86b05")?);
+    fs::write(&file, "7f3a9c41d2e86b05\nbilling\n")?;
+    wait_until("the node to read the file", || Ok(cluster.node("a0").log().contains(" passwords")))?;
+    assert!(accepts(&cluster, "7f3a9c41d2e86b05")? && !accepts(&cluster, "billing")?);
+
+    cluster.node("a0").kill();
+    for contents in ["7f3a9c41d2e86b05\nbilling\n", &format!("20270109\n{}\n", "7f".repeat(24)), "#todo\n", "// none"] {
+        fs::write(&file, contents)?;
+        for flag in ["--password-file", "--admin-password-file"] {
+            assert!(complaint(serve(&cluster).arg(flag).arg(&file))?.contains("comment"), "{contents}");
+        }
     }
     Ok(())
 }

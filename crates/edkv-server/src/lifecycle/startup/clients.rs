@@ -33,7 +33,7 @@ pub(super) async fn serve(unsealed: Arc<Unsealed>, listener: Arc<TcpListener>) {
             let task = async {
                 let mut input = ReadBuffer::new(READ_BYTES);
                 tcp.set_nodelay(true)?;
-                let login = Login::new(&unsealed.options.security, Who::at(tcp.peer_addr()?));
+                let login = Login::after_entrance(&unsealed.options.security, Who::at(tcp.peer_addr()?));
                 let (stream, _) = place.run(authenticate(&unsealed.options.security, tcp, &mut input)).await?;
                 let _permit = permits.try_acquire().map_err(io::Error::other)?;
                 serve_connection(&unsealed, login, stream, input).await
@@ -86,8 +86,13 @@ async fn run(
     let (security, failed) = (&unsealed.options.security, |error| ErrorReply::Err(format!("{error}").into()));
     match name.as_slice() {
         b"auth" => {
+            login.await_turn(security, args).await?;
             login.admit(security, &[], args)?;
             out.simple("OK");
+        }
+        _ if !login.still_holds(security) => {
+            login.has_failed = true;
+            return Err(ErrorReply::Other("NOAUTH Authentication required.".into()));
         }
         b"ping" => out.simple("PONG"),
         b"ed.init" if !login.is_operator() => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use edkv_cluster::Placement;
-use edkv_lab::{Cluster, Node, Options};
+use edkv_lab::{Cluster, Connection, Node, Options};
 use edkv_wire::META_GROUP;
 
 use super::{change, expect, log_in, say, shown};
@@ -18,6 +18,12 @@ use crate::support::{led_by_a0, losing, single, small, start, wait_until};
 
 fn await_users(node: &Node, names: &str) -> Result<()> {
     wait_until(names, || Ok(say(&mut node.connect()?, "ACL USERS")? == names))
+}
+
+/// Deletes `eve` on every node but the `absent` one.
+fn delete_eve_without(admin: &mut Connection, absent: &str) -> Result<()> {
+    let words = format!("still hold on {absent};");
+    wait_until("the removal to be stored", || Ok(say(admin, "ACL DELUSER eve")?.contains(&words)))
 }
 
 #[test]
@@ -71,7 +77,7 @@ fn status_names_a_node_that_has_not_heard_of_a_revocation() -> Result<()> {
     change(&mut admin, "SETUSER eve on >pw +@all ~*")?;
     let mut eve = log_in(c0, "eve")?;
     cluster.change_network(|network| network.isolate(&["c0"]));
-    change(&mut admin, "DELUSER eve")?;
+    delete_eve_without(&mut admin, "c0")?;
     change(&mut admin, "SETUSER eve on >another +@all ~*")?;
     let status = || anyhow::Ok(String::from_utf8(cluster.tool(&["status", "--json"])?.output()?.stdout)?);
     wait_until("the warning", || Ok(status()?.contains("is not known to have reached c0,")))?;
@@ -163,9 +169,13 @@ fn with_two_users() -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn tighten_the_rules(cluster: &Cluster) -> Result<()> {
+fn tighten_the_rules(cluster: &Cluster, absent: Option<&str>) -> Result<()> {
     let mut admin = cluster.node("b0").connect()?;
-    change(&mut admin, "DELUSER eve").and_then(|()| change(&mut admin, "SETUSER billing durable"))?;
+    match absent {
+        Some(absent) => delete_eve_without(&mut admin, absent)?,
+        None => change(&mut admin, "DELUSER eve")?,
+    }
+    change(&mut admin, "SETUSER billing durable")?;
     edkv(cluster, &["config", "set", "durable_keys", "trip:*", "--timeout=60s"], 0).map(drop)
 }
 
@@ -174,7 +184,7 @@ fn a_recovery_keeps_the_changes_that_only_the_last_nodes_log_holds() -> Result<(
     let cluster = with_two_users()?;
     let (a0, file) = (cluster.node("a0"), cluster.node("a0").data_dir().join("cluster_meta"));
     let earlier = fs::read(&file)?;
-    tighten_the_rules(&cluster)?;
+    tighten_the_rules(&cluster, None)?;
     let statuses = cluster.nodes().iter().map(Node::status).collect::<Result<Vec<_>>>()?;
     let last = statuses.iter().filter_map(|status| Some(status.meta_group.as_ref()?.commit_index)).max();
     wait_until("a0 to log the changes", || {
@@ -198,7 +208,7 @@ fn recover_without_the_later_rules() -> Result<Cluster> {
     let cluster = with_two_users()?;
     let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
     a0.stop()?;
-    tighten_the_rules(&cluster)?;
+    tighten_the_rules(&cluster, Some("a0"))?;
     wait_until("c0 to save the rule", || {
         Ok(fs::read_to_string(c0.data_dir().join("cluster_meta"))?.contains("trip:*"))
     })?;

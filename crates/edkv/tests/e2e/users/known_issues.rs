@@ -2,51 +2,30 @@
 
 use std::fs;
 
-use anyhow::{Result, ensure};
-use edkv_lab::wait_for;
+use anyhow::Result;
+use edkv_acl::PasswordHash;
 
-use super::{change, log_in, say, with_eve};
-use crate::support::{Process, led_by_a0, serve, single, start};
+use super::{say, with_eve};
+use crate::init::edkv;
 
 #[test]
-#[should_panic(expected = "known issue: the revoked user logs in")]
-fn a_node_that_is_cut_off_lets_no_revoked_user_in() {
-    let login = || -> Result<String> {
-        let cluster = start(led_by_a0())?;
-        let (mut admin, cut_off) = (cluster.node("a0").connect()?, cluster.node("c0"));
-        change(&mut admin, "SETUSER bob on >pw")?;
-        change(&mut admin, "SETUSER eve on >pw +@all ~*")?;
-        wait_for("c0 to know eve", || {
-            ensure!(say(&mut log_in(cut_off, "eve")?, "ACL WHOAMI")? == "eve");
-            Ok(())
-        })?;
-        cluster.change_network(|network| network.isolate(&["c0"]));
-        change(&mut admin, "DELUSER eve")?;
-        say(&mut cut_off.connect()?, "AUTH eve pw")
+#[should_panic(expected = "known issue: the backup has a fast hash")]
+fn a_backup_has_no_fast_hash_of_a_password() {
+    let manifest = || -> Result<String> {
+        let (cluster, ..) = with_eve("+@all ~*")?;
+        edkv(&cluster, &["backup", "saved"], 0)?;
+        Ok(fs::read_to_string(cluster.dir().join("saved/manifest.json"))?)
     };
-    assert_ne!(login().unwrap(), "OK", "known issue: the revoked user logs in");
+    let hash = PasswordHash::of(b"pw").to_string();
+    assert!(!manifest().unwrap().contains(&hash), "known issue: the backup has a fast hash");
 }
 
 #[test]
-#[should_panic(expected = "known issue: every guess is judged")]
-fn one_host_cannot_guess_a_thousand_passwords() {
-    let (cluster, ..) = with_eve("+@all ~*").unwrap();
-    let guesser = || cluster.node("a0").connect().unwrap();
-    let is_judged =
-        |guess| say(&mut guesser(), &format!("AUTH eve {guess}")).is_ok_and(|it| it.starts_with("WRONGPASS"));
-    assert!(!(0..1000).all(is_judged), "known issue: every guess is judged");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the comment is a password")]
-fn a_comment_of_one_word_in_a_password_file_is_no_password() {
-    let login = || -> Result<String> {
-        let cluster = start(single())?;
-        let (node, file) = (cluster.node("a0"), cluster.dir().join("password"));
-        node.stop()?;
-        fs::write(&file, "7f3a9c41d2e86b05\nbilling\n")?;
-        let _node = Process(serve(&cluster).arg("--password-file").arg(&file).spawn()?);
-        wait_for("an answer", || say(&mut node.connect()?, "AUTH billing"))
+#[should_panic(expected = "known issue: the hidden key is counted")]
+fn info_counts_only_the_keys_that_the_user_may_read() {
+    let info = || -> Result<String> {
+        let (_cluster, mut admin, mut eve) = with_eve("+@all ~own")?;
+        say(&mut admin, "ED.SET fare 1 DURABLE").and_then(|_| say(&mut eve, "INFO keyspace"))
     };
-    assert_ne!(login().unwrap(), "OK", "known issue: the comment is a password");
+    assert!(!info().unwrap().contains("keys=1,"), "known issue: the hidden key is counted");
 }

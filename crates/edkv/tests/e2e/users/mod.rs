@@ -3,8 +3,11 @@
 mod built_in;
 mod cluster;
 mod every_command;
+mod guessing;
 mod known_issues;
 mod like_valkey;
+mod odd_arguments;
+mod removals;
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Connection, Node, Options};
@@ -72,7 +75,8 @@ fn key_patterns_bind_every_way_to_a_key() -> Result<()> {
     say(&mut admin, "EVAL return(redis.call('get',ARGV[1])) 1 {t}own {t}fare")?;
     let denied = "GET {t}fare, MGET {t}own {t}fare, SET {t}seen 3, COPY {t}fare {t}own2, RENAME {t}own {t}seen, \
         WATCH {t}fare, BLPOP {t}own2 {t}fare 0, XREAD STREAMS {t}fare 0, ED.GET {t}fare, ED.SET {t}seen 3, \
-        ED.DEL {t}own, ED.ZADD {t}fare 1 m, ED.LSCAN {t}fare 0, EVAL return 1 {t}fare, FLUSHALL, ED.BACKUP BEGIN 0";
+        ED.DEL {t}own, ED.ZADD {t}fare 1 m, ED.LSCAN {t}fare 0, EVAL return 1 {t}fare, FLUSHALL, ED.BACKUP BEGIN 0, \
+        DBSIZE, ED.DBSIZE, CLUSTER COUNTKEYSINSLOT 15891, CLUSTER SLOT-STATS SLOTSRANGE 15891 15891";
     denied.split(", ").for_each(|command| expect(&mut eve, command, "NOPERM"));
     expect(&mut eve, "MULTI; SET {t}own 5; GET {t}fare; EXEC", "EXECABORT");
     expect(&mut eve, "EVAL return(redis.call('get','{t}fare')) 1 {t}own", "ERR ACL failure in script");

@@ -1,0 +1,101 @@
+//! Once a removal has succeeded, no node and no connection goes on with what was removed.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use edkv_lab::{Cluster, Node, Options};
+
+use super::{change, expect, log_in, say, with_eve};
+use crate::support::{led_by_a0, serve, single, start, wait_until};
+
+#[test]
+fn no_removal_succeeds_while_a_node_that_is_cut_off_lets_the_user_in() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let (a0, c0) = (cluster.node("a0"), cluster.node("c0"));
+    let removals = [
+        ("ann", ">pw", "DELUSER ann"),
+        ("bob", ">pw", "SETUSER bob off"),
+        ("cat", ">pw", "SETUSER cat resetpass >new"),
+        ("dan", ">pw", "SETUSER dan -ping"),
+        ("eve", "nopass", "SETUSER eve >new"),
+    ];
+    for (name, password, _) in removals {
+        change(&mut a0.connect()?, &format!("SETUSER {name} on {password} +@all"))?;
+        wait_until("c0 to know the user", || Ok(say(&mut log_in(c0, name)?, "ACL WHOAMI")? == name))?;
+    }
+    cluster.change_network(|network| network.isolate(&["c0"]));
+    let await_unknown = |removal: &str| {
+        wait_until("a reply that names c0", || {
+            let reply = say(&mut a0.connect()?, &format!("ACL {removal}"))?;
+            assert!(reply.starts_with("UNKNOWN"), "{removal} got {reply}");
+            Ok(reply.contains("still hold on c0;"))
+        })
+    };
+    std::thread::scope(|scope| {
+        for (_, _, removal) in removals {
+            // The second try has nothing left to change.
+            scope.spawn(move || await_unknown(removal).and_then(|()| await_unknown(removal)).unwrap());
+        }
+    });
+    change(&mut a0.connect()?, "SETUSER newcomer on >pw +@all ~*")?;
+
+    cluster.heal();
+    for (name, _, removal) in removals {
+        change(&mut a0.connect()?, removal)?;
+        assert_ne!(say(&mut c0.connect()?, &format!("AUTH {name} pw; PING")).unwrap_or_default(), "PONG");
+    }
+    Ok(())
+}
+
+#[test]
+fn removing_a_password_closes_just_the_connections_that_used_it() -> Result<()> {
+    let (cluster, mut admin, mut old) = with_eve(">new +@all")?;
+    let (mut new, mut guest) = (cluster.node("a0").connect()?, cluster.node("a0").connect()?);
+    expect(&mut new, "AUTH eve new", "OK");
+    change(&mut admin, "SETUSER eve <pw")?;
+    expect(&mut old, "PING", "closed");
+    expect(&mut new, "PING", "PONG");
+    change(&mut admin, "SETUSER eve resetpass >third")?;
+    expect(&mut new, "PING", "closed");
+
+    expect(&mut guest, "PING", "PONG");
+    change(&mut admin, "SETUSER default >first")?;
+    expect(&mut guest, "PING", "closed");
+    expect(&mut admin, "PING", "PONG");
+    Ok(())
+}
+
+/// Restarts `a0` with a file that has the data password `pw`.
+fn give_a0_a_password(cluster: &Cluster) -> Result<(&Node, PathBuf)> {
+    let (a0, file) = (cluster.node("a0"), cluster.dir().join("password"));
+    fs::write(&file, "pw\n")?;
+    a0.stop()?;
+    a0.start_stand_in(serve(cluster).arg("--password-file").arg(&file))?;
+    Ok((a0, file))
+}
+
+#[test]
+fn taking_a_password_out_of_its_file_closes_the_connections_that_used_it() -> Result<()> {
+    for cluster in [start(single())?, Cluster::start_uninitialized(single())?] {
+        let (a0, file) = give_a0_a_password(&cluster)?;
+        let mut old = log_in(a0, "default")?;
+        expect(&mut old, "PING", "PONG");
+        fs::write(file, "new\n")?;
+        wait_until("the connection to end", || Ok(say(&mut old, "PING").is_err()))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn resetpass_ends_a_password_that_is_only_in_another_nodes_file() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    change(&mut cluster.node("a0").connect()?, "SETUSER operator on >pw +@all")?;
+    let (a0, _) = give_a0_a_password(&cluster)?;
+    let mut old = log_in(a0, "default")?;
+    change(&mut log_in(cluster.node("b0"), "operator")?, "SETUSER default resetpass >new")?;
+    expect(&mut a0.connect()?, "AUTH pw", "WRONGPASS");
+    expect(&mut a0.connect()?, "AUTH new", "OK");
+    expect(&mut old, "PING", "closed");
+    Ok(())
+}
