@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use crate::effect::{Change, Effect, Kind, decode};
 
 /// How far ahead of the clock a new ceiling is. After a change of leader, ids are at most this far in the future.
-const AHEAD_MS: u64 = 1000;
+pub const MAX_ID_AHEAD_MS: u64 = 1000;
 /// How long after the last automatic id the ceiling is still renewed.
 const IN_USE_MS: u64 = 60_000;
 /// How many sequence numbers a leader's band has, for each millisecond by which the leader raises the ceiling.
@@ -83,13 +83,13 @@ impl Ceiling {
 
     /// From when [`Self::renewal`] may have something to log.
     pub(crate) fn next_renewal(&self) -> Option<u64> {
-        let due = self.own.map_or(0, |own| own.saturating_sub(AHEAD_MS / 2));
+        let due = self.own.map_or(0, |own| own.saturating_sub(MAX_ID_AHEAD_MS / 2));
         self.in_use.filter(|&(_, until)| due <= until).map(|_| due)
     }
 
     /// The ceiling to log now, if any. Call [`Self::logged`] if it is.
     pub(crate) fn renewal(&self, now_ms: u64) -> Option<u64> {
-        self.next_renewal().filter(|&due| due <= now_ms).map(|_| now_ms.saturating_add(AHEAD_MS).max(self.floor))
+        self.next_renewal().filter(|&due| due <= now_ms).map(|_| now_ms.saturating_add(MAX_ID_AHEAD_MS).max(self.floor))
     }
 
     pub(crate) fn logged(&mut self, ceiling: u64) {

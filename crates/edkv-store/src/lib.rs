@@ -64,6 +64,7 @@ mod watched_slots;
 mod work;
 
 pub use actor::Actor;
+pub use ceiling::MAX_ID_AHEAD_MS;
 pub use commands::arguments::check_database;
 pub use commands::{COMMANDS, Category, Spec, fits_arity, lookup};
 pub use durable_keys::DurableRule;

@@ -50,6 +50,8 @@ pub struct Progress {
     pub placement: Placement,
     /// The nodes of other clusters that have joined this one.
     pub adopted: Vec<String>,
+    /// The changes of users and settings that only those nodes knew, and that the run did not get to make again.
+    pub lost_rules: BTreeSet<String>,
     /// The groups whose new histories are serving.
     pub recovered: BTreeSet<u32>,
     /// The groups that the run may have stopped, and that do not serve yet. The run has no effect, now or later, on any
@@ -73,6 +75,8 @@ pub struct Command<E> {
     /// The timeout for a leader to step down, and for a new history to serve.
     wait: Duration,
     adopted: Vec<String>,
+    /// The placements of the nodes that were in other clusters.
+    given_up: Vec<Placement>,
     recovered: BTreeSet<u32>,
     pending: BTreeSet<u32>,
 }
@@ -82,18 +86,28 @@ impl<E: Environment> Command<E> {
     pub fn new(environment: E, placement: Placement, options: Options, step_timeout: Duration, wait: Duration) -> Self {
         // A replica counts as closed only once its follower lease is over.
         let step_timeout = step_timeout + 2 * placement.settings.timing.lease;
-        let (adopted, recovered, pending) = Default::default();
-        Self { nodes: Nodes::new(environment, placement, step_timeout), options, wait, adopted, recovered, pending }
+        let (adopted, given_up, recovered, pending) = Default::default();
+        Self {
+            nodes: Nodes::new(environment, placement, step_timeout),
+            options,
+            wait,
+            adopted,
+            given_up,
+            recovered,
+            pending,
+        }
     }
 
     /// Recovers the groups that have no quorum, if the operator agrees.
     pub async fn recover(mut self) -> Result<Progress, Failure> {
         let outcome = self.try_recover().await;
-        let Self { nodes, adopted, recovered, mut pending, .. } = self;
+        let Self { nodes, adopted, given_up, recovered, mut pending, .. } = self;
         if mutant::on("fail-without-saying-pending") {
             pending.clear();
         }
-        let progress = Progress { placement: nodes.view.placement, adopted, recovered, pending };
+        let lacking = |other| Vec::from_iter(ReturnedRules::of(other, &nodes.view.placement).with_consent().in_words());
+        let lost_rules = given_up.iter().filter(|_| !adopted.is_empty()).flat_map(lacking).collect();
+        let progress = Progress { placement: nodes.view.placement, adopted, lost_rules, recovered, pending };
         match outcome {
             Err(Problem::NothingToRecover) if !progress.adopted.is_empty() => Ok(progress),
             Err(problem) => Err(Failure { problem, progress: Box::new(progress) }),
@@ -106,10 +120,10 @@ impl<E: Environment> Command<E> {
         // A node that knows none of the running members refuses them all, and its replicas may complete a quorum. So may
         // an outsider's.
         self.nodes.spread_placement().await;
-        let given_up = self.nodes.placements_of_outsiders();
-        self.adopt_outsiders(&given_up).await?;
+        self.given_up = self.nodes.placements_of_outsiders();
+        self.adopt_outsiders().await?;
         self.await_settling().await?;
-        self.return_rules(&given_up).await?;
+        self.return_rules().await?;
         self.find_empty_nodes().await;
         let plan = self.options.plan(&self.nodes.view)?;
         let groups = if let Plan::Recover { groups, .. } = &plan { &groups[..] } else { &[] };
@@ -124,7 +138,7 @@ impl<E: Environment> Command<E> {
         }
         if groups.iter().any(|planned| planned.group == META_GROUP) {
             self.refound(groups).await?;
-            self.return_rules(&given_up).await?;
+            self.return_rules().await?;
         }
         self.recover_shards(groups.iter().filter(|planned| planned.group != META_GROUP).collect()).await?;
         self.await_voters().await;
@@ -136,14 +150,14 @@ impl<E: Environment> Command<E> {
         if environment.confirm(&view.with_logged_rules(), plan).await { Ok(()) } else { Err(Problem::NotConfirmed) }
     }
 
-    /// Takes up the rules of the placements that are `given_up`, unless that must wait for the meta group's recovery.
-    async fn return_rules(&mut self, given_up: &[Placement]) -> Result<(), Problem> {
+    /// Takes up the rules of the placements that are given up, unless that must wait for the meta group's recovery.
+    async fn return_rules(&mut self) -> Result<(), Problem> {
         let must_wait = self.nodes.view.quorum_status(META_GROUP).is_stuck();
-        if must_wait { Ok(()) } else { self.nodes.return_rules(given_up).await }
+        if must_wait { Ok(()) } else { self.nodes.return_rules(&self.given_up).await }
     }
 
-    /// Moves the nodes that are in another cluster to this one, if the operator agrees. They forget the placements `given_up`.
-    async fn adopt_outsiders(&mut self, given_up: &[Placement]) -> Result<(), Problem> {
+    /// Moves the nodes that are in another cluster to this one, if the operator agrees.
+    async fn adopt_outsiders(&mut self) -> Result<(), Problem> {
         let view = &self.nodes.view;
         if view.outsiders.is_empty() {
             return Ok(());
@@ -158,11 +172,12 @@ impl<E: Environment> Command<E> {
             let shards = replaced.map(|it| it.shard).filter(|&group| group != META_GROUP);
             (view.name(node).to_owned(), shards.collect())
         };
-        let rules = given_up.iter().flat_map(|it| Vec::from_iter(ReturnedRules::of(it, &view.placement).in_words()));
+        let rules =
+            self.given_up.iter().flat_map(|it| Vec::from_iter(ReturnedRules::of(it, &view.placement).in_words()));
         let plan = Plan::Adopt { nodes: view.outsiders.iter().map(losses).collect(), rules: rules.collect() };
         let steps = adoptions(&view.outsiders, &view.placement, None);
         self.confirm(&plan).await?;
-        self.return_rules(given_up).await?;
+        self.return_rules().await?;
         for ((node, group), outcome) in self.nodes.take_steps(steps).await {
             match outcome {
                 Some(Ok(_)) => self.adopted.push(self.nodes.view.name(node).to_owned()),

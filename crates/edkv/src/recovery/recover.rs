@@ -33,6 +33,8 @@ use crate::text::{group_names, shard_range};
 /// How many leases a group that was not recovered has to show a leader, and (below) how often the nodes are asked.
 const LEASES_TO_ELECT: u32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A lost stream id may have been this far ahead of the clocks, and a new history's ids must be higher.
+const STREAM_IDS_AHEAD: Duration = Duration::from_millis(edkv_store::MAX_ID_AHEAD_MS);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -276,6 +278,9 @@ impl Environment for Shell<'_> {
 
     async fn confirm(&mut self, placement: &Placement, plan: &Plan) -> bool {
         let is_shown = writeln!(io::stderr(), "{}", warning(placement, plan, &self.files)).is_ok();
+        if let Plan::Recover { .. } = plan {
+            self.pause(STREAM_IDS_AHEAD).await;
+        }
         if !is_shown || self.args.yes {
             return is_shown;
         }

@@ -148,11 +148,12 @@ pub(super) fn explain(
     recovery::Failure { problem, progress }: &recovery::Failure,
     named: Option<ClusterId>,
 ) -> Failure {
-    let Progress { adopted, recovered, pending, .. } = &**progress;
+    let Progress { adopted, lost_rules, recovered, pending, .. } = &**progress;
     let mut next = Vec::new();
     if !adopted.is_empty() {
         next.push(format!("Joined this cluster: {}.", adopted.join(", ")));
     }
+    next.extend(lost_rules.iter().map(|rule| format!("NOT DONE, so do this yourself after the recovery: {rule}.")));
     if !recovered.is_empty() {
         next.push(format!("Recovered: {}.", group_names(recovered)));
     }
