@@ -64,9 +64,14 @@ impl Cluster {
             let (machine, cluster) = (&self.machines[id], self.cluster_of(id));
             let is_foreign = cluster.is_some_and(|cluster| cluster != placement.first_id());
             let is_outsider = self.node(id).is_some_and(|node| node.placement().cluster_id != placement.cluster_id);
+            let number = self.node(id).map(|node| node.id().0);
             match placement.node_named(&machine.name) {
                 Some(_) if machine.has_left || is_foreign => self.wipe(id),
-                None if is_foreign || is_outsider => self.kill(id).has_left = true,
+                // Two clusters have each added this node, and its disk has the other's number. The manual asks for an empty one.
+                Some(listed) if is_outsider && number != Some(listed.number) => self.wipe(id),
+                None if is_foreign || is_outsider || self.cannot_hear_of_its_removal(id, &placement) => {
+                    self.kill(id).has_left = true
+                }
                 _ => {}
             }
         }
@@ -86,6 +91,11 @@ impl Cluster {
         if self.runs.is_empty() && 2 * self.members().count() <= placement.nodes.len() {
             self.start_recover(Placement::clone(&placement), self.established.clone());
         }
+    }
+
+    /// Whether this node and every member that it knows have been removed. It must believe no other node.
+    fn cannot_hear_of_its_removal(&self, id: MachineId, latest: &Placement) -> bool {
+        self.node(id).is_some_and(|node| node.placement().nodes.iter().all(|known| latest.has_removed(&known.id)))
     }
 
     /// Whether this node lacks the `latest` placement, no member that it knows has a later one than its own, and it
