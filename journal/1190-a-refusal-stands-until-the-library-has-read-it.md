@@ -2,6 +2,8 @@
 
 2027-01-09
 
+Partly superseded by [forwarding to the leader](1530-forwarding-to-the-leader.md).
+
 ## The problem
 
 A node repeated a refusal to the rest of its *batch*, and took a batch to end when a read ended between two requests, or after 250 ms. redis-py sends a pipeline in pieces of 6 KB, which end between

@@ -40,6 +40,11 @@ No format changed. The handshake has a word where a number belongs, so an earlie
 | A blocking command, except behind a write in a pipeline of redis-rs | Its job would be lost if either of two nodes failed. |
 | Subscriptions, tracked reads and feeds | They live in the connection. |
 
+## Measured
+
+Sixty clients of six libraries, with and without recipes, went through four handovers. No single command or pipeline failed, was repeated or was reordered. node-redis's pipelines had failed 55 times in that run.
+A node beside two of `8d601802` redirected within 10 ms. No speed was measured. A put of our own clients tests one more flag.
+
 ## What it costs
 
 - A forwarded command takes one more round trip, between zones. A busy library that never reads the slots by itself pays that until the lead comes back. The recipes read the slots every few seconds.

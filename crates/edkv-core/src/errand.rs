@@ -1,7 +1,7 @@
 //! Errands: the steps of `SCAN`, `KEYS` and `DBSIZE`, and of a sync across a split, that a node asks of another node's shard.
 //!
 //! A Redis library sends `SCAN` to the masters that it last heard of. So a node goes on covering a shard that it
-//! no longer leads, and asks the present leader to do the work. No other command is forwarded.
+//! no longer leads, and asks the present leader to do the work.
 
 use std::time::Duration;
 

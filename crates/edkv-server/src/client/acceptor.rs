@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use edkv_secure::Stream;
 use edkv_wire::NO_ROOM_FOR_CLIENTS;
-use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -95,17 +94,14 @@ pub(crate) struct Entrance {
     pacer: Pacer,
 }
 
-/// A process runs one node.
-static ENTRANCE: Mutex<Option<&'static Entrance>> = Mutex::new(None);
-
 impl Entrance {
     pub(crate) fn open(context: &'static Context, pool: &'static ClientPool) -> &'static Self {
-        ENTRANCE.lock().insert(Box::leak(Box::new(Self { context, pool, room: Room::default(), pacer: Pacer::new() })))
+        Box::leak(Box::new(Self { context, pool, room: Room::default(), pacer: Pacer::new() }))
     }
 
     /// Serves the commands that another node forwards for `user`. Otherwise closes `stream`, and that node redirects them.
-    pub(crate) fn admit_forwarded(stream: Stream, user: &str) {
-        let Some(Self { context, pool, room, pacer }) = *ENTRANCE.lock() else { return };
+    pub(crate) fn admit_forwarded(&'static self, stream: Stream, user: &str) {
+        let Self { context, pool, room, pacer } = self;
         let account = Account::open(&context.memory, matches!(stream, Stream::Tls(..)));
         if let Some(place) = room.clients.take(max_clients()).zip(account)
             && let Ok(mut connection) =

@@ -54,7 +54,7 @@ pub(super) struct Loaded {
 /// The tasks that answer on the client port and the HTTP port.
 pub(super) struct Reception {
     context: &'static Context,
-    entrance: &'static Entrance,
+    pub(super) entrance: &'static Entrance,
     /// Admits clients. Thousands of TLS handshakes take seconds, which the main thread's peers cannot wait.
     thread: EventLoop,
     tasks: JoinSet<()>,

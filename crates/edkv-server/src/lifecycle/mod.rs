@@ -35,7 +35,7 @@ use self::loading::{Loaded, Reception};
 pub use self::options::{Options, Origin, Seed};
 use self::reconciler::{Reconciler, await_catch_up, plan_for_ever};
 use self::startup::{Directories, find_cluster};
-use crate::client::ClientPool;
+use crate::client::{ClientPool, Entrance};
 use crate::clock;
 use crate::commands::{Context, Surveys, follow_users};
 use crate::memory::{Memory, monitor_for_ever};
@@ -181,7 +181,7 @@ async fn come_up(
         tokio::select! { () = tokio::time::sleep(FULL_DISK_PAUSE) => {}, () = signalled() => return Ok(None) }
         listeners.bind(options, Some(&parts.context.host.cluster.me.entry())).await?;
     };
-    let running = start(options, parts, listeners, loaded).await?;
+    let running = start(options, parts, listeners, reception.entrance, loaded).await?;
     reception.stay_open(listeners);
     Ok(Some(running))
 }
@@ -246,7 +246,13 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
 }
 
 /// Puts the replicas to work, and starts every other thread and background task.
-async fn start(options: &Options, parts: Parts, listeners: &Listeners, loaded: Loaded) -> Result<Running, Error> {
+async fn start(
+    options: &Options,
+    parts: Parts,
+    listeners: &Listeners,
+    entrance: &'static Entrance,
+    loaded: Loaded,
+) -> Result<Running, Error> {
     let Parts { context: &Context { host, metrics, ref memory, .. }, loops, replication, storage } = parts;
     let Loaded { log: log_files, reconciler, is_blank } = loaded;
     let (standing, directory, log) = (log_files.standing(), log_files.reserve(), storage.log);
@@ -261,7 +267,8 @@ async fn start(options: &Options, parts: Parts, listeners: &Listeners, loaded: L
     let peer_threads = replication.0.start(&loops, replication.1)?;
     let peer_listener = listeners.peer.clone().expect("every node has a peer address");
     let push_thread = peer::start_pushing(cluster, &host.replicas.hub, memory)?;
-    tokio::spawn(peer::accept_peers(host, peer_listener, peer_threads, push_thread));
+    let admit_forwarded = move |stream, user: &str| entrance.admit_forwarded(stream, user);
+    tokio::spawn(peer::accept_peers(host, peer_listener, peer_threads, push_thread, admit_forwarded));
     tokio::spawn(peer::gossip(host));
     tokio::spawn(peer::compare_clocks_for_ever(cluster));
     if is_lone {

@@ -40,6 +40,7 @@ pub(crate) async fn accept_peers(
     listener: Arc<TcpListener>,
     peer_threads: PeerThreads,
     push_thread: ConnectionSender,
+    admit_forwarded: impl Fn(Stream, &str) + Copy + Send + Sync + 'static,
 ) {
     let shared = Arc::new((MemberQueries::default(), peer_threads, push_thread));
     let handle = |tcp: TcpStream, place: Place| {
@@ -52,7 +53,9 @@ pub(crate) async fn accept_peers(
                     drop(backup_points::answer_all(host, stream).await)
                 }
                 Ok(Some((stream, Caller { worker: USERS, .. }))) => drop(users::answer_call(host, stream).await),
-                Ok(Some((stream, Caller { worker: FORWARDING, .. }))) => forwarding::answer(stream).await,
+                Ok(Some((stream, Caller { worker: FORWARDING, .. }))) => {
+                    forwarding::answer(stream, admit_forwarded).await
+                }
                 // The receiving threads never exit, so the send cannot fail.
                 Ok(Some((stream, Caller { worker: MESSAGES, node }))) => drop(push_thread.send((stream, node)).await),
                 Ok(Some((stream, caller))) => drop(peer_threads.for_caller(caller).send((stream, caller.node)).await),

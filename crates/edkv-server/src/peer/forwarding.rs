@@ -18,9 +18,10 @@ use tokio::time::{sleep, timeout};
 
 use super::handshake::{FORWARDING, dial_once};
 use super::preamble::{HANDSHAKE_TIMEOUT, read_line, send};
-use crate::client::Entrance;
 use crate::state::Cluster;
 
+/// As long as a command is held.
+const DIAL_FOR: Duration = Duration::from_secs(5);
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
 const READ_BYTES: usize = 16 << 10;
 
@@ -32,7 +33,7 @@ enum Call {
 /// The handshake runs on `thread`, where it delays no put.
 pub(crate) fn dial_as(thread: &Handle, cluster: &'static Cluster, to: NodeId, user: &str) -> Box<dyn Pipe> {
     let login = format!("{user}\n");
-    Box::new(Call::Dialling(thread.spawn(async move { timeout(HANDSHAKE_TIMEOUT, dial(cluster, to, login)).await? })))
+    Box::new(Call::Dialling(thread.spawn(async move { timeout(DIAL_FOR, dial(cluster, to, login)).await? })))
 }
 
 /// Tries again after a failure, since the node may not have heard yet that `to` has died.
@@ -49,9 +50,9 @@ pub(super) async fn dial(cluster: &Cluster, to: NodeId, login: String) -> io::Re
     send(&mut stream, login).await.map(|()| stream)
 }
 
-pub(super) async fn answer(mut stream: Stream) {
+pub(super) async fn answer(mut stream: Stream, admit: impl Fn(Stream, &str)) {
     if let Ok(Ok(user)) = timeout(HANDSHAKE_TIMEOUT, read_line(&mut stream)).await {
-        Entrance::admit_forwarded(stream, &user);
+        admit(stream, &user);
     }
 }
 

@@ -168,7 +168,7 @@ impl Queue {
             line.led_at = now;
         }
         let silence = now - line.active_at;
-        let is_hopeless = line.oldest().map_or(!line.has_opened() && silence >= LAST_WORDS, |oldest| {
+        let is_hopeless = line.oldest().map_or(!line.has_opened() && silence >= USUAL_HOLD, |oldest| {
             (oldest.blocks && self.is_given_up)
                 || silence.min(now - line.led_at) >= LAST_WORDS
                 || (silence >= USUAL_HOLD && !oldest.may_take_long)
