@@ -23,6 +23,7 @@ use crate::{
 // The tag comes first, so that a leader can be prefetched without reading the tag.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[repr(u8)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost every command of a leader a cache miss")]
 pub(crate) enum Role {
     Follower(Follower),
     Candidate(Candidate),
