@@ -258,3 +258,18 @@ fn a_home_whose_flushes_take_over_half_a_lease_leads_in_the_end() {
     (0..30).for_each(|_| group.wait());
     assert!(is_home(&group), "known issue: the slow home never leads");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the failover takes over 5 s")]
+fn a_failover_takes_under_five_seconds_although_both_remaining_disks_are_slow() {
+    for millis in [1000, 800, 600, 400] {
+        let mut group = Group::new();
+        group.slow_disks = [1, 2].map(|node| (node, Duration::from_millis(millis))).into();
+        group.cut_off.insert(0);
+        let is_served = (0..5_000).any(|_| {
+            group.tick();
+            group.serving().iter().any(|&node| node != 0)
+        });
+        assert!(is_served, "known issue: the failover takes over 5 s");
+    }
+}
