@@ -12,3 +12,4 @@
 The second demanded that the key be gone, and now demands the refusal: the store cannot tell that deadline from one that `EXAT` gave, which must not be deleted.
 
 **Cost.** Such commands fail until the clock is corrected or the replica returns. That includes a search that meets one such member.
+The error is new, so the judge of the promises failed `clock-steps-3` for an undocumented reply. It now takes the error for a refusal, and only in the periods in which it had excused late expiries.

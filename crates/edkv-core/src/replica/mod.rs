@@ -330,6 +330,22 @@ impl Shard {
         self.clock.skew_ms(&self.replica, now)
     }
 
+    /// How far this node's wall clock has stepped forward, beyond what the shard has confirmed.
+    pub fn unconfirmed_step_ms(&self, now: Now) -> u64 {
+        self.clock.unconfirmed_step_ms(now)
+    }
+
+    /// Whether the shard's clocks left some deadlines in doubt, when this replica last knew them.
+    pub fn doubts_the_time(&self) -> bool {
+        self.clock.is_in_doubt()
+    }
+
+    /// Takes the wall clock as it reads `now`, whatever steps it has made. It still has only one vote.
+    pub fn confirm_clock(&mut self, now: Now) {
+        self.clock.confirm(&self.replica, now);
+        self.schedule(Urgency::Awaited);
+    }
+
     /// Whether another member of the group can be restarted.
     pub fn is_ready(&self, now: Now) -> bool {
         // Nobody asks about a child before the placement has it, and this node may lack its keys. After a restart, the

@@ -1,24 +1,22 @@
 //! An operator's word that this node's wall clock is right, although it has stepped forward.
 
-use crate::replica::{Now, Shard, Urgency};
+use ed_raft::Replica;
 
-impl Shard {
-    /// How far this node's wall clock has stepped forward, beyond what the shard has confirmed.
-    pub fn unconfirmed_step_ms(&self, now: Now) -> u64 {
-        self.clock.own.unconfirmed_at(now, self.clock.longest_lease)
+use super::Clock;
+use crate::replica::Now;
+
+impl Clock {
+    pub(in crate::replica) fn unconfirmed_step_ms(&self, now: Now) -> u64 {
+        self.own.unconfirmed_at(now, self.longest_lease)
     }
 
-    /// Whether the shard's clocks left some deadlines in doubt, when this replica last knew them.
-    pub fn doubts_the_time(&self) -> bool {
-        self.clock.carried.doubtful_from_ms.is_some()
+    pub(in crate::replica) fn is_in_doubt(&self) -> bool {
+        self.carried.doubtful_from_ms.is_some()
     }
 
-    /// Takes the wall clock as it reads `now`. It still has only one vote.
-    pub fn confirm_clock(&mut self, now: Now) {
-        let clock = &mut self.clock;
-        clock.note_time(now);
-        (clock.own.unconfirmed_ms, clock.own.is_checked, clock.calm) = (0, true, None);
-        clock.review(&self.replica);
-        self.schedule(Urgency::Awaited);
+    pub(in crate::replica) fn confirm(&mut self, replica: &Replica, now: Now) {
+        self.note_time(now);
+        (self.own.unconfirmed_ms, self.own.is_checked, self.calm) = (0, true, None);
+        self.review(replica);
     }
 }
