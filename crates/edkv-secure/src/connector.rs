@@ -1,4 +1,4 @@
-//! The client side of TLS, which follows the file of its authorities.
+//! The client side of TLS, which follows the revocation lists in the file of its authorities.
 
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use rustls::client::danger::ServerCertVerifier;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime};
 use rustls::{ClientConfig, ClientConnection};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -42,8 +42,8 @@ struct Shown {
 impl Connector {
     /// A connector that trusts `authorities`, and presents `identity` if the server asks for a certificate.
     ///
-    /// While it is in use, the connector reads the authorities' file every second, and keeps the earlier authorities if
-    /// that fails. A connection ends once the file revokes its server's certificate.
+    /// While it is in use, the connector reads the authorities' file every second, and takes any new revocation
+    /// lists. A connection ends once a list revokes its server's certificate.
     pub fn new(authorities: &Authorities, identity: Option<&Identity>) -> Self {
         Self::build(authorities, identity, true)
     }
@@ -80,9 +80,11 @@ impl Connector {
             // A pipe can be read only once.
             if known.file.is_file()
                 && let Ok(latest) = Authorities::load(&known.file)
-                && (latest.lists != known.lists || latest.roots.roots != known.roots.roots)
+                && latest.lists != known.lists
+                // Otherwise a list could be from a namesake, and its signature would shut out every node.
+                && known.roots.roots.iter().all(|root| latest.roots.roots.contains(root) || !has_namesake(&latest, root))
             {
-                *trust = Trust::new(latest, self.0.identity.as_ref());
+                *trust = Trust::new(known.with_lists(latest.lists), self.0.identity.as_ref());
             }
         }
         trust.clone()
@@ -128,6 +130,10 @@ impl Shown {
         };
         !passes(authorities) && passes(&authorities.with_lists(Vec::new()))
     }
+}
+
+fn has_namesake(authorities: &Authorities, root: &TrustAnchor) -> bool {
+    authorities.roots.roots.iter().any(|other| other.subject == root.subject)
 }
 
 fn server_name(name: &str) -> io::Result<ServerName<'static>> {

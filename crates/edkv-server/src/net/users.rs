@@ -154,8 +154,14 @@ impl Directory {
     }
 
     /// Whether `rules` may take a login or a right from the user `name`. The answer stays true once the rules have been
-    /// applied, since a command that is sent again must wait for the same nodes.
+    /// applied, since a command that is sent again must wait for the same nodes. A new user has nothing to lose, but
+    /// `off` may be meant for a deleted one that some node still has.
     pub(crate) fn is_removal(&self, name: &str, rules: &[Vec<u8>]) -> bool {
+        let is_new = self.stored.get(name).is_none() && ![DEFAULT, ADMIN].contains(&name);
+        let has = |word: &str| rules.iter().any(|rule| rule.eq_ignore_ascii_case(word.as_bytes()));
+        if is_new && !has("off") {
+            return false;
+        }
         let user = self.user(name);
         // A first password ends `nopass`. One that the user has already may have done so.
         let may_be_first = |hash| user.is_open || user.passwords.first() == Some(&hash);

@@ -38,7 +38,7 @@ fn no_removal_succeeds_while_a_node_that_is_cut_off_lets_the_user_in() -> Result
             scope.spawn(move || await_unknown(removal).and_then(|()| await_unknown(removal)).unwrap());
         }
     });
-    change(&mut a0.connect()?, "SETUSER newcomer on >pw +@all ~*")?;
+    change(&mut a0.connect()?, "SETUSER newcomer reset on >pw +@all -@dangerous ~*")?;
 
     cluster.heal();
     for (name, _, removal) in removals {
