@@ -10,4 +10,6 @@
 
 **The tests.** `a_restored_machine_makes_no_majority_with_a_replica_that_missed_a_synced_put`, and `no_pause_partition_or_step_of_the_wall_clock_keeps_a_bare_majority_from_serving`.
 
+**A mistake in the first form.** It compared readings of two incarnations of a peer, so a disk that moved to a host with a longer uptime would have restarted the other nodes. `a_reboot_of_either_end_is_no_lost_time` showed that.
+
 **The cost.** A machine that was only paused with its clocks for over half a second restarts too, and counts as rebooted. Each node repeats its handshakes, and writes one small file, once a minute.

@@ -99,7 +99,8 @@ impl PeerClocks {
     /// peer's clock or an earlier one's. The connection must then not be used.
     pub fn hear(&self, peer: NodeId, shown: ShownClock, began: Time, ended: Time) -> bool {
         let State { exchanges: Exchanges { incarnation, with }, is_unsaved, loss } = &mut *self.0.lock();
-        let (own_at, last) = (|time| Reading { incarnation: *incarnation, time }, with.get(&peer.0).copied());
+        let own_at = |time| Reading { incarnation: *incarnation, time };
+        let last = with.get(&peer.0).copied().filter(|last| last.theirs.incarnation == shown.own.incarnation);
         // The peer may have forgotten the last exchange in a crash, and this node may have forgotten it in the restore.
         let by_own_record = last.map(|last| own_at(last.began).after(shown.own.time - last.theirs.time));
         let lost = own_at(ended).lag_behind(by_own_record).max(own_at(ended).lag_behind(shown.expected));
