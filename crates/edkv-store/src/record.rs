@@ -11,10 +11,13 @@ use crate::types::{Collection, Value};
 const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 
 /// The heap bytes of an `Arc` that holds `bytes`, with an eighth added for the allocator's rounding and fragmentation.
-/// A large block shares its pages with no other, so a twelfth is enough for it.
+/// A large block shares its pages with no other, so a twelfth is enough for it. Fewer bytes never count as more, or a full
+/// node would refuse a removal.
 pub(crate) const fn allocation(bytes: usize) -> usize {
+    const LARGE_BYTES: usize = 1 << 20;
     let bytes = COUNTS_BYTES + bytes;
-    bytes + if bytes < 1 << 20 { bytes / 8 } else { bytes / 12 }
+    let most_added = if bytes < LARGE_BYTES { LARGE_BYTES / 12 } else { bytes / 12 };
+    bytes + if bytes / 8 < most_added { bytes / 8 } else { most_added }
 }
 
 /// About the heap bytes that a table takes for `count` strings without an expiry, whose keys and values total `bytes`.

@@ -638,8 +638,10 @@ impl<'a> Transaction<'a> {
         let size_before = self.context.growth.is_tight().then(|| size(&keyspace.table));
         let saved = keyspace.speculate(self.context.index, key, change, &effect[start..]);
         if let Some(size_before) = size_before {
-            self.growth += size(&keyspace.table) - size_before;
-            self.has_stored_value |= change.stores_value();
+            // A removal may change a collection's form, and must not be refused for that.
+            let (growth, stores_value) = (size(&keyspace.table) - size_before, change.stores_value());
+            self.growth += if stores_value { growth } else { growth.min(0) };
+            self.has_stored_value |= stores_value;
             self.has_edited |= change.kind.writes_key();
         }
         if change.kind.edits_elements() {

@@ -88,6 +88,54 @@ fn the_memory_limit_lets_any_consumer_of_an_unread_group_drain_a_stream() {
     }
 }
 
+/// Each index passes 1 MiB on the way, where the allocator's overhead changes.
+#[test]
+fn the_memory_limit_lets_a_collection_of_any_size_be_drained() {
+    const ELEMENTS: usize = 30_000;
+    let queues = [
+        ("ZADD k # #", "ZPOPMIN k"),
+        ("ZADD k # #", "ZREM k #"),
+        ("HSETEX k EX 9# FIELDS 1 # v", "HDEL k #"),
+        ("HSETEX k EX 9# FIELDS 1 # v", "HPERSIST k FIELDS 1 #"),
+        ("SADD k #", "SPOP k"),
+        ("RPUSH k #", "LPOP k"),
+        ("RPUSH k #", "LTRIM k 0 -2"),
+        ("XADD k #-1 f v", "XDEL k #-1"),
+        ("XADD k #-1 f v", "XTRIM k MINID #-2"),
+    ];
+    for (add, take) in queues {
+        let mut leader = Leader::new();
+        for (line, growth) in [(add, Growth::ANY), (take, Growth::Refused(OUT_OF_MEMORY))] {
+            leader.context.growth = growth;
+            for line in (0..ELEMENTS).map(|number| line.replace('#', &number.to_string())) {
+                let reply = leader.run(&line);
+                assert_eq!(leader.uncommitted.len(), 1, "{line}: {reply}");
+                leader.commit_all();
+            }
+        }
+    }
+}
+
+#[test]
+fn the_memory_limit_lets_a_read_remove_expired_members_from_a_set_of_any_size() {
+    let mut leader = Leader::new();
+    (1..=20_000).for_each(|it| _ = leader.run(&format!("ED.ZADD k PX {it} {it} {it}")));
+    leader.context.growth = Growth::Refused(OUT_OF_MEMORY);
+    for left in (0..=20_000).rev() {
+        leader.commit_all();
+        leader.context.now_ms += 1;
+        assert_eq!(leader.run("ZCARD k"), left.to_string());
+    }
+}
+
+#[test]
+fn the_memory_limit_lets_a_large_element_be_replaced_by_a_smaller_one() {
+    let mut leader = Leader::new();
+    leader.run(&format!("RPUSH k a {}", "v".repeat(1 << 20)));
+    leader.context.growth = Growth::Refused(OUT_OF_MEMORY);
+    assert_eq!(leader.run(&format!("LSET k 1 {}", "v".repeat((1 << 20) - 100))), "OK");
+}
+
 /// With 882 fields, the hash's only segment is full.
 #[test]
 fn the_memory_limit_lets_a_field_be_overwritten_in_a_hash_of_any_size() {
