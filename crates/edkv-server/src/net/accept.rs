@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 
+use super::descriptors::leave_room;
 use super::limiter::{HandshakeLimiter, Place};
 use super::security::Port;
 
@@ -27,7 +28,7 @@ pub(crate) async fn accept_each<Task>(
 {
     let mut limiter = HandshakeLimiter::for_port(port);
     loop {
-        match listener.accept().await {
+        match listener.accept().await.and_then(|(tcp, from)| Ok((leave_room(port, tcp)?, from))) {
             Ok((tcp, from)) => drop(tokio::spawn(handle(tcp, limiter.enter(from).await))),
             Err(error) => {
                 if error.kind() == io::ErrorKind::InvalidInput

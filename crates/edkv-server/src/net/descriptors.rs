@@ -1,11 +1,19 @@
 //! Divides the process's limit on open files. The node's own needs come first: if connections took the last descriptor,
 //! the log could not open a file, and the node would stop.
+//!
+//! The shares may not fit, as when the cluster has outgrown the limit. So [`leave_room`] also keeps every connection from
+//! the last descriptors.
 
+use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use edkv_cluster::Placement;
 use rustix::process::{Resource, getrlimit};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+
+use super::security::Port;
 
 /// For the listeners, the data directory's files, and the threads that every node has.
 const FIXED: usize = 64;
@@ -22,6 +30,10 @@ const CLIENTS_PER_OPERATOR: usize = 8;
 /// Each of the four ports may have this fraction of the limit for unauthenticated connections.
 const PART_FOR_HANDSHAKES: usize = 16;
 const PORTS: usize = 4;
+/// No connection keeps one of the last so many descriptors.
+const ONLY_FOR_FILES: usize = 24;
+/// Only a peer's connection keeps one of so many before those.
+const ONLY_FOR_PEERS: usize = 16;
 
 /// What the node needs for its threads and files, and (below) for its peers. Like the limit, these are the process's.
 static OWN: AtomicUsize = AtomicUsize::new(0);
@@ -60,6 +72,18 @@ pub(crate) fn max_operators() -> usize {
 /// How many unauthenticated connections one port may have.
 pub(super) fn max_handshakes() -> usize {
     (limit() / PART_FOR_HANDSHAKES).clamp(1, 1024)
+}
+
+/// Closes `tcp` if its descriptor is one that is kept from `port`. Linux gives out the lowest number that is free, so the
+/// number shows how many are left.
+pub(crate) fn leave_room(port: Port, tcp: TcpStream) -> io::Result<TcpStream> {
+    let kept = ONLY_FOR_FILES + if matches!(port, Port::Peer) { 0 } else { ONLY_FOR_PEERS };
+    match limit() {
+        limit if tcp.as_raw_fd() as usize + kept < limit => Ok(tcp),
+        limit => {
+            Err(io::Error::other(format!("nearly all of the {limit} open files are in use; raise the hard limit")))
+        }
+    }
 }
 
 fn room_for_clients() -> usize {

@@ -26,6 +26,8 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWrite
 use tokio::net::TcpStream;
 
 use super::line_check::{ASKING, LineCheck};
+use crate::net::descriptors::leave_room;
+use crate::net::security::Port;
 use crate::net::silence::close_after_silence;
 use crate::state::Cluster;
 
@@ -88,7 +90,7 @@ pub(super) async fn connect(
     to: &str,
     details: &str,
 ) -> io::Result<(Stream, Option<String>)> {
-    let mut tcp = connect_to_any(resolve(address).await?).await?;
+    let mut tcp = leave_room(Port::Peer, connect_to_any(resolve(address).await?).await?)?;
     tune(&tcp)?;
     let Some(tls) = tls else {
         send(&mut tcp, format!("{greeting}\n{details}\n")).await?;

@@ -3,11 +3,12 @@
 use std::net::TcpStream;
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use edkv_lab::{Cluster, Node, Options, Threads};
 use edkv_wire::resp::Reply;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::support::{Records, Router, complaint, single, wait_until};
+use crate::support::{Records, Router, complaint, single, start, wait_until};
 
 fn with_many_threads() -> Result<Cluster> {
     Cluster::prepare(Options { threads: Threads::Each(32), ..single() })
@@ -18,6 +19,10 @@ fn limited_to(descriptors: usize, node: &Node) -> Result<Command> {
     limited.args(["-c", &format!(r#"ulimit -n {descriptors}; exec "$@""#), "sh"]);
     limited.arg(serve.get_program()).args(serve.get_args());
     Ok(limited)
+}
+
+fn in_use(node: &Node) -> Result<usize> {
+    Ok(std::fs::read_dir(format!("/proc/{}/fd", node.pid().unwrap_or_default()))?.count())
 }
 
 #[test]
@@ -36,8 +41,7 @@ fn connections_leave_a_node_with_many_threads_descriptors_for_its_disk() -> Resu
         }
         clients.push(client);
     }
-    let in_use = || anyhow::Ok(std::fs::read_dir(format!("/proc/{}/fd", node.pid().unwrap_or_default()))?.count());
-    let before = in_use()?;
+    let before = in_use(node)?;
     assert!(before + LIMIT / 4 < LIMIT, "{before} are in use, and a quarter is for unauthenticated connections");
 
     let open = |number: usize| TcpStream::connect([addresses.http, addresses.listen_peer][number % 2]);
@@ -45,6 +49,22 @@ fn connections_leave_a_node_with_many_threads_descriptors_for_its_disk() -> Resu
     // Connections are accepted in order, so this one follows those.
     wait_until("an answer", || Ok(node.http_get("/health")?.0 == 200))?;
     // This much needs a new segment.
+    router.save(&Records::large(0))
+}
+
+/// The lower limit leaves as few descriptors as the links to dozens of peers would.
+#[test]
+fn connections_leave_a_node_that_is_nearly_out_of_descriptors_some_for_its_disk() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
+    router.save(&Records::small(0..100))?;
+    let limit = Some(in_use(node)? as u64 + 60);
+    let pid = node.pid().and_then(|pid| Pid::from_raw(pid as i32)).context("it is running")?;
+    prlimit(Some(pid), Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+
+    let open = |number: usize| TcpStream::connect([node.addresses().http, node.addresses().listen_peer][number % 2]);
+    let _silent: Vec<_> = (0..100).map(open).collect::<Result<_, _>>()?;
+    wait_until("a connection to be turned away", || Ok(node.log().contains("cannot accept a connection")))?;
     router.save(&Records::large(0))
 }
 
