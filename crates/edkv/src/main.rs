@@ -17,6 +17,7 @@ mod log_writer;
 mod memory_holder;
 mod node;
 mod parallel;
+mod pipes;
 mod process_one;
 mod receipts;
 mod recovery;

@@ -158,8 +158,8 @@ fn accepted_passwords(files: &[PathBuf], variable: &str) -> Result<Vec<PasswordS
         (_, None) => {}
     }
     let mut accepted = Vec::new();
-    for file in files {
-        let passwords = Password::load_all(file)?;
+    for (place, file) in files.iter().enumerate() {
+        let passwords = crate::pipes::load(&format!("{variable}-{place}"), file, |it| Ok(Password::load_all(it)?))?;
         if let count @ 2.. = passwords.len() {
             tracing::warn!("each of the {count} lines of {} is a password, and logs in by itself", file.display());
         }

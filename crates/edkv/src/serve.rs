@@ -143,7 +143,7 @@ fn serve(args: Args, allocator: edkv_allocator::Allocator) -> Result<()> {
     }
     let neighbour = std::path::absolute(args.cluster.as_ref().unwrap_or(&args.data))?;
     let origin = match args.cluster {
-        Some(path) => Origin::File(Box::new(ClusterFile::load(path)?)),
+        Some(path) => Origin::File(crate::pipes::load("cluster", &path, |it| Ok(ClusterFile::load(it)?.into()))?),
         None => Origin::Join(args.join),
     };
     let cores = std::thread::available_parallelism()?.min(args.cores.unwrap_or(NonZeroUsize::MAX));

@@ -119,3 +119,18 @@ fn a_leader_that_was_paused_with_all_its_clocks_shows_nothing_stale_if_the_hyper
     assert!(is_refusal(&reply), "the deposed leader answers {reply:?}");
     Ok(())
 }
+
+#[test]
+fn a_restored_node_starts_again_with_what_its_pipes_held() -> Result<()> {
+    let (cluster, device) = start_with_device(single())?;
+    let (node, serve) = (cluster.node("a0"), crate::support::serve(&cluster));
+    let mut piped = node.command("sh");
+    piped.args(["-c", r#"mkfifo "$0"; echo sesame > "$0" & exec "$@" --password-file "$0""#]);
+    piped.arg(cluster.dir().join("pipe")).arg(EDKV).args(serve.get_args()).env("EDKV_VMCLOCK", device.path());
+    node.kill();
+    node.start_stand_in(&mut piped)?;
+    let logs_in = || Ok(node.connect()?.call(&["AUTH", "sesame"])? == crate::support::ok());
+    wait_until("the first login", logs_in)?;
+    device.as_file().write_all_at(&[1], COUNTER)?;
+    wait_until("a login after the restore", || Ok(node.log().contains(AS_AFTER_A_REBOOT) & logs_in()?))
+}
