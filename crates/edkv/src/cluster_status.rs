@@ -411,6 +411,11 @@ impl Node {
         self.status.as_ref().is_some_and(|status| status.disk.is_full)
     }
 
+    /// Whether the node runs with an earlier certificate than its files hold. It would not come back from a restart.
+    pub(crate) fn has_unusable_certificate_files(&self) -> bool {
+        self.status.iter().flat_map(|status| &status.certificates).any(|it| it.reload_problem.is_some())
+    }
+
     /// Writes cannot take the keys beyond their share, but a lower limit, a snapshot or fragmentation can leave them there.
     pub(crate) fn memory_problem(&self) -> Option<String> {
         let status = self.status.as_ref().filter(|status| status.memory_bytes > status.memory.max_key_bytes)?;

@@ -50,8 +50,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         let is_whole = cluster_status.leader(META_GROUP).is_some() && shards.iter().all(|shard| shard.is_whole(&cluster_status));
         let has_room = !nodes.iter().any(|node| node.is_disk_full() || node.memory_problem().is_some());
         let is_settled = pending.is_empty() && !cluster_status.has_pending_admin_op();
+        let can_restart = !nodes.iter().any(Node::has_unusable_certificate_files);
         let serves_every_slot = serving == shards.len() && unserved.is_none();
-        let (exit, health) = match (serves_every_slot, ready == nodes.len() && is_whole && has_room && is_settled) {
+        let (exit, health) = match (serves_every_slot, ready == nodes.len() && is_whole && has_room && can_restart && is_settled) {
             (true, true) => (Exit::Done, "healthy"),
             (true, false) => (Exit::Degraded, "degraded"),
             (false, _) => (Exit::Unavailable, "unavailable"),

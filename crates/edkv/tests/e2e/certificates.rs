@@ -56,12 +56,16 @@ fn a_bad_file_leaves_the_earlier_certificate_in_use_and_is_reported() -> Result<
         ("peer", ours.issue("a0.other.edkv")?, "it is not for a0.lab.edkv"),
         ("peer", foreign.issue(peer)?, "other nodes would refuse it: invalid peer certificate"),
     ];
+    let (mut status, secrets) = (cluster.tool(&["status", "--tls-ca"])?, cluster.secrets().context("it is secure")?);
+    status.arg(ours.certificate()).env("EDKV_PASSWORD_FILE", &secrets.password_file);
+    wait_until("a healthy cluster", || Ok(status.output()?.status.success()))?;
     for (port, files, why) in bad {
         install(&files, &ours.files(if port == "client" { &host } else { peer }))?;
         let is_reported = |line: &str| line.contains(&format!("earlier {port} certificate")) && line.contains(why);
         wait_until(&format!("a0 to log that {why}"), || Ok(a0.log().lines().any(is_reported)))?;
         assert!(a0.status()?.problems.iter().any(|problem| is_reported(problem)));
         wait_for_metric(a0, "reload_failed", port, 1.0)?;
+        wait_until("`edkv status` to hold up a rolling restart", || Ok(status.output()?.status.code() == Some(7)))?;
     }
     // With c0 gone, a sync needs new connections between a0 and b0, in both directions.
     ours.issue(&host)?;
