@@ -155,9 +155,10 @@ impl Watch {
         self.remote.operate(async |client| {
             let op = op(&client).await?;
             let mut cluster = PlacementClient::new(client, self.remote.timeout);
-            if let Some(AdminOp::Add(new) | AdminOp::Replace { new, .. }) = &op {
-                cluster.check_addresses(new).await?;
-            }
+            let newcomer = match op.as_ref().and_then(progress::added_node) {
+                Some(node) => cluster.check_addresses(node).await?.then_some(node),
+                None => None,
+            };
             match &op {
                 Some(op) => {
                     room::check(&mut cluster, op).await?;
@@ -165,7 +166,11 @@ impl Watch {
                 }
                 None => cluster.catch_up().await?,
             }
-            progress::follow(&mut cluster, op.as_ref(), !self.no_wait).await
+            let report = progress::follow(&mut cluster, op.as_ref(), !self.no_wait).await?;
+            if let Some(node) = newcomer.filter(|_| !self.no_wait) {
+                progress::await_start(&mut cluster, node).await?;
+            }
+            Ok(report)
         })
     }
 }

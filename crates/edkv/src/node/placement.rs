@@ -153,7 +153,9 @@ impl PlacementClient {
 
     /// Rejects new addresses for a node that is still running at its old ones, because the node would announce the old
     /// addresses again.
-    pub(crate) async fn check_addresses(&mut self, wanted: &NodeEntry) -> Result<(), Failure> {
+    ///
+    /// Returns whether the node is new to the cluster.
+    pub(crate) async fn check_addresses(&mut self, wanted: &NodeEntry) -> Result<bool, Failure> {
         let (placement, _) = self.fetch().await?;
         match placement.node_named(&wanted.id) {
             Some(node)
@@ -165,7 +167,7 @@ impl PlacementClient {
                     "Give it the new addresses in its cluster file, and restart it. If no file lists it, stop it first.",
                 ))
             }
-            _ => Ok(()),
+            known => Ok(known.is_none()),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Reporting the progress of replica moves and leader transfers.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edkv_client::ShardInfo;
 use edkv_cluster::{AdminOp, Node, NodeEntry, NodeState, Placement, ShardPlacement};
@@ -21,6 +21,8 @@ const STARTING_TIME: Duration = Duration::from_secs(3);
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// The most moves that are named in one line.
 const MAX_NAMED: usize = 3;
+const AFTER_SILENCE: &str = "The operation has taken effect. Start the node, or correct its addresses with \
+                             `edkv node add`, and it gets its share.";
 
 #[derive(Serialize)]
 struct Progress {
@@ -80,9 +82,7 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                 return Err(pending_removal(node));
             }
             if let Some(why) = silence.filter(|_| !was_dead) {
-                let next = "The operation has taken effect. Start the node, or correct its addresses with `edkv node add`, \
-                            and it gets its share.";
-                return Err(Failure::new(Exit::Failed, &why, next));
+                return Err(Failure::new(Exit::Failed, &why, AFTER_SILENCE));
             }
             if lacks_room && progress.done {
                 return Err(Failure::new(
@@ -98,10 +98,10 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
             return Ok(Report { exit: Exit::Done, text: line(summary), advice: progress.notes.join("\n"), json });
         }
         if bar.elapsed() > STARTING_TIME
-            && let Some(NodeEntry { id, client, .. }) = newcomer.take()
-            && !cluster.answers_at(client).await
+            && let Some(node) = newcomer.take()
+            && !cluster.answers_at(&node.client).await
         {
-            bar.suspend(|| eprintln!("{id} does not answer at {client}. Start it with `edkv serve --join`."));
+            bar.suspend(|| ask_to_start(node));
         }
         if bar.is_hidden() && bar.message() != summary {
             eprintln!("{summary}");
@@ -114,7 +114,29 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
     }
 }
 
-fn added_node(op: &AdminOp) -> Option<&NodeEntry> {
+/// Waits until a new node answers, for up to `repair_after`. One that has been given a replica has shown that it runs.
+pub(super) async fn await_start(cluster: &mut PlacementClient, node: &NodeEntry) -> Result<(), Failure> {
+    let (placement, _) = cluster.fetch().await?;
+    let has_replica = placement.node_named(&node.id).is_some_and(|it| placement.shards_on(it.number).next().is_some());
+    let (began, mut unreported) = (Instant::now(), Some(node));
+    while !has_replica && !cluster.answers_at(&node.client).await {
+        if began.elapsed() > STARTING_TIME {
+            unreported.take().into_iter().for_each(ask_to_start);
+            if placement.settings.repair_after.is_some_and(|limit| began.elapsed() > limit) {
+                let why = format!("{} does not answer at {}", node.id, node.client);
+                return Err(Failure::new(Exit::Failed, &why, AFTER_SILENCE));
+            }
+        }
+        tokio::time::sleep(POLL_EVERY).await;
+    }
+    Ok(())
+}
+
+fn ask_to_start(NodeEntry { id, client, .. }: &NodeEntry) {
+    eprintln!("{id} does not answer at {client}. Start it with `edkv serve --join`.");
+}
+
+pub(super) fn added_node(op: &AdminOp) -> Option<&NodeEntry> {
     match op {
         AdminOp::Add(new) | AdminOp::Replace { new, .. } => Some(new),
         _ => None,

@@ -169,3 +169,21 @@ fn a_replacement_that_never_runs_is_not_reported_as_done() -> Result<()> {
     assert!(output.status.code() == Some(1) && printed.contains("repair has given"), "{}: {printed}", output.status);
     Ok(())
 }
+
+#[test]
+fn a_node_that_gets_no_replica_is_reported_as_added_only_if_it_runs() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..repairing(1) })?;
+    let add = |id: &str| {
+        let new = cluster.node(id).entry();
+        let add = ["node", "add", id, "--zone", "d", "--client", &new.client, "--peer", &new.peer, "--timeout", "60s"];
+        anyhow::Ok(cluster.tool(&add)?.output()?)
+    };
+    let output = add("a1")?;
+    let printed = String::from_utf8(output.stderr)?;
+    assert!(output.status.code() == Some(1) && printed.contains("a1 does not answer"), "{}: {printed}", output.status);
+
+    ensure!(cluster.tool(&["config", "set", "repair_after", "10m", "--timeout", "60s"])?.output()?.status.success());
+    cluster.node("b1").start()?;
+    assert_eq!(add("b1")?.status.code(), Some(0));
+    Ok(())
+}
