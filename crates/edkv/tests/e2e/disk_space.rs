@@ -441,3 +441,16 @@ fn a_backup_restores_onto_a_disk_as_small_as_the_one_that_held_it() -> Result<()
     wait_for_puts(&mut router, true)?;
     router.check(&records)
 }
+
+#[test]
+fn an_empty_node_on_a_full_disk_joins_once_there_is_room() -> Result<()> {
+    let cluster = start(small())?;
+    let node = cluster.node("c0");
+    node.stop()?;
+    node.wipe_disk()?;
+    node.set_disk_size(SMALL_DISK, SMALL_DISK)?;
+    node.start()?;
+    wait_until("a write to fail", || Ok(node.log().contains("No space left")))?;
+    node.set_disk_size(LARGE_DISK, 0)?;
+    cluster.wait_ready()
+}

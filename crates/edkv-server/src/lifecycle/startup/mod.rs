@@ -193,7 +193,7 @@ impl Unsealed {
         tokio::select! {
             () = serving => Ok(()),
             () = self.sealed.notified() => Ok(()),
-            joined = self.query_until_sealed() => joined.map_err(|error| self.options.data_error(error)),
+            joined = self.join() => joined.map_err(|error| self.options.data_error(error)),
         }
     }
 
@@ -243,6 +243,19 @@ impl Unsealed {
             }
         };
         accept_each(Port::Peer, listener, handle).await;
+    }
+
+    /// Joins an existing cluster, and waits for room on the disk if need be.
+    async fn join(self: &Arc<Self>) -> Result<(), bootstrap::Error> {
+        loop {
+            match self.query_until_sealed().await {
+                Err(bootstrap::Error::Disk(error)) if error.is_disk_full() => {
+                    tracing::warn!("joining the cluster waits for room on the disk: {error}");
+                    sleep(super::FULL_DISK_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Queries other nodes in rounds, until their answers seal this node.
