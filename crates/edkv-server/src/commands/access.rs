@@ -310,7 +310,7 @@ fn take_up_login(call: &mut Call) {
 
 /// `RESET`. What the `ED.` commands have set stays.
 fn reset(call: &mut Call, _: Args) -> Result {
-    call.reset();
+    call.reset()?;
     (call.caller.login, call.caller.monitor) =
         (Login::new(&call.node.security, Who::at(call.caller.login.who.address)), None);
     take_up_login(call);

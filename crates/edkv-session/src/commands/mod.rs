@@ -65,6 +65,8 @@ pub(crate) enum Progress {
     Errand(SentErrand),
     Withheld(Box<WithheldRead>),
     Host(Verdict),
+    /// How many of its names a `SUBSCRIBE` or an `UNSUBSCRIBE` has confirmed.
+    Names(usize),
 }
 
 impl Progress {
@@ -82,6 +84,7 @@ impl Progress {
             | Self::Listed(_)
             | Self::Errand(_)
             | Self::Withheld(_)
+            | Self::Names(_)
             | Self::Host(_) => false,
             Self::Feed(read) => read.time_out(),
             Self::Follow(deadline) => std::mem::replace(deadline, Time::ZERO) > Time::ZERO,
@@ -95,7 +98,7 @@ impl Progress {
             Self::Counted(counted) => counted.memory(),
             Self::Listed(listed) => listed.memory(),
             Self::Feed(read) => read.memory,
-            Self::Follow(_) | Self::Errand(_) | Self::Host(_) => 0,
+            Self::Follow(_) | Self::Errand(_) | Self::Host(_) | Self::Names(_) => 0,
             Self::Blocked(command) => command.memory,
             Self::Withheld(read) => read.memory(),
         }

@@ -70,6 +70,11 @@ impl Pushes {
         self.subscriptions.memory() + self.outbox.memory() + boxed
     }
 
+    /// See [`Subscriptions::thin_out`].
+    pub(crate) fn thin_out(&mut self, hub: &Hub) -> bool {
+        self.subscriptions.thin_out(&hub.broker, &self.inbox)
+    }
+
     /// The connection has ended, with this many gaps closed.
     pub(crate) fn close(&mut self, hub: &Hub, closed_gaps: u64) {
         self.reset(hub);
@@ -163,13 +168,17 @@ impl<N: Node> Call<'_, N> {
     }
 
     /// The session's part of `RESET`: ends the transaction, the subscriptions, the tracking and any `CLIENT REPLY`.
-    pub fn reset(&mut self) {
+    pub fn reset(&mut self) -> Result {
+        if self.pushes.thin_out(self.node.hub()) {
+            return Err(Stop::Suspend(crate::Suspended::Yielding));
+        }
         self.transaction.end(self.node);
         crate::commands::feed::stop_following(self);
         self.routing.is_readonly = false;
         self.pushes.silence = Silence::None;
         self.pushes.reset(self.node.hub());
         self.report_pushes();
+        Ok(())
     }
 
     /// Whether the running command is a step of a `MULTI`, whose reply is an element of an array.

@@ -2,8 +2,11 @@
 //!
 //! A subscription is confirmed only once every publishing node has heard of it. Until then the session is *muted*: it
 //! finishes the requests that it has begun to run, and then sends nothing and runs nothing.
+//!
+//! Very many subscriptions begin and end in steps, between which the thread serves its other connections.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -14,10 +17,11 @@ use edkv_wire::MAX_KEY_BYTES;
 use edkv_wire::resp::Writer;
 
 use super::publishing::publish;
+use crate::commands::Progress;
 use crate::commands::data::common_slot;
 use crate::dispatch::{Keys, route};
 use crate::session::Ticket;
-use crate::{Args, Call, Caller, Command, Flags, Grant, Node, Result, bad_input};
+use crate::{Args, Call, Caller, Command, Flags, Grant, Node, Result, Stop, Suspended, bad_input};
 
 /// The command for each [`Kind`].
 const SUBSCRIBE: [&str; 3] = ["subscribe", "psubscribe", "ssubscribe"];
@@ -25,6 +29,8 @@ const SUBSCRIBE: [&str; 3] = ["subscribe", "psubscribe", "ssubscribe"];
 const BYTES_PER_SUBSCRIPTION: usize = 128;
 /// `PUBSUB CHANNELS` reads this many names at a time, and needs a permit for more.
 const NAMES_AT_ONCE: usize = 1024;
+/// The most subscriptions that begin or end in one step. The request is parsed again for each step.
+const NAMES_PER_STEP: usize = 8192;
 
 pub(crate) fn rows<N: Node>() -> Vec<Command<N>> {
     let (slow, none) = (Flags::DATA | Flags::SLOW, Flags::NONE);
@@ -106,6 +112,20 @@ impl Subscriptions {
         self.bytes = 0;
     }
 
+    /// If there are too many to [clear](Self::clear) at once, ends one step's worth of the subscriptions, and returns true.
+    pub(super) fn thin_out(&mut self, broker: &Broker, inbox: &Inbox) -> bool {
+        let Some(kind) = Kind::ALL.into_iter().find(|&kind| self.count(kind) > NAMES_PER_STEP) else { return false };
+        for name in self.first_names(kind, NAMES_PER_STEP) {
+            broker.unsubscribe(kind, &name, inbox);
+            self.forget(kind, &name);
+        }
+        true
+    }
+
+    fn first_names(&self, kind: Kind, count: usize) -> Vec<Arc<[u8]>> {
+        self.by_kind[kind as usize].iter().take(count).cloned().collect()
+    }
+
     /// Tells the client that the broker has ended a sharded subscription.
     pub(super) fn note_end(&mut self, channel: &[u8], out: &mut Writer) {
         if self.forget(Kind::Sharded, channel) {
@@ -131,8 +151,9 @@ impl Subscriptions {
     }
 }
 
-fn subscribe<N: Node>(call: &mut Call<N>, kind: Kind, args: Args) -> Result {
-    let (broker, names) = (&call.node.hub().broker, &args[1..]);
+/// Finds every error of a subscription, before its first step.
+fn check_subscription<N: Node>(call: &mut Call<N>, kind: Kind, names: Args) -> Result {
+    let broker = &call.node.hub().broker;
     names.iter().try_for_each(|name| check_name(name).map_err(bad_input))?;
     if kind == Kind::Sharded {
         let slot = common_slot(names.iter().copied())?;
@@ -143,10 +164,38 @@ fn subscribe<N: Node>(call: &mut Call<N>, kind: Kind, args: Args) -> Result {
             return Err(route::refuse(call, slot, Refusal::NotLeader(None)));
         }
     }
+    Ok(())
+}
+
+/// The positions of this step's names, among `count`. A `MULTI` cannot pause.
+fn next_step<N: Node>(call: &mut Call<N>, count: usize) -> Range<usize> {
+    match call.progress.take_if(|it| matches!(it, Progress::Names(_))) {
+        Some(Progress::Names(done)) => done..count.min(done + NAMES_PER_STEP),
+        _ if call.is_in_exec() => 0..count,
+        _ => 0..count.min(NAMES_PER_STEP),
+    }
+}
+
+/// Ends a step, after which so many names are `done`.
+fn end_step<N: Node>(call: &mut Call<N>, done: usize, is_last: bool) -> Result {
+    call.report_pushes();
+    if is_last {
+        return Ok(());
+    }
+    *call.progress = Some(Progress::Names(done));
+    Err(Stop::Suspend(Suspended::Yielding))
+}
+
+fn subscribe<N: Node>(call: &mut Call<N>, kind: Kind, args: Args) -> Result {
+    let (broker, names) = (&call.node.hub().broker, &args[1..]);
+    let step = next_step(call, names.len());
+    if step.start == 0 {
+        check_subscription(call, kind, names)?;
+    }
     catch_up(call);
     let (pushes, out) = (&mut *call.pushes, call.replies.tail());
     let own = &mut pushes.subscriptions;
-    for name in names.iter().map(|&name| Arc::<[u8]>::from(name)) {
+    for name in names[step.clone()].iter().map(|&name| Arc::<[u8]>::from(name)) {
         let mut holds = || own.hold.get_or_insert_with(|| call.wakeups.on_drop(Ticket::Heard)).clone();
         let is_held_here = broker.subscribe(kind, &name, &pushes.inbox, &mut holds);
         if own.by_kind[kind as usize].insert(name.clone()) {
@@ -158,8 +207,7 @@ fn subscribe<N: Node>(call: &mut Call<N>, kind: Kind, args: Args) -> Result {
         }
     }
     own.is_muted = own.hold.is_some() && !mutant::on("confirm-a-subscription-early");
-    call.report_pushes();
-    Ok(())
+    end_step(call, step.end, step.end == names.len())
 }
 
 fn unsubscribe<N: Node>(call: &mut Call<N>, kind: Kind, args: Args) -> Result {
@@ -167,9 +215,12 @@ fn unsubscribe<N: Node>(call: &mut Call<N>, kind: Kind, args: Args) -> Result {
     if kind == Kind::Sharded {
         common_slot(args[1..].iter().copied())?;
     }
-    let names: Vec<Arc<[u8]>> = match &args[1..] {
-        [] => call.pushes.subscriptions.by_kind[kind as usize].iter().cloned().collect(),
-        names => names.iter().map(|&name| name.into()).collect(),
+    let count = if args.len() == 1 { call.pushes.subscriptions.count(kind) } else { args.len() - 1 };
+    let step = next_step(call, count);
+    let (names, done) = match &args[1..] {
+        // The next step begins with the first of those that are left.
+        [] => (call.pushes.subscriptions.first_names(kind, step.end), 0),
+        names => (names[step.clone()].iter().map(|&name| name.into()).collect(), step.end),
     };
     names.iter().for_each(|name| call.node.hub().broker.unsubscribe(kind, name, &call.pushes.inbox));
     catch_up(call);
@@ -181,8 +232,7 @@ fn unsubscribe<N: Node>(call: &mut Call<N>, kind: Kind, args: Args) -> Result {
     if names.is_empty() {
         own.confirm(word, kind, None, out);
     }
-    call.report_pushes();
-    Ok(())
+    end_step(call, done, step.end == count)
 }
 
 /// Writes the news from before a change of the subscriptions, unless that would be in the middle of a reply.

@@ -253,10 +253,12 @@ impl<N: Node> Session<N> {
         )
     }
 
-    /// Call when the connection has ended. Returns true while messages wait for durability, or for room. The host must
-    /// then call this again whenever the session is woken, and [`Self::close`] only afterwards.
+    /// Call when the connection has ended. Returns true while messages wait for durability or for room, or very many
+    /// subscriptions are left. The host must then call this again whenever the session is woken, and [`Self::close`] only
+    /// afterwards.
     pub fn outlives_client(&mut self, node: &N) -> bool {
-        if self.pushes.outbox.is_empty() {
+        let has_subscriptions = self.pushes.thin_out(node.hub());
+        if self.pushes.outbox.is_empty() && !has_subscriptions {
             return false;
         }
         self.drop_requests();
@@ -266,7 +268,10 @@ impl<N: Node> Session<N> {
             self.suspended = None;
         }
         self.handle_wakeups(node);
-        !self.pushes.outbox.is_empty()
+        if has_subscriptions {
+            drop(self.wakeups.on_drop(Ticket::Suspended));
+        }
+        has_subscriptions || !self.pushes.outbox.is_empty()
     }
 
     /// Removes what the session has left in the shards. Afterwards, that memory would be charged to nobody.

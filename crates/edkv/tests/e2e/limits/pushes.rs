@@ -1,15 +1,15 @@
 //! One write or message that concerns very many subscribers, patterns or caches.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use edkv_lab::{Connection, Node, Options, Threads, wait_for};
+use edkv_lab::{Connection, Node, Options, Threads};
 use edkv_wire::resp::Reply;
 
 use super::{MIB, check_peaks, command};
 use crate::push::{next_push, pushes_so_far, subscriber};
-use crate::support::{bulk, led_by_a0, ok, single, start};
+use crate::support::{bulk, led_by_a0, ok, single, start, wait_until};
 
 const MAX_MEMORY: Option<u64> = Some(192 << 20);
 
@@ -130,20 +130,36 @@ fn long_messages_of_many_peers_take_turns() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the subscription kept its thread from the first channel to the last")]
-fn a_subscription_to_very_many_channels_lets_its_thread_serve_others() {
-    let is_seen_midway = || {
-        let cluster = start(Options { threads: Threads::Each(1), ..single() })?;
-        let (mut reader, mut observer) = (cluster.node("a0").connect()?, cluster.node("a0").connect()?);
-        reader.send(&command(&["SUBSCRIBE"], (0..200_000).map(|number| format!("c{number}"))))?;
-        wait_for("the first channel", || {
-            let reply = observer.call(&["PUBSUB", "NUMSUB", "c0", "c199999"])?;
-            let Some([_, Reply::Int(1), _, last]) = reply.as_array() else { bail!("{reply:?}") };
-            Ok(*last == Reply::Int(0))
-        })
+fn a_subscription_to_very_many_channels_lets_its_thread_serve_others() -> Result<()> {
+    const CHANNELS: usize = 200_000;
+    let cluster = start(Options { threads: Threads::Each(1), ..single() })?;
+    let mut observer = cluster.node("a0").connect()?;
+    // The subscribers of `last`, as soon as the first channel has so many.
+    let mut count_once_first_has = |count: i64, last: &str| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while Instant::now() < deadline {
+            if let Some([_, first, _, last]) = observer.call(&["PUBSUB", "NUMSUB", "c0", last])?.as_array()
+                && *first == Reply::Int(count)
+            {
+                return Ok(last.clone());
+            }
+        }
+        bail!("the first channel never had {count} subscribers")
     };
-    assert!(
-        is_seen_midway().unwrap(),
-        "known issue: the subscription kept its thread from the first channel to the last"
-    );
+    for end in [Some("UNSUBSCRIBE"), Some("RESET"), None] {
+        let mut reader = cluster.node("a0").connect()?;
+        reader.send(&command(&["SUBSCRIBE"], (0..CHANNELS).map(|number| format!("c{number}"))))?;
+        assert_eq!(count_once_first_has(1, "c199999")?, Reply::Int(0), "the subscription kept its thread");
+        for number in 0..CHANNELS {
+            let expected = [bulk("subscribe"), bulk(&format!("c{number}")), Reply::Int(number as i64 + 1)];
+            assert_eq!(reader.receive()?, Reply::Array(expected.into()));
+        }
+        end.map(|end| reader.send(&[end])).transpose()?;
+        let reader = end.is_some().then_some(reader);
+        // Subscriptions end in the order of their names.
+        assert_eq!(count_once_first_has(0, "c99999")?, Reply::Int(1), "the end by {end:?} kept its thread");
+        drop(reader);
+        wait_until("the last subscription to end", || Ok(count_once_first_has(0, "c99999")? == Reply::Int(0)))?;
+    }
+    Ok(())
 }
