@@ -9,6 +9,7 @@ use crate::vm::meter::{self, OverLimit};
 use crate::vm::{Outside, Result};
 
 const OTHER_SLOT: &str = "ERR Script attempted to access keys that do not hash to the same slot";
+const READ_ONLY: &str = "ERR Write commands are not allowed from read-only scripts.";
 /// The work of keeping one message.
 const MESSAGE: usize = 2048;
 
@@ -26,6 +27,10 @@ pub trait Host {
     /// If that spends all the `work`, the script is stopped.
     fn publish(&self, _args: &[&[u8]], _work: &mut Work) -> Result<usize, String> {
         Err(BadCommand::NotAllowed.to_string())
+    }
+    /// Whether the error of a script that has written or published must [say so](edkv_wire::AFTER_WRITES).
+    fn reports_writes(&self) -> bool {
+        false
     }
 }
 
@@ -60,6 +65,8 @@ pub(crate) struct Commands<'a, 'store> {
     pub(crate) scripts: &'a Scripts,
     pub(crate) keys: Option<Keys<'a, 'store>>,
     pub(crate) may_write: bool,
+    /// Whether the script has changed a key, or published.
+    pub(crate) has_written: bool,
     /// The client's buffer. A command's reply is there for a moment, so it counts as that client's memory.
     pub(crate) out: &'a mut Writer,
     /// The slot of the first key that a script without `keys` has asked for.
@@ -96,9 +103,7 @@ impl Commands<'_, '_> {
         // Checking a user's patterns can take any time up to that of a whole command.
         meter::look()?;
         match command {
-            Ok(spec) if spec.writes && !self.may_write => {
-                self.out.error("ERR Write commands are not allowed from read-only scripts.");
-            }
+            Ok(spec) if spec.writes && !self.may_write => self.out.error(READ_ONLY),
             Ok(spec) => return self.run(spec, args),
             Err(BadCommand::NotAllowed) if args[0].eq_ignore_ascii_case(b"publish") => return self.publish(args),
             Err(BadCommand::NotAllowed) if args[0].eq_ignore_ascii_case(b"spublish") => {
@@ -123,7 +128,9 @@ impl Commands<'_, '_> {
         }
         let allowed = meter::left();
         transaction.resume(Work::new(allowed), self.out);
+        let before = transaction.effect_bytes();
         transaction.run(spec, args, self.out);
+        self.has_written |= spec.writes && transaction.effect_bytes() != before;
         if transaction.is_aborted() {
             return Err(meter::stop());
         }
@@ -131,12 +138,19 @@ impl Commands<'_, '_> {
     }
 
     fn publish(&mut self, args: &[&[u8]]) -> Result<(), OverLimit> {
+        if !self.may_write {
+            self.out.error(READ_ONLY);
+            return Ok(());
+        }
         meter::spend(MESSAGE + args.iter().map(|arg| meter::SCANNED_BYTE * arg.len()).sum::<usize>())?;
         let allowed = meter::left();
         let mut work = Work::new(allowed);
         match self.host.publish(args, &mut work) {
             _ if work.is_spent() => return Err(meter::stop()),
-            Ok(receivers) => self.out.int(receivers as i64),
+            Ok(receivers) => {
+                self.has_written = true;
+                self.out.int(receivers as i64);
+            }
             Err(error) => self.out.error(error),
         }
         meter::spend(allowed - work.left())

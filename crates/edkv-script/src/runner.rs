@@ -114,7 +114,7 @@ impl<'a> Runner<'a> {
     ) -> Result<(), Failure> {
         let (start, scripts, may_write) = (out.len(), self.scripts, script.may_write);
         let limit = self.limit(keys.as_ref().map_or(self.work, |keys| keys.transaction.work_left().left()));
-        let mut commands = Commands { host, scripts, keys, may_write, out, wanted_slot: None };
+        let mut commands = Commands { host, scripts, keys, may_write, has_written: false, out, wanted_slot: None };
         let (outcome, left) = self.engine().interpreter.within(limit, |stack| {
             library::begin_script();
             set_strings(stack, "KEYS", invocation.keys)?;
@@ -137,9 +137,15 @@ impl<'a> Runner<'a> {
                 left == 0 || commands.out.overflow().is_some()
             }
         };
+        let note = (commands.has_written && host.reports_writes()).then_some(edkv_wire::AFTER_WRITES);
         let failure = match outcome {
-            Ok(Ok(())) if !is_over => return Ok(()),
-            Ok(Err(error)) if !is_over => Failure::Error(error),
+            Ok(Ok(())) if !is_over => match (&commands.out.as_bytes()[start..], note) {
+                ([b'-', error @ .., _, _], Some(note)) => {
+                    Failure::Error(String::from_utf8_lossy(error).into_owned() + note)
+                }
+                _ => return Ok(()),
+            },
+            Ok(Err(error)) if !is_over => Failure::Error(error + note.unwrap_or_default()),
             _ => commands.wanted_slot.map_or(Failure::OverLimit, Failure::NeedsSlot),
         };
         commands.out.truncate(start);

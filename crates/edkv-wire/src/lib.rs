@@ -29,6 +29,8 @@ pub use version::{Unsupported, Version, Versions};
 
 /// An operator's tool sends this first, or in one packet with its `AUTH`. A node at its limit of clients then lets it in.
 pub const OPERATOR_GREETING: [&[u8]; 3] = [b"CLIENT", b"SETNAME", b"edkv-operator"];
+/// For edkv's own clients, the end of the error of a script that had written or published before it failed.
+pub const AFTER_WRITES: &str = "; the script's earlier writes stay";
 /// The error for a connection that a node has no room for. It is Redis's, which libraries recognise.
 pub const NO_ROOM_FOR_CLIENTS: &str = "ERR max number of clients reached";
 

@@ -191,12 +191,19 @@ struct Commands<'a, N> {
     drafts: RefCell<Drafts>,
     /// Unless the user may do everything.
     user: Option<(Arc<Grant>, Permissions)>,
+    generation: crate::Generation,
 }
 
 impl<'a, N: Node> Commands<'a, N> {
     fn new(call: &Call<'a, N>) -> Self {
         let user = call.user.is_restricted.then(|| (call.user.grant.clone(), call.caller.permissions().clone()));
-        Self { node: call.node, observer: Observer::of(call), drafts: RefCell::default(), user }
+        Self {
+            node: call.node,
+            observer: Observer::of(call),
+            drafts: RefCell::default(),
+            user,
+            generation: call.routing.generation,
+        }
     }
 
     fn denial(&self, command: &Command<N>, args: Args) -> Option<Denial> {
@@ -236,6 +243,11 @@ impl<N: Node> Host for Commands<'_, N> {
 
     fn publish(&self, args: &[&[u8]], work: &mut Work) -> Result<usize, String> {
         self.drafts.borrow_mut().add(&self.node.hub().broker, args, work).map_err(|why| format!("ERR {why}"))
+    }
+
+    /// Any other client gets the script's own words.
+    fn reports_writes(&self) -> bool {
+        self.generation >= crate::Generation::Families
     }
 }
 

@@ -15,6 +15,12 @@ impl Transaction<'_> {
         self.work
     }
 
+    /// The size of the effect so far, which grows with every change.
+    #[inline]
+    pub fn effect_bytes(&self) -> usize {
+        self.scratch.effect.len()
+    }
+
     /// Goes on with `work` left, and with all of `out` paid for. Aborts if no work is left, or if `out` has overflowed.
     #[inline]
     pub fn resume(&mut self, work: Work, out: &Writer) {
