@@ -10,6 +10,6 @@ Found by independent testing of our own clients.
 
 **Fix.** The parsers now give a value for every error. Only a whole reply with which a node turns a connection away is raised. The Rust client has its own parser.
 
-**Test.** `a_scripts_error_is_a_rejection_whatever_it_says`, with eleven texts and both clients.
+**Test.** `a_scripts_error_is_its_own_whatever_it_says`, with eleven texts and both clients.
 
 **Cost.** The client replaces one method of redis-py's parser.

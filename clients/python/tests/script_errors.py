@@ -1,4 +1,4 @@
-"""Runs against a real cluster: whatever a script's error says, the call is rejected, and the script has run once."""
+"""On a real cluster: whatever a script's error says, the script has run once, and its writes decide the error."""
 
 import asyncio
 import sys
@@ -28,7 +28,8 @@ async def check(call: Callable[..., Awaitable[Any]], key: str) -> None:
         for name, script in ("eval", f"redis.call('INCR', KEYS[1]) {FAIL}"), ("eval_ro", FAIL):
             try:
                 await call(name, script, [key], [text])
-            except edkv.Rejected as error:
+            except (edkv.Rejected, edkv.Unknown) as error:
+                assert isinstance(error, edkv.Unknown) == (name == "eval"), repr(error)
                 assert text.partition(" ")[2] in str(error), error
             else:
                 sys.exit(f"{text} was no error")

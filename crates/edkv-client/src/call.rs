@@ -130,6 +130,8 @@ pub(crate) struct Request {
     pub(crate) slot: u16,
     /// Whether the request may use any other key of the slot too, as a script may.
     pub(crate) covers_slot: bool,
+    /// Whether the request is one for the [publisher](crate::publisher).
+    pub(crate) is_message: bool,
     pub(crate) shape: Shape,
     pub(crate) access: Access,
     pub(crate) kind: CallKind,
@@ -165,6 +167,7 @@ impl Request {
             key: start..start + key.len(),
             slot: edkv_wire::slot(key),
             covers_slot: false,
+            is_message: false,
             shape,
             access,
             kind,

@@ -1,7 +1,7 @@
 //! [`Client`], the shared, long-lived handle, and its commands.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use edkv_wire::resp::Reply;
@@ -10,10 +10,11 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::answer::Convert;
-use crate::call::{Access, Call, Request, Shape};
+use crate::call::{Access, Call, Outcome, Request, Shape};
 use crate::commands::{self, Command, ReadCommands, WriteCommands};
+use crate::publisher::Publisher;
 use crate::replicas::Pools;
-use crate::router::{Cluster, MAX_WAITING_LINKS, Map, Router};
+use crate::router::{Cluster, MAX_WAITING_LINKS, Map, Router, WriteId};
 use crate::scope::Ticket;
 use crate::{Answer, Connection, Error, Fate, Options, Pending, Response, Scope, driver, seeds};
 
@@ -35,6 +36,7 @@ struct Shared {
     seeds: Vec<String>,
     options: Options,
     pools: Pools,
+    publisher: OnceLock<Publisher>,
 }
 
 impl Drop for Shared {
@@ -74,8 +76,8 @@ impl Client {
         Ok(Self::with_map(map, seeds, options))
     }
 
-    /// A client of the same cluster that shares no connection with this one, so that long replies hold up no other call.
-    pub(crate) fn for_feed(&self) -> Self {
+    /// A client of the same cluster that shares no connection with this one, so that slow replies hold up no other call.
+    pub(crate) fn unshared(&self) -> Self {
         let map = self.0.router.lock().map().clone();
         Self::with_map(map, self.0.seeds.clone(), self.0.options.clone())
     }
@@ -86,6 +88,7 @@ impl Client {
             router: Arc::new(Mutex::new(Router::new(map, options.clone(), MAX_WAITING_LINKS))),
             seeds: seeds.clone(),
             pools: Pools::new(),
+            publisher: OnceLock::new(),
             options,
         };
         driver::spawn(shared.router.clone(), seeds, shared.options.credentials.clone());
@@ -301,6 +304,9 @@ impl Client {
     }
 
     pub(crate) fn start<T>(&self, request: Request, ticket: Option<Ticket>, convert: Convert<T>) -> Pending<T> {
+        if request.is_message {
+            return self.0.publisher.get_or_init(|| Publisher::beside(self)).start(self, request, ticket, convert);
+        }
         self.start_since(request, ticket, convert, None)
     }
 
@@ -311,15 +317,31 @@ impl Client {
         convert: Convert<T>,
         began: Option<Instant>,
     ) -> Pending<T> {
-        let (caller, outcome) = oneshot::channel();
-        let now = Instant::now();
-        let (access, deadline) = (request.access, self.deadline(began.unwrap_or(now)));
-        let mut router = self.0.router.lock();
-        let shard = router.map().slots.shard_of(request.slot);
-        let write = router.submit(Call::new(request, shard, deadline, caller, ticket), now);
-        drop(router);
+        let (access, (caller, outcome)) = (request.access, oneshot::channel());
+        let (shard, write) = self.submit(request, caller, ticket, began);
         let write = write.map(|write| (self.0.router.clone(), write));
         Pending { outcome, convert, shard, access, write, observer: None }
+    }
+
+    /// Gives a call to the router. Returns its shard, and its id if it is a write.
+    #[inline]
+    pub(crate) fn submit(
+        &self,
+        request: Request,
+        caller: oneshot::Sender<Outcome>,
+        ticket: Option<Ticket>,
+        began: Option<Instant>,
+    ) -> (u32, Option<WriteId>) {
+        let now = Instant::now();
+        let deadline = self.deadline(began.unwrap_or(now));
+        let mut router = self.0.router.lock();
+        let shard = router.map().slots.shard_of(request.slot);
+        (shard, router.submit(Call::new(request, shard, deadline, caller, ticket), now))
+    }
+
+    /// See [`Router::is_busy_at`].
+    pub(crate) fn is_busy_at(&self, slot: u16) -> bool {
+        self.0.router.lock().is_busy_at(slot)
     }
 
     /// The node in `zone` that has a replica of `shard`.

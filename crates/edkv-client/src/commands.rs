@@ -181,7 +181,8 @@ pub trait WriteCommands: ReadCommands {
     /// Runs a Lua script, with `keys` as its `KEYS` and `args` as its `ARGV`. There must be a key, and all must be in
     /// one slot. The receipt covers all that the script read or wrote.
     ///
-    /// A script's own error is [`Error::Rejected`], and its writes before that error stay.
+    /// A script's own error undoes nothing. So it is [`Error::Unknown`] if the script had already written or published,
+    /// and otherwise [`Error::Rejected`].
     fn eval(&self, script: &str, keys: &[&[u8]], args: &[&[u8]]) -> Pending<Answer<Reply>> {
         self.run(eval("EVAL", script, keys, args, Access::Write))
     }
@@ -210,6 +211,7 @@ pub(crate) fn any(name: &str, first: &[u8], rest: &[&[u8]], shape: Shape, access
     let args = [&[name.as_bytes(), first], rest].concat();
     let mut request = Request::with_key_at(key_position(name, &args).min(args.len() - 1), &args, shape, access);
     request.covers_slot = is_among(SCRIPTS, name);
+    request.is_message = is_among("PUBLISH SPUBLISH", name);
     request
 }
 

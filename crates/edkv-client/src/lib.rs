@@ -36,6 +36,7 @@ mod error;
 mod feed;
 mod options;
 mod owners;
+mod publisher;
 mod replicas;
 mod router;
 mod scope;

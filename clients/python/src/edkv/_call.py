@@ -20,6 +20,7 @@ MAX_REQUEST_BYTES = 8 << 20
 FRAMING_BYTES = 16
 """The most bytes that RESP framing adds to an argument."""
 ERROR_WITH_RECEIPT = re.compile(r"(.*); receipt ([0-9a-f]+(?:-[0-9]+){3})")
+AFTER_WRITES = "; the script's earlier writes stay"
 NOT_SENT = NotApplied("no leader could be reached in time")
 
 
@@ -78,7 +79,7 @@ class Call(Generic[T]):
         try:
             match reply:
                 case [redis.ResponseError() as error, receipt] if len(self.requests) > 1:
-                    self.receipt, self.outcome = Receipt.parse(receipt), Rejected(str(error))
+                    self.receipt, self.outcome = Receipt.parse(receipt), _own_error(error)
                 case redis.ResponseError() if found := ERROR_WITH_RECEIPT.fullmatch(str(reply)):
                     self.receipt, self.outcome = Receipt.parse(found[2]), Rejected(found[1])
                 case Exception():
@@ -130,7 +131,7 @@ class Transaction(Call[Answer[None]]):
         *replies, mark = executed
         for part, reply in zip(self._parts, replies, strict=True):
             if isinstance(reply, redis.ResponseError):
-                part.outcome = Rejected(str(reply))
+                part.outcome = _own_error(reply)
             else:
                 part.outcome = part._decode([reply, mark] if len(part.requests) > 1 else reply)
         return Answer(None, Receipt.parse(mark))
@@ -154,4 +155,9 @@ def _classify(error: Exception) -> Exception:
         case "NOPERM":
             return Rejected(f"NOPERM {error}")
         case _:
-            return Rejected(str(error))
+            return _own_error(error)
+
+
+def _own_error(error: redis.ResponseError) -> Error:
+    """The error of a command that has run. Only a script can fail after it has written."""
+    return Unknown(str(error)) if str(error).endswith(AFTER_WRITES) else Rejected(str(error))

@@ -185,7 +185,8 @@ class WriteCommands(ReadCommands):
         """Runs a Lua script, with `keys` as its `KEYS` and `args` as its `ARGV`.
 
         There must be a key, and all must be in one slot. The receipt covers all that the script read or wrote. A
-        script's own error raises `Rejected`, and its writes before that error stay.
+        script's own error undoes nothing. So it raises `Unknown` if the script had already written or published, and
+        otherwise `Rejected`.
         """
         return await self._write(_script_request("EVAL", script, keys, args), unchanged)
 

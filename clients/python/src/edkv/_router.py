@@ -260,6 +260,9 @@ class Router:
             return self._runtime.turn((leader, "feed"), MAX_FEED_READS_PER_NODE, deadline)
         if call.waits:
             return self._runtime.turn((leader, call.shard), MAX_WAITING_PER_SHARD, deadline)
+        # A node holds messages while a subscriber's node is slow.
+        if call.words[0].upper() in (b"PUBLISH", b"SPUBLISH"):
+            return self._runtime.turn((leader, "messages"), MAX_IMMEDIATE_PER_NODE, deadline)
         return self._runtime.turn(leader, MAX_IMMEDIATE_PER_NODE, deadline)
 
 

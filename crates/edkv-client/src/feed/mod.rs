@@ -128,7 +128,7 @@ impl Client {
         let prefixes = if prefixes.is_empty() { vec![Vec::new()] } else { prefixes };
         let ((sender, offers), skips) = (mpsc::unbounded_channel(), Arc::<Skips>::default());
         let (source, outlet) =
-            (Source { client: self.for_feed(), prefixes }, Outlet { offers: sender, skips: skips.clone() });
+            (Source { client: self.unshared(), prefixes }, Outlet { offers: sender, skips: skips.clone() });
         let mut reader = JoinSet::new();
         if shards.as_ref().is_none_or(|shards| !shards.is_empty()) {
             reader.spawn(reader::run(source, outlet, shards.map(BTreeSet::from_iter), position.clone()));

@@ -28,6 +28,7 @@ mod weight;
 use std::sync::Arc;
 use std::time::Instant;
 
+use edkv_wire::resp::Reply;
 use edkv_wire::resp::{ProtocolError, Stop, Tokens};
 use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, NodeInfo, ShardInfo};
 use tokio::sync::Notify;
@@ -128,6 +129,11 @@ impl Router {
 
     pub(crate) fn map(&self) -> &Map {
         &self.map
+    }
+
+    /// Whether any immediate call on the shard of `slot` has yet to end.
+    pub(crate) fn is_busy_at(&self, slot: u16) -> bool {
+        !self.queues[QueueId::new(self.map.slots.shard_of(slot), CallKind::Immediate)].is_empty()
     }
 
     pub(crate) fn wakeup(&self) -> Arc<Notify> {
@@ -402,6 +408,9 @@ impl Router {
     fn conclude(&mut self, call: Call, node: NodeId, reply: Result<Decoded, ErrorReply>) {
         let (queue, shard) = (&mut self.queues[QueueId::of(&call)], call.shard);
         match reply {
+            Ok(Decoded { reply: Reply::Error(error), .. }) | Err(error) if follows_writes(&call, &error) => {
+                queue.answered(call, Err(Error::Unknown { shard, cause: Cause::Node(error) }));
+            }
             Ok(value) => {
                 value
                     .receipt
@@ -483,6 +492,11 @@ impl Router {
             }
         }
     }
+}
+
+/// Whether `error` is that of a script which had already written.
+fn follows_writes(call: &Call, error: &ErrorReply) -> bool {
+    call.request.covers_slot && error.to_string().ends_with(edkv_wire::AFTER_WRITES)
 }
 
 /// The kinds of call, in the order of a shard's queues.

@@ -381,3 +381,26 @@ async fn a_node_is_dialled_at_its_last_good_address_while_a_lookup_hangs() {
     fake.expect("a", &["ED.SET", X]).await.succeed("0-1-1");
     put.await.unwrap();
 }
+
+#[tokio::test]
+async fn a_message_follows_an_earlier_put_and_holds_up_no_later_one() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let earlier = client.put(X, "1");
+    let messages = [b"first", b"other"].map(|text| client.command("PUBLISH", X, &[text]));
+    fake.expect("a", &["ED.SET", X, "1"]).await.succeed("0-1-1");
+    for _ in &messages {
+        fake.expect("a", &["ED.MARK", X]).await.succeed("0-1-1");
+    }
+    let held = [fake.expect("a", &["PUBLISH", X, "first"]).await, fake.expect("a", &["PUBLISH", X, "other"]).await];
+    earlier.await.unwrap();
+
+    let later = client.put(X, "2");
+    let put = fake.expect("a", &["ED.SET", X, "2"]).await;
+    assert_ne!(put.connection, held[0].connection, "the put waits behind a message");
+    put.succeed("0-1-2");
+    later.await.unwrap();
+    held.into_iter().for_each(|message| message.raw(b":1\r\n"));
+    for message in messages {
+        assert_eq!(message.await.unwrap().value, Reply::Int(1));
+    }
+}

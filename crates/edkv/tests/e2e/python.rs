@@ -51,7 +51,7 @@ fn its_scopes_and_feeds_follow_splits() -> Result<()> {
 
 #[test]
 #[ignore = "cargo xtask compat"]
-fn a_scripts_error_is_a_rejection_whatever_it_says() -> Result<()> {
+fn a_scripts_error_is_its_own_whatever_it_says() -> Result<()> {
     run_with_faults(&ready_to_lose()?, &["tests/script_errors.py"])
 }
 

@@ -108,6 +108,37 @@ fn made_up_errors_cannot_fill_the_statistics() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_script_is_rejected_only_if_it_has_changed_nothing() -> Result<()> {
+    let cluster = start(single())?;
+    let client = Client::connect([address(&cluster, "a0")]).await?;
+    for failure in ["return redis.call('lset', KEYS[1], 0, 1)", "return redis.error_reply('BUSY driver')"] {
+        for change in ["redis.call('incr', KEYS[1])", "redis.call('publish', 'trips', 'done')"] {
+            let script = format!("{change} {failure}");
+            let typed = client.eval(&script, &[b"k"], &[]).await.err();
+            for error in [typed, client.command("EVAL", &script, &[b"1", b"k"]).await.err()] {
+                assert!(matches!(error, Some(Error::Unknown { .. })), "{script}: {error:?}");
+            }
+        }
+        let unchanged = client.eval(&format!("redis.call('setnx', KEYS[1], 0) {failure}"), &[b"k"], &[]).await;
+        assert!(matches!(unchanged, Err(Error::Rejected(_))), "{unchanged:?}");
+    }
+    assert_eq!(client.get("k").await?.value, Some(b"4".into()));
+    Ok(())
+}
+
+/// Our clients send such a script again.
+#[test]
+fn a_read_only_script_cannot_publish() -> Result<()> {
+    let cluster = start(single())?;
+    for name in ["publish", "spublish"] {
+        let request = ["EVAL_RO", "return redis.call(ARGV[1], KEYS[1], 'done')", "1", "k", name];
+        let error = error_of(cluster.node("a0").connect()?.call(&request)?);
+        assert!(error.contains("not allowed from read-only scripts"), "{name}: {error}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_failover_loses_a_script_whole_and_its_receipt_says_so() -> Result<()> {
     let cluster = ready_to_lose()?;
     let client = Client::connect([address(&cluster, "b0")]).await?;
