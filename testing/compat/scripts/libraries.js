@@ -90,5 +90,13 @@ async function bullmq() {
   assert.equal(await queue.getCompletedCount(), 0);
 }
 
-await { redlock, limiter, bullmq }[name]();
+// Needs no failover.
+async function drain() {
+  const queue = new Queue("trips", { connection, prefix: "{bull}" });
+  for (let batch = 0; batch < 60; batch++) await queue.addBulk(times(1000, (n) => ({ name: "plain", data: { n } })));
+  await queue.drain();
+  assert.equal(await queue.count(), 0);
+}
+
+await { redlock, limiter, bullmq, drain }[name]();
 process.exit(0);

@@ -125,6 +125,38 @@ fn a_snapshot_waits_until_the_follower_has_memory_for_it() {
     }
 }
 
+/// The old keys stay until the snapshot is whole.
+#[test]
+#[should_panic(expected = "known issue: a full follower holds its shard twice")]
+fn a_full_follower_catches_up_from_a_snapshot_within_its_memory() {
+    let mut group = Group::new();
+    let write_all = |group: &mut Group| {
+        for key in 0..200 {
+            group.set(0, &[key], &LARGE).unwrap();
+            (0..10).for_each(|_| group.tick());
+        }
+    };
+    write_all(&mut group);
+    group.wait();
+    let limit = group.shards[2].usage().keys / 8 * 9;
+    group.shards[2].set_budget(Budget { free_for_snapshots: 0, ..Budget::default() });
+    group.shards[0].set_shortage(Shortage::default());
+    group.cut_off.insert(2);
+    write_all(&mut group);
+    group.set(0, b"last", b"v").unwrap();
+    group.wait();
+    group.shards[0].set_budget(Budget { retained: Some(0), ..Budget::default() });
+    group.cut_off.clear();
+    group.slow_disks.insert(2, Duration::from_millis(10));
+    let has_caught_up = (0..10_000).any(|_| {
+        group.tick();
+        let usage = group.shards[2].usage();
+        assert!(usage.keys + usage.incoming <= limit, "known issue: a full follower holds its shard twice");
+        group.shards[2].store().len() == 201
+    });
+    assert!(has_caught_up);
+}
+
 #[test]
 fn past_the_budget_a_follower_takes_no_entries_until_its_checkpoint_has_been_read() {
     let mut group = Group::new();

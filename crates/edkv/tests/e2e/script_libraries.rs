@@ -6,7 +6,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::support::{Process, ROOT, Router, address, led_by_a0, start, wait_until};
+use crate::support::{Process, ROOT, Router, address, led_by_a0, single, start, wait_until};
 
 /// Runs a program, and kills the leader of every shard when the program asks. The program checks its own results.
 fn through_a_failover(program: &str, args: &[&str]) -> Result<()> {
@@ -49,6 +49,19 @@ fn a_rate_limiter_keeps_its_count_through_a_failover() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn bullmq_finishes_every_job_through_a_failover() -> Result<()> {
     through_a_failover("node", &["libraries.js", "bullmq"])
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: BullMQ's script passes the limit")]
+fn bullmq_drains_a_long_queue() {
+    let cluster = start(single()).unwrap();
+    let mut command = Command::new("node");
+    command.arg(format!("{ROOT}/testing/compat/scripts/libraries.js")).args(["drain", &address(&cluster, "a0")]);
+    let output = command.output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stderr);
+    assert!(!printed.contains("too much"), "known issue: BullMQ's script passes the limit");
+    assert!(output.status.success(), "{printed}");
 }
 
 #[test]
