@@ -14,3 +14,5 @@ Undoing the writes would break scripts that count an attempt and then refuse it.
 **Tests.** `a_script_is_rejected_only_if_it_has_changed_nothing` and `a_scripts_error_is_its_own_whatever_it_says` fail without the fix. The second used to expect `Rejected` after a write.
 
 **Cost.** Such an error fails the later syncs of its scope. A node of `8d601802` does not add the words, so the fix needs upgraded nodes.
+
+The tester's script caught only `Rejected`, so it was run as a copy that also takes `Unknown` after a write.
