@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 use super::placement::PlacementClient;
-use super::{removal, room};
+use super::room;
 use crate::cluster_status::ClusterStatus;
 use crate::remote::{Exit, Failure, Report, line};
 
@@ -90,9 +90,6 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                     "not every replica is in its place",
                     &progress.notes.join("\n"),
                 ));
-            }
-            if let Some(AdminOp::Remove(old) | AdminOp::Replace { old, .. }) = op.filter(|_| wait) {
-                removal::confirm(cluster, &placement, old).await?;
             }
             let json = serde_json::to_value(&progress).expect("it is plain data");
             return Ok(Report { exit: Exit::Done, text: line(summary), advice: progress.notes.join("\n"), json });

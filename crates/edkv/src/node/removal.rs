@@ -3,8 +3,6 @@
 
 use std::time::{Duration, Instant};
 
-use edkv_cluster::Placement;
-
 use super::placement::PlacementClient;
 use crate::remote::{Exit, Failure};
 
@@ -12,11 +10,11 @@ use crate::remote::{Exit, Failure};
 const PATIENCE: Duration = Duration::from_secs(10);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 
-/// Fails unless every member knows `placement`, which has removed `old`, or the members have no peer keys.
-pub(super) async fn confirm(cluster: &PlacementClient, placement: &Placement, old: &str) -> Result<(), Failure> {
-    let began = Instant::now();
+/// Fails unless every member knows the placement that has removed `old`, or the members have no peer keys.
+pub(super) async fn confirm(cluster: &mut PlacementClient, old: &str) -> Result<(), Failure> {
+    let ((placement, _), began) = (cluster.fetch().await?, Instant::now());
     loop {
-        let nodes = cluster.status_of(placement).await.nodes;
+        let nodes = cluster.status_of(&placement).await.nodes;
         let mut statuses = nodes.iter().filter_map(|node| node.status.as_ref());
         let has_no_keys = statuses.any(|status| {
             status.placement_version >= placement.version && status.certificates.iter().all(|it| it.port != "peer")
