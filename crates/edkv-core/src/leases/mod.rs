@@ -16,6 +16,7 @@
 
 mod asking;
 mod granting;
+mod retries;
 mod roll;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 use self::asking::Asking;
 pub(crate) use self::asking::UNSEEN_DRIFT_MS;
 use self::granting::Granting;
+use self::retries::Retries;
 use self::roll::Ended;
 pub(crate) use self::roll::{Exchange, Ticket, View};
 use crate::node::Resources;
@@ -39,9 +41,6 @@ use crate::replica::{Now, OwnClock, Shortage};
 /// With fewer replicas, busy shards keep their own leases. Their entries renew those anyway, and the nodes' heartbeats
 /// would add more packets than they could spare in probes.
 const MANY_REPLICAS: u64 = 24;
-/// A node's replicas repeat their requests for votes at most this often between them, after a burst of (below) so many.
-const RETRY_EVERY: Duration = Duration::from_micros(200);
-const RETRIES_IN_A_BURST: u32 = 128;
 
 /// A node's leases with all its peers. Every replica is [given](crate::replica::Shard::share_leases) the same one.
 pub struct Leases {
@@ -61,8 +60,7 @@ struct State {
     poll_at: Time,
     /// When the last heartbeats left.
     sent_at: Option<Time>,
-    /// When the retries that have been booked would end, with no burst.
-    retries_until: Time,
+    retries: Retries,
     /// The node's clocks, with every step forward that has not been confirmed.
     clock: Option<OwnClock>,
     rng: fastrand::Rng,
@@ -189,7 +187,7 @@ impl Leases {
             own,
             poll_at: Time::NEVER,
             sent_at: None,
-            retries_until: Time::ZERO,
+            retries: Retries::default(),
             clock: None,
             rng,
         });
@@ -281,9 +279,7 @@ impl Leases {
 
     /// Returns when a replica that has no leader may next ask for votes.
     pub(crate) fn book_retry(&self, now: Time) -> Time {
-        let until = &mut self.state.lock().retries_until;
-        *until = now.max(*until) + RETRY_EVERY;
-        now + (*until - now).saturating_sub(RETRY_EVERY * RETRIES_IN_A_BURST)
+        self.state.lock().retries.book(now, self.replicas.load(Relaxed))
     }
 
     /// Ends the tickets that the leader of `shard` has offered, without that leader.
