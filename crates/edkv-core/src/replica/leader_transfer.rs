@@ -1,9 +1,10 @@
 //! When to transfer leadership, and to whom. Leadership returns to the home node when that is safe. It also leaves a
 //! node that is stopping or drained, that is [short of disk or memory](super::gate), or that the shard is [moving](super::moving) from.
 
-use ed_raft::{Config, Fate, Index, NodeId, Phase, Receipt, Refusal, Release, Replica, Term, Time};
+use ed_raft::{Config, Fate, NodeId, Phase, Receipt, Refusal, Release, Replica, Term, Time};
 
 use super::attachments::Attachments;
+use super::flush_check::FlushCheck;
 use super::gate::Gate;
 use super::homecoming::{Homecoming, Notice};
 use super::reports::Reports;
@@ -54,8 +55,7 @@ pub(super) struct LeaderTransfer {
     homecoming: Homecoming,
     /// The successor in this replica's latest handover.
     successor: Option<NodeId>,
-    /// An index that the home node has not flushed, and a time by which that index had committed.
-    home_flush_check: Option<(Index, Time)>,
+    home_flush_check: FlushCheck,
     next_trial_flush: Time,
     /// Since when a move has been waiting only for this leader to hand over.
     blocks_move_since: Option<Time>,
@@ -321,11 +321,8 @@ impl LeaderTransfer {
     /// Whether `home` has just flushed an entry within half a lease of its commit. A successor must flush its own vote
     /// about that fast. Otherwise the old leader is elected again, and the shard has paused for no gain.
     fn flushes_promptly(&mut self, now: Time, replica: &Replica, home: NodeId) -> bool {
-        let commit = replica.committed_meta().last().index;
-        let (owed, since) = *self.home_flush_check.get_or_insert((commit, now));
-        let has_flushed = replica.lag(home).is_some_and(|lag| lag <= commit.since(owed));
-        self.home_flush_check.take_if(|_| has_flushed);
-        has_flushed && now - since < replica.config().lease / 2
+        let flushed = replica.followers().find(|it| it.id == home).map(|it| it.flushed);
+        self.home_flush_check.is_prompt(now, replica, flushed)
     }
 }
 

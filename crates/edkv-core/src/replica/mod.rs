@@ -34,6 +34,7 @@ mod committed_copy;
 mod durable_keys;
 mod feed;
 mod first_keys;
+mod flush_check;
 mod freshness;
 mod gate;
 mod heir;

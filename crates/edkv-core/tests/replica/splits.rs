@@ -6,7 +6,7 @@ use ed_raft::{HistoryId, NodeId};
 use edkv_cluster::Placement;
 use edkv_core::backup::has_placed_slots;
 use edkv_core::bootstrap::{Watchwords, load_hint, load_hint_despite_bad_sector, open_migrated, save_hint};
-use edkv_core::replica::{FirstReplica, Kinship, create_replicas};
+use edkv_core::replica::{FirstReplica, Kinship, Order, create_replicas};
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
 use edkv_wire::{META_GROUP, SLOTS, Split};
 
@@ -106,4 +106,33 @@ fn a_parent_is_not_ready_until_its_child_is_listed_even_if_a_restart_has_forgott
         group.shards[1].is_ready(group.now)
     };
     assert_eq!([1, 2].map(is_ready_among), [false, true]);
+}
+
+#[test]
+fn a_split_pauses_no_put_while_one_disk_is_too_slow_for_its_drain() {
+    for slow in [0, 2] {
+        let mut group = Group::new();
+        let lease = group.shards[0].replica().config().lease;
+        let put_for_two_leases = |group: &mut Group| {
+            for _ in 0..2 * lease.as_millis() {
+                assert_eq!(group.set(0, b"key", b"value"), Ok(()), "with a slow disk on node {slow}");
+                group.tick();
+            }
+        };
+        group.slow_disks.insert(slow, lease * 3 / 4);
+        put_for_two_leases(&mut group);
+        let split =
+            Split { parent: 0, child: 1, first: 0, at: SLOTS / 2, last: SLOTS - 1, order: 1, epoch: 0, index: 0 };
+        for shard in &mut group.shards {
+            shard.share_nursery(&Arc::default());
+            shard.configure_feed(edkv_store::FeedSetting { keep: 0, version: 1 });
+            shard.set_shortage(Default::default());
+            shard.set_split_order(Some(Order { split, is_firm: false }), Kinship::Known, 1);
+        }
+        put_for_two_leases(&mut group);
+
+        group.slow_disks.clear();
+        group.wait();
+        assert!(!group.shards[0].owns(SLOTS - 1));
+    }
 }

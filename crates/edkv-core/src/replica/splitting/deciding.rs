@@ -4,6 +4,8 @@ use ed_raft::{Member, NodeId, Replica, Term, Time};
 use edkv_store::{Decision, Splits};
 use edkv_wire::Split;
 
+use crate::replica::flush_check::FlushCheck;
+
 /// How long a leader waits for every member to be ready.
 const LEASES_TO_WAIT_FOR_MEMBERS: u32 = 10;
 
@@ -48,11 +50,19 @@ pub(in crate::replica) struct Deciding {
     began: Time,
     stage: Stage,
     has_drain_failed: bool,
+    slowest_disk: FlushCheck,
 }
 
 impl Deciding {
     pub(super) fn begin(term: Term, order: Order, now: Time) -> Self {
-        Self { term, order, began: now, stage: Stage::Waiting, has_drain_failed: false }
+        Self {
+            term,
+            order,
+            began: now,
+            stage: Stage::Waiting,
+            has_drain_failed: false,
+            slowest_disk: FlushCheck::default(),
+        }
     }
 
     /// Whether this has no more meaning. A term that has a split's entry never serves again, whatever the placement says.
@@ -81,13 +91,14 @@ impl Deciding {
         let has_waited = now - self.began >= lease * LEASES_TO_WAIT_FOR_MEMBERS;
         let is_fit = |id| (is_ready(id) && replica.is_fit(now, id)) || mutant::on("split-without-every-voter");
         let are_all_fit = || replica.membership().members().iter().all(|it: &Member| it.has_vote() && is_fit(it.id));
+        let may_drain = self.stage == Stage::Waiting && !self.has_drain_failed && self.are_disks_prompt(now, replica);
         let is_decided = splits.decision_of(split.order).is_some();
         match self.stage {
             Stage::Proposed if is_decided => self.stage = Stage::Committed,
             Stage::Committed => return Some(Step::EndTerm),
             Stage::Proposed | Stage::Declining => {}
             Stage::Waiting if is_decided => {}
-            Stage::Waiting if (are_all_fit() && !self.has_drain_failed) || (is_firm && has_waited) => {
+            Stage::Waiting if (may_drain && are_all_fit()) || (is_firm && has_waited) => {
                 return Some(Step::Prepare);
             }
             Stage::Waiting if !is_firm && (has_waited || self.has_drain_failed) => {
@@ -107,6 +118,12 @@ impl Deciding {
             Stage::Draining { .. } => {}
         }
         None
+    }
+
+    /// A member with a slow disk answers in time, and so is fit. But each drain would pause the shard for a lease in vain.
+    fn are_disks_prompt(&mut self, now: Time, replica: &Replica) -> bool {
+        let flushed = replica.followers().map(|it| it.flushed).chain([replica.last_flushed()]).min();
+        self.slowest_disk.is_prompt(now, replica, flushed) || mutant::on("split-without-every-voter")
     }
 
     /// Whether the followers are to hear of the commit in this round, and the term is to end in the next.
