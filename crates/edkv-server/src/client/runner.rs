@@ -14,8 +14,9 @@ use tokio::time::{Sleep, sleep};
 
 use super::pacing::{Pacer, Permit};
 use super::resets::ResetWatch;
+use crate::clock;
 use crate::commands::{self, Session, count_run};
-use crate::{clock, pauses};
+use crate::pauses;
 
 /// A session, and what is known of its client's presence.
 pub(super) struct Runner {
