@@ -14,7 +14,8 @@ use edkv_core::replica::Now;
 use parking_lot::Mutex;
 use rustix::time::{DynamicClockId, clock_gettime_dynamic};
 
-use crate::{clock, vmclock};
+use crate::clock;
+use crate::vmclock;
 
 /// The names that udev gives to a clock of the host.
 const HOST_CLOCKS: [&str; 3] = ["/dev/ptp_kvm", "/dev/ptp_hyperv", "/dev/ptp_vmware"];
