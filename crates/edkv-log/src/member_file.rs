@@ -42,18 +42,12 @@ impl MemberFile {
 
     /// The lines of the copies that can be read. Creates the copy in memory.
     pub fn lines(&self) -> Vec<String> {
-        let in_memory = open_in_memory(&self.runtime_dir, &self.name).and_then(|file| file.read_all());
-        [self.read_lasting(), in_memory].into_iter().flatten().flat_map(|bytes| lines_of(&bytes)).collect()
+        [self.read_lasting(), self.read_in_memory()].into_iter().flatten().flat_map(|bytes| lines_of(&bytes)).collect()
     }
 
     /// Adds `lines`, each with its line end, to both copies.
     pub fn append(&self, lines: &str) -> io::Result<()> {
-        let file = open_in_memory(&self.runtime_dir, &self.name);
-        let in_memory = file.and_then(|file| file.write_at(file.size()?, lines.as_bytes()));
-        // A power cut may have left half a line.
-        self.open_lasting(OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE)?
-            .write_all(format!("\n{lines}").as_bytes())?;
-        in_memory
+        self.append_in_memory(lines).and(self.append_lasting(lines).map(drop))
     }
 
     /// The cluster that was noted last.
@@ -61,21 +55,41 @@ impl MemberFile {
         cluster_in(&self.lines())
     }
 
-    /// Notes the node's cluster durably, unless that is no news.
+    /// Notes the node's cluster in each copy to which that is news. Fails unless the note will outlast a reboot.
     pub fn note_cluster(&self, cluster: &str) -> io::Result<()> {
-        let (lasting, all) = (lines_of(&self.read_lasting().unwrap_or_default()), self.lines());
-        if [&lasting, &all].iter().all(|lines| cluster_in(lines).as_deref() == Some(cluster)) {
+        let [lasting, in_memory] =
+            [self.read_lasting(), self.read_in_memory()].map(|bytes| lines_of(&bytes.unwrap_or_default()));
+        let note = format!("{CLUSTER}{cluster}\n");
+        if cluster_in(&in_memory).as_deref() != Some(cluster) {
+            // If the runtime directory cannot be used, opening the log warns of that.
+            drop(self.append_in_memory(&note));
+        }
+        if cluster_in(&lasting).as_deref() == Some(cluster) {
             return Ok(());
         }
-        let missing = String::from_iter(all.iter().filter(|_| lasting.is_empty()).map(|line| format!("{line}\n")));
-        let appended = self.append(&format!("{missing}{CLUSTER}{cluster}\n"));
-        let flushed = self.open_lasting(OFlags::RDONLY).and_then(|file| file.sync_data());
-        appended.and(flushed).and(File::open(&self.state_dir).and_then(|directory| directory.sync_all()))
+        let missing = in_memory.iter().filter(|_| lasting.is_empty()).map(|line| format!("{line}\n"));
+        self.append_lasting(&String::from_iter(missing.chain([note])))?.sync_data()?;
+        File::open(&self.state_dir)?.sync_all()
     }
 
     /// Whether either copy exists.
     pub fn exists(&self) -> bool {
         self.runtime_dir.join(&self.name).exists() || self.open_lasting(OFlags::RDONLY).is_ok()
+    }
+
+    fn read_in_memory(&self) -> io::Result<Vec<u8>> {
+        open_in_memory(&self.runtime_dir, &self.name)?.read_all()
+    }
+
+    fn append_in_memory(&self, lines: &str) -> io::Result<()> {
+        let file = open_in_memory(&self.runtime_dir, &self.name)?;
+        file.write_at(file.size()?, lines.as_bytes())
+    }
+
+    fn append_lasting(&self, lines: &str) -> io::Result<File> {
+        let mut file = self.open_lasting(OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE)?;
+        // A power cut may have left half a line.
+        file.write_all(format!("\n{lines}").as_bytes()).map(|()| file)
     }
 
     fn read_lasting(&self) -> io::Result<Vec<u8>> {

@@ -5,6 +5,7 @@ mod crashes;
 mod damage;
 mod fixture;
 mod marker;
+mod member_file;
 mod real_files;
 mod reclaiming;
 mod renumbering;
