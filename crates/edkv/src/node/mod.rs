@@ -170,6 +170,9 @@ impl Watch {
             if let Some(node) = newcomer.filter(|_| !self.no_wait) {
                 progress::await_start(&mut cluster, node).await?;
             }
+            if let Some(AdminOp::Remove(old) | AdminOp::Replace { old, .. }) = op.filter(|_| !self.no_wait) {
+                removal::confirm(&mut cluster, &old).await?;
+            }
             Ok(report)
         })
     }
