@@ -21,7 +21,7 @@ A follower with a slow disk answers in time, and so counts as fit. The leader dr
 
 ## The fix
 
-The leader first sees every disk, its own too, flush an entry within half a lease of its commit. It serves meanwhile. A handover to the home already had that check, and the two now share it.
+The leader first sees every disk, its own too, flush an entry within half a lease of its commit. It serves meanwhile. A handover to the home already had that check, and the two now share it. Neither run above pauses a put any more.
 
 ## The test
 
