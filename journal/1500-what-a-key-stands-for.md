@@ -31,6 +31,8 @@ A common prefix of a connection's keys was our first idea. A process that connec
 **The proof for what is left.** Key `k` is stored in shard 0. In one run, billing marks `k` and syncs, to cover another service's put. In the other, a library with no name marks `k`, reads `app:k` on shard 1's leader, and syncs. That leader crashes in both.
 The survivors have seen the same. To fail both would make every sync of an unnamed client depend on all 64 shards. The brief's promises are per shard, and such syncs had a p99 of 34 to 88 ms against its 20.
 
+**A second reader:** the proof stands, but holds as well if `k` is not stored. So the rule failed plain clients' syncs, and [was replaced](bugs/1770-a-plain-sync-needed-every-shard.md).
+
 ## Scans and feeds
 
 The first form, in `f18d5741`, refused both commands unless the caller said `SHARD`. That stopped two programs that visit every shard as `8d601802`'s documents say.
@@ -41,3 +43,5 @@ A stream is of one shard, so `ED.FEED key` still refuses. A caller shows that it
 
 A consumer that reads past a split may have to begin again at once, on a new connection. So one `ED.FEED` is also served for a slot that was given the earlier stream, within 10 s of the first read of the new stream by a Redis library.
 A second consumer with the same key could take that turn. This is a choice, and not a proof: `has_just_followed` is the whole of it.
+
+**A second reader:** the refusal of `ED.FEED` broke the documented steps of `8d601802`, and [is gone](bugs/1771-a-split-shard-refused-its-feed.md).

@@ -11,6 +11,9 @@ No three numbers make all four sums right. So some node refuses the present list
 
 The same holds for a list from before a restore, and for a library that asks only some masters. It is also why `SCAN` repeats keys.
 
+**A second reader:** the proof stands for old lists over new connections. To ask who has read the list since does not help, because a second process on the same host may have.
+It does not hold for a library that gives its name and drops a dead master. The other nodes know of that failover, and [now refuse](bugs/1772-ioredis-added-up-the-surviving-masters.md).
+
 ## The options
 
 Only the last was built.

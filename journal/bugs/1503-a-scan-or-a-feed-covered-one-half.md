@@ -13,3 +13,5 @@
 **Tests.** `a_scan_through_a_fixed_key_lists_both_halves_or_fails`, `a_scan_through_a_fixed_key_lists_each_key_of_its_family_once` and `the_feed_of_a_half_needs_a_caller_that_knows_of_the_last_split`.
 
 **Cost.** A program that visits split shards must say `SHARD`. Otherwise its scans repeat keys, and its `ED.FEED` fails.
+
+The refusal of `ED.FEED` and its test [were later removed](1771-a-split-shard-refused-its-feed.md).

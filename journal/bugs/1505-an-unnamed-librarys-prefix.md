@@ -13,3 +13,5 @@
 **Tests.** `a_mark_of_an_unnamed_library_covers_a_prefixed_key` and `a_sync_of_ioredis_depends_only_on_its_keys_shard`. The second now reads its key: without the read it had the very steps of a library with a prefix.
 
 **Cost.** A mark through a key that does not exist and has no hash tag covers every shard, unless it says `SHARD`.
+
+That cost broke plain clients, so [a doubt now needs evidence too](1770-a-plain-sync-needed-every-shard.md).

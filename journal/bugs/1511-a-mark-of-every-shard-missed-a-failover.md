@@ -13,3 +13,5 @@
 **Tests.** `a_mark_of_every_shard_skips_a_failover_that_was_under_way`.
 
 **Cost.** Each such mark takes two round trips, and its connection waits meanwhile.
+
+The tests' helper [sends plain marks again](1770-a-plain-sync-needed-every-shard.md).

@@ -71,8 +71,6 @@ pub(super) struct FeedState {
     held_to: Option<u64>,
     /// By slot, the era that a consumer was last told to read for a key of that slot.
     pub(super) located: BTreeMap<u16, u64>,
-    /// The last era that a Redis library has read from its start, and when that first happened.
-    pub(super) entered: Option<(u64, Time)>,
 }
 
 impl FeedState {

@@ -282,21 +282,6 @@ impl Shard {
         self.feed.located.get(&slot).copied()
     }
 
-    /// A Redis library reads the changes that follow `after` in `era`.
-    pub fn note_feed_reader(&mut self, now: Now, era: u64, after: FeedId) {
-        if self.splits().last().is_some_and(|split| split.feed_id() == after)
-            && self.feed_end(now).is_ok_and(|end| end.is_ok_and(|(present, _)| present == era))
-            && self.feed.entered.is_none_or(|(entered, _)| entered != era)
-        {
-            self.feed.entered = Some((era, now.time));
-        }
-    }
-
-    /// When such a reader first followed a split into `era`.
-    pub fn feed_entered_at(&self, era: u64) -> Option<Time> {
-        self.feed.entered.filter(|&(entered, _)| entered == era).map(|(_, at)| at)
-    }
-
     /// The durable changes that follow `after` in `era`, for a consumer of the `wanted` keys.
     pub fn read_feed(
         &mut self,

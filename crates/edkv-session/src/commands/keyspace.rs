@@ -118,7 +118,6 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let shard = route::enter(call, slot, false)?;
     let is_for_stream = !prefixes.is_empty() || is_feed_name(args[1]);
     if shard.is_serving(call.now) {
-        splits::note_visit(call, &shard);
         let map = call.node.slots();
         if let Some(family) =
             splits::family_of_fixed_key(call, &shard, args[1]).filter(|_| !says_shard && !is_for_stream)

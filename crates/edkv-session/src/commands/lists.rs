@@ -4,6 +4,7 @@
 //! from node to node, or if the library's list lacks a present master. Such a list has a node that
 //! [covers](Node::shards_covered) a shard which another node leads. So the nodes that have gained or lost a lead refuse.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ed_raft::Time;
@@ -17,7 +18,7 @@ const VISIT_OF_ALL_MASTERS: Duration = Duration::from_secs(5);
 const LIFE_OF_A_LIST: Duration = Duration::from_secs(60);
 
 const NO_TOTAL: &str = "a shard has changed leaders, so a total over the masters could miss it or count it twice; send \
-    ED.DBSIZE or ED.KEYS to one node, say LOCAL for the shards that this node leads, or connect again in a minute";
+    ED.DBSIZE or ED.KEYS to one node, say LOCAL for the shards that this node leads, or make a new client in a minute";
 const TOO_SOON: &str =
     "a shard has changed leaders, so this node has emptied none; in 5 s, read the list of masters and flush each again";
 const OLD_LIST: &str = "an old list of masters could miss a shard that this node no longer leads, so this node has \
@@ -30,13 +31,29 @@ fn last_loss<N: Node>(call: &Call<N>, led: &[u32]) -> Option<Time> {
     former.map(|shard| of_another(shard).map_or(call.now.time, |(_, it)| it.since)).max()
 }
 
+/// When another node last became a master, or the present time if a master is dead. A list that has only lost a master has no
+/// node that covers that master's shards.
+fn last_new_master<N: Node>(call: &Call<N>) -> Option<Time> {
+    let mut master_since = BTreeMap::new();
+    for (me, tenure) in call.node.slots().shards().filter_map(|shard| call.node.tenure(shard)) {
+        if call.node.has_died(tenure.leader) {
+            return Some(call.now.time);
+        }
+        let gained_at = tenure.predecessor.filter(|_| tenure.leader != me).and(Some(tenure.since));
+        let since = master_since.entry(tenure.leader).or_insert(gained_at);
+        *since = gained_at.min(*since);
+    }
+    master_since.into_values().max().flatten()
+}
+
 /// Refuses the total of the shards `led`, which the node has been reading since `began`.
 pub(super) fn check_total<N: Node>(call: &Call<N>, led: &[u32], began: Time) -> Result {
     let gained_at = |&shard: &u32| match call.node.tenure(shard)? {
         (me, it) if it.leader == me => it.predecessor.and(Some(it.since)),
         _ => Some(call.now.time),
     };
-    let lost_at = last_loss(call, led);
+    let dropped_at = call.routing.library.drops_closed_masters().then(|| last_new_master(call)).flatten();
+    let lost_at = last_loss(call, led).max(dropped_at);
     let Some(moved_at) = led.iter().filter_map(gained_at).max().max(lost_at) else { return Ok(()) };
     let is_safe = if call.caller.has_read_masters_since(moved_at) {
         began >= moved_at + VISIT_OF_ALL_MASTERS

@@ -9,7 +9,7 @@ use edkv_core::family::{Counts, Coverage, Family};
 use edkv_core::replica::{Awaited, Shard};
 use edkv_wire::{Receipt, slot};
 
-use super::prefixes::{self, Doubt};
+use super::prefixes;
 use super::splits::{self, Generation};
 use crate::dispatch::{Handler, Keys, route};
 use crate::{Args, BRIEF_HOLD, Call, Command, Flags, Node, Result, Stop, bad_input};
@@ -27,9 +27,9 @@ pub(crate) fn mark<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let mut shard = route::enter(call, slot, false)?;
     splits::check_client(call, &shard)?;
     let is_of_shard = says_shard || !shard.is_serving(call.now) || splits::names_stream(args[1], &shard, call.now);
-    let doubt = (!is_of_shard).then(|| prefixes::doubt(call, args[1]));
+    let may_lack_prefix = (!is_of_shard).then(|| prefixes::may_lack_prefix(call, args[1]));
     let mut coverage = None;
-    if let Some(family) = doubt.and_then(|doubt| family_of_key(call.node, &shard, &doubt)) {
+    if let Some(family) = may_lack_prefix.and_then(|it| family_of_key(call.node, &shard, it)) {
         let counts;
         (shard, counts) = await_counts(call, shard, slot, family)?;
         coverage =
@@ -128,9 +128,9 @@ pub(super) fn parse(args: Args) -> Result<(u16, bool)> {
 }
 
 /// The shards that the client may mean by a key of `shard`, if there are more than that one.
-pub(crate) fn family_of_key(node: &impl Node, shard: &Shard, doubt: &Doubt) -> Option<Family> {
+pub(crate) fn family_of_key(node: &impl Node, shard: &Shard, may_lack_prefix: bool) -> Option<Family> {
     let is_alone = || [0, edkv_wire::SLOTS - 1].map(|slot| node.shard_of(slot)) == [shard.number(); 2];
-    if doubt.stands(shard) && !is_alone() { Some(Family::Cluster) } else { kin_of(node, shard) }
+    if may_lack_prefix && !is_alone() { Some(Family::Cluster) } else { kin_of(node, shard) }
 }
 
 /// The kin of `shard`, if it has any. A parent serves again before its node's placement has the child.

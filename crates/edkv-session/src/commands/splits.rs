@@ -1,18 +1,14 @@
 //! `ED.SLOTS`, and the checks that keep a command on whole shards from missing a shard that a split has made.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use edkv_core::family::Family;
 use edkv_core::lineage;
 use edkv_core::replica::{Now, Shard};
-use edkv_wire::{ErrorReply, FeedId, feed_name, history_of_feed, slot};
+use edkv_wire::{ErrorReply, feed_name, history_of_feed, slot};
 
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result};
-
-/// How long after a reader of the feed has followed a split its program may begin again without saying `SHARD`.
-const TIME_TO_BEGIN_AGAIN: Duration = Duration::from_secs(10);
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     vec![Command::new("ed.slots", 2, Flags::DATA | Flags::NO_MULTI, tell_slots).keys(Keys::First)]
@@ -57,7 +53,6 @@ fn tell_slots<N: Node>(call: &mut Call<N>, args: Args) -> Result {
             Vec::from_iter(eras.filter_map(|it| Some((it.former_slots()?, it.name)))),
         ))
     })?;
-    call.routing.told_slots.insert(number, *slots.end());
     let out = call.out();
     out.array(4);
     [number, (*slots.start()).into(), (*slots.end()).into()].into_iter().for_each(|it| out.int(it.into()));
@@ -125,43 +120,11 @@ pub(super) fn names_stream(key: &[u8], shard: &Shard, now: Now) -> bool {
     history_of_feed(key).is_some_and(|era| present_era(shard, now) == Some(era))
 }
 
-/// The client reads the stream `name`, from `after` on.
-pub(super) fn note_reader<N: Node>(call: &Call<N>, shard: &mut Shard, name: &[u8], after: FeedId) {
-    if let Some(era) = history_of_feed(name).filter(|_| call.routing.generation == Generation::None) {
-        shard.note_feed_reader(call.now, era, after);
-    }
-}
-
-/// Whether a consumer that was given an earlier stream for `key` has just followed the split that ended that stream.
-pub(super) fn has_just_followed(key: &[u8], shard: &Shard, now: Now) -> bool {
-    let Some(present) = present_era(shard, now) else { return false };
-    shard.located_era(slot(key)).is_some_and(|given| given != present)
-        && shard.feed_entered_at(present).is_some_and(|at| now.time < at + TIME_TO_BEGIN_AGAIN)
-}
-
 /// `shard` and its relatives, in ascending order, if the client may take `key` to stand for them all.
 pub(super) fn family_of_fixed_key<N: Node>(call: &Call<N>, shard: &Shard, key: &[u8]) -> Option<Vec<u32>> {
     let is_exact = call.routing.generation.is_made_up(key) || names_stream(key, shard, call.now);
     let Family::Kin(founder) = super::marks::kin_of(call.node, shard).filter(|_| !is_exact)? else { return None };
     Some(call.node.slots().shards().filter(|&it| call.node.descends_from(it, founder)).collect())
-}
-
-/// The client has scanned through a key of `shard`. It has been told no slot.
-pub(super) fn note_visit<N: Node>(call: &mut Call<N>, shard: &Shard) {
-    call.routing.told_slots.entry(shard.number()).or_insert(u16::MAX);
-}
-
-/// Refuses the stream of `shard`, if the client may take `key` to stand for the shard's relatives too. A connection does
-/// not if it has asked for the shard's slots, or has visited each relative.
-pub(super) fn check_fixed_key<N: Node>(call: &Call<N>, shard: &Shard, key: &[u8]) -> Result<(), ErrorReply> {
-    let (Some(family), told) = (family_of_fixed_key(call, shard, key), &call.routing.told_slots) else { return Ok(()) };
-    let mut members = family.into_iter().chain(shard.splits().last().map(|split| split.child));
-    if told.get(&shard.number()) == Some(slots_of(call.node, shard).end()) || members.all(|it| told.contains_key(&it)) {
-        return Ok(());
-    }
-    let words = "this key's shard has been split, so its stream covers only a part; send ED.FEED key SHARD for each \
-                 part that ED.SLOTS shows";
-    Err(ErrorReply::Err(words.into()))
 }
 
 pub(super) fn split_during_scan() -> ErrorReply {

@@ -38,6 +38,7 @@ pub(crate) enum Library {
     /// One of the connections that ioredis opens for `shardedSubscribers`.
     IoredisSubscriber,
     NodeRedis,
+    Predis,
     RedisPy,
     RedisRs,
     OtherNamed,
@@ -56,6 +57,7 @@ impl Library {
             (Greeting::Name(name), _) if name.starts_with(b"redis-py") => Self::RedisPy,
             (Greeting::Name(name), _) if name.starts_with(b"redis-rs") => Self::RedisRs,
             (Greeting::Name(name), _) if name.starts_with(b"Glide") => Self::Glide,
+            (Greeting::Name(name), _) if name.starts_with(b"predis") => Self::Predis,
             (Greeting::Name(_), _) => Self::OtherNamed,
             (Greeting::ClientId, Self::Unnamed) => Self::PerhapsFred,
             (Greeting::ServerInfo, Self::PerhapsFred) if is_new => Self::Fred,
@@ -144,10 +146,15 @@ impl Library {
     /// Whether the library can put a prefix before its keys, but leaves that out of `ED.` commands. `None` if that is unknown.
     pub(crate) fn has_key_prefixes(self) -> Option<bool> {
         match self {
-            Self::Ioredis | Self::NodeRedis => Some(true),
+            Self::Ioredis | Self::NodeRedis | Self::Predis => Some(true),
             Self::RedisPy => Some(false),
             _ => None,
         }
+    }
+
+    /// Whether the library takes a master off its list when their connection closes.
+    pub(crate) fn drops_closed_masters(self) -> bool {
+        self == Self::Ioredis
     }
 
     /// Whether the library can be [sent back](super::unseen). fred takes the next reply for that of its `ASKING`, even if earlier

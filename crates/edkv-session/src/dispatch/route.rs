@@ -55,8 +55,6 @@ pub(crate) struct Routing {
     pub(crate) listed_by: Option<SlotMap>,
     pub(crate) generation: crate::Generation,
     pub(crate) prefixes: crate::commands::prefixes::Evidence,
-    /// By shard, the last slot that `ED.SLOTS` has named.
-    pub(crate) told_slots: std::collections::BTreeMap<u32, u16>,
 }
 
 /// Runs `program` on the shard of `slot`, within the running command's work limit.

@@ -10,8 +10,7 @@ use edkv_core::replica::{Awaited, DurabilityQuery, DurabilityResult, Shard, Wait
 use edkv_wire::{ErrorReply, Receipt};
 
 use super::family::FamilyWait;
-use crate::commands::prefixes::{self, Doubt};
-use crate::commands::{marks, splits};
+use crate::commands::{marks, prefixes, splits};
 use crate::dispatch::{Dialect, route};
 use crate::{Call, Caller, Node, forwarding};
 
@@ -27,7 +26,7 @@ pub(crate) struct Waiter {
     /// The shard to ask, if the client has only [made up](crate::Generation::is_made_up) a key for it.
     meant: Option<u32>,
     /// Whether the key of a sync may lack a prefix.
-    doubt: Doubt,
+    may_lack_prefix: bool,
     kind: Kind,
     query: DurabilityQuery,
     wait: Wait,
@@ -78,11 +77,11 @@ pub(crate) fn ask<N: Node>(call: &mut Call<N>, key: &[u8], kind: Kind, query: Du
     if let DurabilityQuery::Sync(Some(receipt)) | DurabilityQuery::Fate(receipt) = query {
         waiter.meant = call.routing.generation.is_made_up(key).then_some(receipt.shard);
     }
-    waiter.doubt = match query {
+    waiter.may_lack_prefix = match query {
         // A made-up key says nothing of the key that was marked.
-        _ if waiter.meant.is_some() => Doubt::Stands,
-        DurabilityQuery::Sync(_) => prefixes::doubt(call, key),
-        _ => Doubt::None,
+        _ if waiter.meant.is_some() => true,
+        DurabilityQuery::Sync(_) => prefixes::may_lack_prefix(call, key),
+        _ => false,
     };
     waiter.request = call.routing.forwarding.as_mut().and_then(|it| it.running_wait.take());
     let number = call.replies.leave_gap(waiter, reply_start);
@@ -166,7 +165,7 @@ impl Waiter {
             command,
             slot,
             meant: None,
-            doubt: Doubt::None,
+            may_lack_prefix: false,
             kind,
             query,
             wait: Wait::new(query),
@@ -204,7 +203,7 @@ impl Waiter {
             return Some(End::Refused(route::reply(call, self.slot, Refusal::NotLeader(None))));
         };
         let (kin, of_mark) =
-            (|| marks::kin_of(call.node, &shard), || marks::family_of_key(call.node, &shard, &self.doubt));
+            (|| marks::kin_of(call.node, &shard), || marks::family_of_key(call.node, &shard, self.may_lack_prefix));
         let read = Query::new(query, &shard, kin, of_mark, call.routing.generation.takes_any_history());
         // A barrier is of one shard only.
         if self.asked.replace(shard.number()) != Some(shard.number()) || self.wait.query() != read.for_shard {

@@ -170,11 +170,6 @@ impl Store {
         transaction.finish(out)
     }
 
-    /// Whether `key` is stored, even if it has expired.
-    pub fn contains(&self, key: &[u8]) -> bool {
-        self.keyspace.table.get(self.keyspace.table.key(key)).is_some()
-    }
-
     /// Whether a speculative entry may have changed `key`.
     pub fn is_speculative(&mut self, key: &[u8]) -> bool {
         let key = self.keyspace.key(key);

@@ -342,6 +342,20 @@ fn a_total_over_a_list_that_is_a_minute_old_has_each_key_once_or_fails() {
     assert!(size.unwrap_or(KEYS) == KEYS, "known issue: a total over an old list misses a shard");
 }
 
+/// ioredis drops `b0` from its list, and asks only `a0`, whose own shard has never moved.
+#[test]
+fn a_total_of_ioredis_fails_once_a_node_that_was_no_master_has_taken_a_shard_over() -> Result<()> {
+    let cluster = filled(Options { shards: 2, ..small() })?;
+    let mut a0 = cluster.node("a0").connect()?;
+    a0.call(&["CLIENT", "SETINFO", "LIB-NAME", "ioredis"])?;
+    assert!(lasting_answer(&mut a0, &["DBSIZE"])?.as_int().is_some_and(|size: usize| 0 < size && size < KEYS));
+    cluster.admin(&AdminOp::Home { shards: vec![1], zone: "c".to_owned() })?;
+    cluster.wait_ready().and_then(|()| cluster.node("b0").stop())?;
+    wait_until("a refusal", || Ok(matches!(lasting_answer(&mut a0, &["DBSIZE"])?, Reply::Error(_))))?;
+    assert!(lasting_answer(&mut cluster.node("a0").connect()?, &["DBSIZE"])?.as_int::<usize>().is_some());
+    Ok(())
+}
+
 /// The lead moves to a node that has had its flush.
 #[test]
 fn a_local_flush_of_each_node_deletes_every_key_or_fails() -> Result<()> {

@@ -299,7 +299,6 @@ impl Stream {
         due: &Due,
     ) -> Result<FeedChanges, ErrorReply> {
         let answer = call.node.lock(self.shard).map_or(Err(Refusal::NotLeader(None)), |mut shard| {
-            crate::commands::splits::note_reader(call, &mut shard, &self.name, self.after);
             let answer = super::changes_after(&mut shard, call.now, &self.name, self.after, prefixes);
             if matches!(&answer, Ok(Ok(changes)) if changes.is_empty()) {
                 let bell = Bell::new(call, Some((key, due.clone())));

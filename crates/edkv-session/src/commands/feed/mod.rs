@@ -24,7 +24,7 @@ use crate::{Args, Call, Command, Flags, Node, Result, Stop, Suspended, bad_input
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let flags = Flags::DATA | Flags::NO_MULTI;
     vec![
-        Command::new("ed.feed", -2, flags, locate).keys(Keys::First).family("stream"),
+        Command::new("ed.feed", 2, flags, locate).keys(Keys::First).family("stream"),
         Command::new("ed.follow", -1, flags | Flags::SLOW, follow::follow).family("stream"),
     ]
 }
@@ -66,17 +66,11 @@ impl BlockedRead {
     }
 }
 
-/// `ED.FEED key [SHARD]`
+/// `ED.FEED key`
 fn locate<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    let ([_, key], says_shard) = splits::without_shard(args, 2) else {
-        return Err(bad_input("syntax error: use ED.FEED key [SHARD]"));
-    };
-    let slot = slot(key);
+    let slot = slot(args[1]);
     let mut shard = route::enter(call, slot, false)?;
     splits::check_client(call, &shard)?;
-    if !says_shard && shard.is_serving(call.now) && !splits::has_just_followed(key, &shard, call.now) {
-        splits::check_fixed_key(call, &shard, key)?;
-    }
     let (answer, slots) = (shard.locate_feed(call.now, slot), splits::slots_of(call.node, &shard));
     let (era, end) = leave_feed(call, shard, slot, answer)?;
     let (name, out) = (feed_name(&slots, era), call.out());
@@ -135,7 +129,6 @@ fn try_read<N: Node>(call: &mut Call<N>, request: &Request, read: &mut BlockedRe
     let mut shard = route::enter(call, slot(name), false)?;
     read.after = read.after.or_else(|| Some(shard.feed_end(now).ok()?.ok()?.1));
     let after = read.after.unwrap_or_default();
-    splits::note_reader(call, &mut shard, name, after);
     let answer = changes_after(&mut shard, now, name, after, &read.prefixes);
     if matches!(&answer, Ok(Ok(changes)) if changes.is_empty()) && now.time < read.deadline {
         read.found_nothing = true;

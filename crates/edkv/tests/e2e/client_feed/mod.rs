@@ -33,7 +33,7 @@ pub(crate) fn with_feed(options: Options) -> Options {
 }
 
 pub(crate) fn stream_of(node: &mut Connection, key: &str) -> Result<String> {
-    let reply = node.call(&["ED.FEED", key, "SHARD"])?;
+    let reply = node.call(&["ED.FEED", key])?;
     Ok(reply.as_array().and_then(|it| it[0].as_str()).with_context(|| format!("{reply:?}"))?.to_owned())
 }
 

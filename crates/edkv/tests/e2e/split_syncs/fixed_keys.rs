@@ -113,19 +113,15 @@ fn a_replica_serves_a_read_after_the_receipt_of_a_put_to_a_half() -> Result<()> 
     Ok(())
 }
 
+/// Each command has a connection of its own, as with `redis-cli`.
 #[test]
-fn the_feed_of_a_half_needs_a_caller_that_knows_of_the_last_split() -> Result<()> {
-    let (cluster, keys) = (start(Options { shards: 1, ..crate::client_feed::with_feed(single()) })?, quarters());
-    let (mut asker, mut visitor) = (cluster.node("a0").connect()?, cluster.node("a0").connect()?);
-    let is_served = |node: &mut Connection| anyhow::Ok(node.call(&["ED.FEED", &keys[0]])?.as_array().is_some());
-    for goal in ["2", "4"] {
-        split(&cluster, &["--to", goal])?;
-        assert!(asker.call(&["ED.FEED", &keys[0], "SHARD"])?.as_array().is_some());
-        visitor.call(&["ED.SCAN", &keys[0], "0"])?;
-        assert!(!is_served(&mut asker)? && !is_served(&mut visitor)?);
-        asker.call(&["ED.SLOTS", &keys[0]])?;
-        keys.iter().try_for_each(|key| visitor.call(&["ED.SCAN", key, "0"]).map(drop))?;
-        assert!(is_served(&mut asker)? && is_served(&mut visitor)?);
+fn a_consumer_that_asks_for_the_slots_afterwards_finds_the_stream_of_each_part() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..crate::client_feed::with_feed(single()) })?;
+    split(&cluster, &["--to", "4"])?;
+    let (connect, mut streams) = (|| cluster.node("a0").connect(), std::collections::BTreeSet::new());
+    for (key, last_slot) in quarters().iter().zip([4095, 8191, 12287, 16383]) {
+        assert!(streams.insert(crate::client_feed::stream_of(&mut connect()?, key)?));
+        assert_eq!(connect()?.call(&["ED.SLOTS", key])?.as_array().and_then(|it| it[2].as_int()), Some(last_slot));
     }
     Ok(())
 }

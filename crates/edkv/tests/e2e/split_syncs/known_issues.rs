@@ -38,3 +38,22 @@ fn a_client_that_computes_the_slots_goes_on_after_a_split() {
     old.call(&["ED.HOLD", "0"]).and_then(|_| old.call(&["ED.ID"])).and_then(|_| split(&cluster, &["0"])).unwrap();
     assert!(receipt(&old.call(&["ED.MARK", "0"]).unwrap()).is_ok(), "known issue: the client gets no mark");
 }
+
+/// The node gets the same bytes from a consumer that wants only the changes of `fixed`.
+#[test]
+#[should_panic(expected = "known issue: the feed misses the other half")]
+fn a_new_feed_through_a_fixed_key_has_both_halves_or_fails() {
+    let read = || {
+        let cluster = start(Options { shards: 1, ..crate::client_feed::with_feed(single()) })?;
+        let (mut node, [fixed, .., trip]) = (cluster.node("a0").connect()?, quarters());
+        split(&cluster, &["0"])?;
+        let feed = node.call(&["ED.FEED", &fixed])?;
+        let Some([stream, end]) = feed.as_array() else { return Ok(feed) };
+        receipt(&node.call(&["ED.SET", &trip, "1", "DURABLE"])?)?;
+        node.call(&["XREAD", "STREAMS", stream.as_str().context("no name")?, end.as_str().context("no id")?])
+    };
+    assert!(
+        matches!(read().unwrap(), Reply::Array(_) | Reply::Error(_)),
+        "known issue: the feed misses the other half"
+    );
+}

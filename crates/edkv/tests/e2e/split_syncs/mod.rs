@@ -104,12 +104,16 @@ fn a_mark_of_a_library_that_may_omit_its_key_prefix_covers_every_shard() -> Resu
     let (cluster, [bare, .., prefixed]) = (start(Options { shards: 2, ..losing() })?, quarters());
     edkv(&cluster, &["home", "--shards", "0", "b"], "", 0)?;
     cluster.wait_ready()?;
-    for library in ["ioredis", "node-redis(app)"] {
+    let mut marks = Vec::new();
+    for library in ["ioredis", "node-redis(app)", "predis"] {
         let mut node = cluster.node("b0").connect()?;
         assert_eq!(node.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?, ok());
         let mark = receipt(&node.call(&["ED.MARK", &bare])?)?;
         receipt(&sync(&mut node, &bare, &mark)?)?;
-        lose_a_put(&cluster, &prefixed, 1)?;
+        marks.push((library, node, mark));
+    }
+    lose_a_put(&cluster, &prefixed, 1)?;
+    for (library, mut node, mark) in marks {
         assert!(is_lost(&sync(&mut node, &bare, &mark)?), "{library}");
         assert!(is_lost(&node.call(&["ED.SYNC", &bare, "TIMEOUT", "60000"])?), "{library}");
     }

@@ -20,9 +20,12 @@ fn in_lower_shard(name: fn(u32) -> String) -> String {
 }
 
 #[test]
-fn a_mark_of_an_unnamed_library_covers_a_prefixed_key() -> Result<()> {
-    let (cluster, [bare, .., prefixed]) = (two_shards()?, quarters());
-    let mut node = connect_as(&cluster, "")?;
+fn a_mark_of_an_unnamed_library_covers_every_shard_once_it_has_shown_its_prefix() -> Result<()> {
+    let (cluster, [.., prefixed]) = (two_shards()?, quarters());
+    let (mut node, is_lower) = (connect_as(&cluster, "")?, |key: &str| edkv_wire::slot(key.as_bytes()) < 8192);
+    let bare = (0..).map(|it| format!("trip:{it}")).find(|key| is_lower(key) && is_lower(&format!("app:{key}")));
+    let bare = bare.context("a quarter of all keys are")?;
+    node.call(&["ED.MARK", &bare]).and_then(|_| node.call(&["GET", &format!("app:{bare}")]))?;
     let mark = receipt(&node.call(&["ED.MARK", &bare])?)?;
     lose_a_put(&cluster, &prefixed, 1)?;
     assert!(is_lost(&sync(&mut node, &bare, &mark)?), "the sync misses the prefixed key");
@@ -60,7 +63,7 @@ fn only_a_plain_command_on_a_key_of_the_same_stem_shows_that_ioredis_adds_no_pre
 #[test]
 fn a_mark_of_every_shard_skips_a_failover_that_was_under_way() -> Result<()> {
     let (cluster, [bare, ..]) = (two_shards()?, quarters());
-    let mut node = connect_as(&cluster, "")?;
+    let mut node = connect_as(&cluster, "ioredis")?;
     receipt(&node.call(&["ED.MARK", &bare])?)?;
     cluster.change_network(|network| network.set_round_trip("b", "c", std::time::Duration::from_millis(60)));
     cluster.node("a0").kill();
@@ -70,27 +73,27 @@ fn a_mark_of_every_shard_skips_a_failover_that_was_under_way() -> Result<()> {
     Ok(())
 }
 
-/// Each command has a connection of its own, as with a pool.
+/// Each command has a connection of its own, as with a pool. The marked key is never stored.
 #[test]
-fn a_stored_key_or_a_hash_tag_keeps_an_unnamed_clients_sync_to_one_shard() -> Result<()> {
-    let (cluster, [stored, .., other]) = (two_shards()?, quarters());
-    let (call, keys) =
-        (|words: &[&str]| connect_as(&cluster, "")?.call(words), [stored, in_lower_shard(|it| format!("{{{it}}}"))]);
-    let marks = [receipt(&call(&["ED.MARK", &keys[0]])?)?, receipt(&call(&["ED.MARK", &keys[1]])?)?];
-    assert_eq!(call(&["SET", &keys[0], "1"])?, ok());
+fn a_plain_clients_sync_depends_only_on_its_keys_shard() -> Result<()> {
+    let (cluster, [key, neighbour, _, other]) = (two_shards()?, quarters());
+    let libraries = ["", "redis-py", "redis-rs", "GlidePy", "go-redis"];
+    let marks = libraries.map(|library| receipt(&connect_as(&cluster, library)?.call(&["ED.MARK", &key])?));
+    assert_eq!(connect_as(&cluster, "")?.call(&["SET", &neighbour, "1"])?, ok());
     lose_a_put(&cluster, &other, 1)?;
-    keys.iter()
-        .zip(marks)
-        .try_for_each(|(key, mark)| receipt(&sync(&mut connect_as(&cluster, "")?, key, &mark)?).map(drop))
+    for (library, mark) in libraries.into_iter().zip(marks) {
+        receipt(&sync(&mut connect_as(&cluster, library)?, &key, &mark?)?)?;
+        receipt(&connect_as(&cluster, library)?.call(&["ED.SYNC", &key, "TIMEOUT", "60000"])?)?;
+    }
+    Ok(())
 }
 
-/// The nodes that survive have seen the same as from billing that syncs another client's put to the bare key.
+/// The nodes that survive have seen the same as from a plain client whose key stands for its shard.
 #[test]
 #[should_panic(expected = "known issue: the sync misses the prefixed key")]
-fn a_mark_of_an_unnamed_library_covers_a_prefixed_key_although_the_bare_key_is_stored() {
+fn a_mark_of_an_unnamed_library_covers_a_prefixed_key() {
     let is_covered = || {
         let (cluster, [bare, .., prefixed]) = (two_shards()?, quarters());
-        assert_eq!(connect_as(&cluster, "")?.call(&["SET", &bare, "of another program"])?, ok());
         let mut node = connect_as(&cluster, "")?;
         let mark = receipt(&node.call(&["ED.MARK", &bare])?)?;
         lose_a_put(&cluster, &prefixed, 1)?;

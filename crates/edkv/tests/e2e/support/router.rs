@@ -78,7 +78,7 @@ impl<'a> Router<'a> {
     pub(crate) fn mark_all(&mut self) -> Result<Vec<(String, String)>> {
         let shards = self.cluster.file().shards;
         let keys = (0..shards).map(|shard| key_for_shard(shard, shards));
-        keys.map(|key| Ok((key.clone(), receipt(&self.call(&["ED.MARK", &key, "SHARD"])?)?))).collect()
+        keys.map(|key| Ok((key.clone(), receipt(&self.call(&["ED.MARK", &key])?)?))).collect()
     }
 
     /// Syncs every shard from `marks`, and fails unless every sync succeeds.
