@@ -44,4 +44,4 @@ A stream is of one shard, so `ED.FEED key` still refuses. A caller shows that it
 A consumer that reads past a split may have to begin again at once, on a new connection. So one `ED.FEED` is also served for a slot that was given the earlier stream, within 10 s of the first read of the new stream by a Redis library.
 A second consumer with the same key could take that turn. This is a choice, and not a proof: `has_just_followed` is the whole of it.
 
-**A second reader:** the refusal of `ED.FEED` broke the documented steps of `8d601802`, and [is gone](bugs/1771-a-split-shard-refused-its-feed.md).
+**A second reader:** the refusal of `ED.FEED` broke the documented steps of `8d601802`, and [is gone](bugs/1771-a-split-shard-refused-its-feed.md). So is [the scan of a family](bugs/1773-the-scans-of-all-shards-repeated-keys.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A program that visits split shards must say `SHARD`. Otherwise its scans repeat keys, and its `ED.FEED` fails.
 
-The refusal of `ED.FEED` and its test [were later removed](1771-a-split-shard-refused-its-feed.md).
+That cost broke programs which followed the documents, so the changes to [the feed](1771-a-split-shard-refused-its-feed.md) and to [the scan](1773-the-scans-of-all-shards-repeated-keys.md) were undone.

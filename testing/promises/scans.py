@@ -54,8 +54,7 @@ def scanning(lab: Any, every_shard: bool = False) -> Iterator[None]:
             while left:
                 key, cursor = next(iter(left.values())), None
                 while cursor != "0":
-                    options = "MATCH", "*sentinel", "COUNT", 1000, "SHARD"
-                    reply = router.call("ED.SCAN", key, cursor or 0, *options, patience=1)
+                    reply = router.call("ED.SCAN", key, cursor or 0, "MATCH", "*sentinel", "COUNT", 1000, patience=1)
                     if harness.refused(reply) and not harness.refused(reply, "SPLIT"):
                         return
                     cursor, more = (None, []) if harness.refused(reply) else reply

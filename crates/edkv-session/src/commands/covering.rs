@@ -6,8 +6,8 @@
 //! It fails if the sender's [list](super::lists) may be old.
 
 use edkv_core::errand::unsettled_for;
-use edkv_store::{CURSOR_BITS, POSITION_BITS, Scan};
-use edkv_wire::{ErrorReply, SlotMap};
+use edkv_store::{CURSOR_BITS, POSITION_BITS};
+use edkv_wire::ErrorReply;
 
 use super::keyspace::{Found, cursor_and_options};
 use super::pages::{self, Step, follow_leader};
@@ -33,27 +33,15 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
 /// order. It gets no bits of its own, because some libraries keep a cursor in a double.
 fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let (cursor, scan) = cursor_and_options(&args[1..])?;
+    let mut sent = if let Some(Progress::Errand(sent)) = call.progress.take() { Some(sent) } else { None };
     let map = call.routing.listed_by.insert(call.node.slots()).clone();
     let shards = if call.is_on_replica() { replica::shards_to_scan(call)? } else { call.node.shards_covered(call.now) };
-    let changed = || bad_input("a shard has changed leaders during this scan; start it again on every node");
-    scan_shards(call, args, (&map, &shards), cursor, &scan, changed)
-}
-
-/// One step of a scan of `shards`, which were listed no earlier than `map`. Fails with `changed` if that could miss a key.
-pub(super) fn scan_shards<N: Node>(
-    call: &mut Call<N>,
-    args: Args,
-    (map, shards): (&SlotMap, &[u32]),
-    cursor: u64,
-    scan: &Scan,
-    changed: fn() -> Stop,
-) -> Result {
-    let mut sent = if let Some(Progress::Errand(sent)) = call.progress.take() { Some(sent) } else { None };
     let bytes: Vec<u8> = shards.iter().flat_map(|shard| shard.to_le_bytes()).collect();
     let digest = (u64::from(crc32fast::hash(&bytes)) << POSITION_BITS) % (1 << CURSOR_BITS);
+    let changed = || bad_input("a shard has changed leaders during this scan; start it again on every node");
     let (first, mut within) = match cursor {
         0 => (0, 0),
-        _ => place_of(call.node, shards, cursor ^ digest).ok_or_else(changed)?,
+        _ => place_of(call.node, &shards, cursor ^ digest).ok_or_else(changed)?,
     };
     let node = call.node;
     let cursor_at = |place: usize, within| {
@@ -61,7 +49,7 @@ pub(super) fn scan_shards<N: Node>(
     };
     if let Some(&shard) = shards.get(first).filter(|_| call.is_on_replica()) {
         let next = |within| cursor_at(first + usize::from(within == 0), within);
-        let step = replica::scan_shard(call, args, node.first_slot(shard), within, scan, next);
+        let step = replica::scan_shard(call, args, node.first_slot(shard), within, &scan, next);
         return step.map_err(|stop| replica::without_redirection(call, shard, stop));
     }
     let mut found = Found::for_reply_to(call, args);
@@ -73,10 +61,10 @@ pub(super) fn scan_shards<N: Node>(
         if place > first && node.other_leader(shard, call.now).is_some() {
             break;
         }
-        let page = Step { shard, cursor: within, scan }.take(call, &mut sent, &mut work, |key| found.add(key));
+        let page = Step { shard, cursor: within, scan: &scan }.take(call, &mut sent, &mut work, |key| found.add(key));
         *call.progress = sent.take().map(Progress::Errand);
         let page = page?;
-        if (within != 0 && !page.has_resumed) || pages::is_split(map, shard, &page) {
+        if (within != 0 && !page.has_resumed) || pages::is_split(&map, shard, &page) {
             return Err(changed());
         }
         let Some(next) = page.next else { return conclude_on_shards(call, |call| Err(call.out_of_work())) };

@@ -9,10 +9,10 @@ use edkv_core::errand::unsettled_for;
 use edkv_core::replica::{Now, Shard};
 use edkv_store::Scan;
 use edkv_wire::resp::Writer;
-use edkv_wire::{ErrorReply, SlotMap, is_feed_name, slot};
+use edkv_wire::{ErrorReply, is_feed_name, slot};
 
 use super::withheld::{conclude_on_shards, note_unsettled};
-use super::{covering, feed, replica, splits};
+use super::{feed, replica, splits};
 use crate::acl::KeyFilter;
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, bad_input, number};
@@ -80,18 +80,11 @@ impl Found {
     }
 }
 
-/// `ED.SCAN key cursor [SCAN's options] [FEED prefix ...] [SHARD]`: one step of a scan of the shard of `key`. Redirected
-/// like any keyed command. `FEED` leaves only the keys that a read of the feed with the same prefixes follows.
-/// Without that or `SHARD`, the scan covers the shard's relatives too.
+/// `ED.SCAN key cursor [SCAN's options] [FEED prefix ...]`: one step of a scan of the shard of `key`. Redirected like any
+/// keyed command. `FEED` leaves only the keys that a read of the feed with the same prefixes follows.
 fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    let (args, says_shard) = splits::without_shard(args, 3);
     if call.is_on_replica() {
         let (cursor, scan) = cursor_and_options(&args[2..])?;
-        let (map, shard) = (call.node.slots(), call.node.lock(call.node.shard_of(slot(args[1]))));
-        let shard = shard.filter(|_| !says_shard && !is_feed_name(args[1]));
-        if let Some(family) = shard.and_then(|it| splits::family_of_fixed_key(call, &it, args[1])) {
-            return scan_family(call, args, (map, &family), cursor, &scan);
-        }
         call.routing.listed_by = None;
         return replica::scan_shard(call, args, slot(args[1]), cursor, &scan, |next| next);
     }
@@ -116,39 +109,15 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     };
     let slot = slot(args[1]);
     let shard = route::enter(call, slot, false)?;
-    let is_for_stream = !prefixes.is_empty() || is_feed_name(args[1]);
     if shard.is_serving(call.now) {
-        let map = call.node.slots();
-        if let Some(family) =
-            splits::family_of_fixed_key(call, &shard, args[1]).filter(|_| !says_shard && !is_for_stream)
-        {
-            drop(shard);
-            return scan_family(call, args, (map, &family), cursor, &scan);
-        }
         splits::check_scan(call, &shard, cursor)?;
     }
-    if is_for_stream {
+    if !prefixes.is_empty() || is_feed_name(args[1]) {
         feed::check_scan(&shard, call.now, args[1], cursor)?;
     }
     let (next, _) = read_whole_on(call, shard, slot, step)?;
     let Ok(next) = next else { return conclude_on_shards(call, |call| Err(call.out_of_work())) };
     found.reply(call, Some(next))
-}
-
-fn scan_family<N: Node>(
-    call: &mut Call<N>,
-    args: Args,
-    (map, family): (SlotMap, &[u32]),
-    cursor: u64,
-    scan: &Scan,
-) -> Result {
-    if call.is_on_replica() && family.iter().any(|&it| call.node.lock(it).is_none()) {
-        return Err(bad_input(
-            "this key's shard has been split; scan each part that ED.SLOTS shows, with the last word SHARD",
-        ));
-    }
-    call.routing.listed_by = Some(map.clone());
-    covering::scan_shards(call, args, (&map, family), cursor, scan, || splits::split_during_scan().into())
 }
 
 /// Like [`route::read`], for a read of all the shard's keys. The command must end with [`conclude_on_shards`].

@@ -121,8 +121,9 @@ fn lock_with_kin<'a, N: Node>(call: &mut Call<'a, N>, number: u32) -> Option<(N:
 
 /// The key's slot, and whether the client wants only that slot's present shard.
 pub(super) fn parse(args: Args) -> Result<(u16, bool)> {
-    match splits::without_shard(args, 2) {
-        ([_, key], says_shard) => Ok((slot(key), says_shard)),
+    match args {
+        [_, key] => Ok((slot(key), false)),
+        [_, key, word] if word.eq_ignore_ascii_case(b"shard") => Ok((slot(key), true)),
         _ => Err(bad_input("syntax error: use ED.MARK key [SHARD]")),
     }
 }

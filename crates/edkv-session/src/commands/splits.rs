@@ -2,7 +2,6 @@
 
 use std::ops::RangeInclusive;
 
-use edkv_core::family::Family;
 use edkv_core::lineage;
 use edkv_core::replica::{Now, Shard};
 use edkv_wire::{ErrorReply, feed_name, history_of_feed, slot};
@@ -103,14 +102,6 @@ pub(crate) fn check_client<N: Node>(call: &Call<N>, shard: &Shard) -> Result<(),
     Ok(())
 }
 
-/// Takes the word `SHARD` from the end of `args`, if it comes after `fixed` words and any pairs of words.
-pub(super) fn without_shard(args: Args, fixed: usize) -> (Args, bool) {
-    match args.split_last() {
-        Some((word, rest)) if (args.len() - fixed) % 2 == 1 && word.eq_ignore_ascii_case(b"shard") => (rest, true),
-        _ => (args, false),
-    }
-}
-
 fn present_era(shard: &Shard, now: Now) -> Option<u64> {
     Some(lineage::eras(shard, shard.serving(now).ok()?.history).last()?.name)
 }
@@ -120,23 +111,10 @@ pub(super) fn names_stream(key: &[u8], shard: &Shard, now: Now) -> bool {
     history_of_feed(key).is_some_and(|era| present_era(shard, now) == Some(era))
 }
 
-/// `shard` and its relatives, in ascending order, if the client may take `key` to stand for them all.
-pub(super) fn family_of_fixed_key<N: Node>(call: &Call<N>, shard: &Shard, key: &[u8]) -> Option<Vec<u32>> {
-    let is_exact = call.routing.generation.is_made_up(key) || names_stream(key, shard, call.now);
-    let Family::Kin(founder) = super::marks::kin_of(call.node, shard).filter(|_| !is_exact)? else { return None };
-    Some(call.node.slots().shards().filter(|&it| call.node.descends_from(it, founder)).collect())
-}
-
-pub(super) fn split_during_scan() -> ErrorReply {
-    ErrorReply::Other(
-        "SPLIT the shard was split during this scan, or one of its parts changed leaders; begin again".into(),
-    )
-}
-
 /// Refuses a step of `ED.SCAN` whose scan would miss the keys that a split has taken away.
 pub(super) fn check_scan<N: Node>(call: &Call<N>, shard: &Shard, cursor: u64) -> Result<(), ErrorReply> {
     if shard.may_predate_split(cursor) {
-        return Err(split_during_scan());
+        return Err(ErrorReply::Other("SPLIT the shard was split during this scan; scan each of its parts".into()));
     }
     check_client(call, shard)
 }

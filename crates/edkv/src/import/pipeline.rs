@@ -121,12 +121,7 @@ impl Pipeline {
             let count = count.to_string();
             let command: Vec<&[u8]> = shard_key.map_or(vec![b"SCAN"], |key| vec![b"ED.SCAN", key.as_bytes()]);
             let command = [&command[..], &[cursor, b"MATCH", pattern, b"COUNT", count.as_bytes()]].concat();
-            let of_shard = Vec::from_iter(command.iter().copied().chain(shard_key.map(|_| &b"SHARD"[..])));
-            let [reply] = match self.send([&of_shard]).await {
-                // Earlier builds lack the word.
-                Err(Fault::Skipped(_)) if shard_key.is_some() => self.send([&command]).await?,
-                replies => replies?,
-            };
+            let [reply] = self.send([&command]).await?;
             scan_step(reply)
         };
         let (next, mut keys) = step.await.map_err(Fault::into_error)?;

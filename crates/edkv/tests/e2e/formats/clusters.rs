@@ -112,7 +112,7 @@ impl Sample {
         }
         let mut scanned = BTreeSet::new();
         for shard in slots.shards() {
-            let page = call(router, &["ED.SCAN", slots.key_for(shard), "0", "COUNT", "1000", "SHARD"])?;
+            let page = call(router, &["ED.SCAN", slots.key_for(shard), "0", "COUNT", "1000"])?;
             ensure!(page[0] == "0", "a sample fits in one page");
             scanned.extend(serde_json::from_value::<Vec<String>>(page[1].clone())?);
         }

@@ -30,18 +30,6 @@ fn a_mark_of_a_client_that_knows_no_families_covers_both_halves() {
 }
 
 #[test]
-fn a_scan_through_a_fixed_key_lists_both_halves_or_fails() {
-    let (cluster, [fixed, .., trip]) = (start(Options { shards: 1, ..single() }).unwrap(), quarters());
-    let mut node = cluster.node("a0").connect().unwrap();
-    let of_no_keys = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
-    assert_eq!(node.call(&["SET", &trip, "1"]).unwrap(), ok());
-    assert_ne!(node.call(&["ED.SCAN", &fixed, "0"]).unwrap(), of_no_keys);
-    split(&cluster, &["0"]).unwrap();
-    let page = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
-    assert_ne!(page, of_no_keys, "the scan misses the other half");
-}
-
-#[test]
 fn a_client_that_knows_no_families_hears_of_a_cut_once() {
     let (cluster, [low, .., high]) = (one_shard().unwrap(), quarters());
     let early = receipt(&cluster.node("a0").connect().unwrap().call(&["ED.MARK", &low]).unwrap()).unwrap();
@@ -108,8 +96,8 @@ fn a_replica_serves_a_read_after_the_receipt_of_a_put_to_a_half() -> Result<()> 
     assert_eq!(replica.call(&["ED.AFTER", &put])?, ok());
     let mut ask = |command: &[&str]| crate::masters::lasting_answer(&mut replica, command);
     assert_eq!([ask(&["GET", &low])?, ask(&["GET", &high])?], [crate::support::bulk("1"), Reply::Nil]);
-    assert_eq!(crate::keyspace::page(&ask(&["ED.SCAN", &low, "0", "SHARD"])?)?.1, [low.as_str()]);
-    assert_eq!(crate::keyspace::scan(|cursor| ask(&["ED.SCAN", &high, cursor]))?, [low]);
+    assert_eq!(crate::keyspace::page(&ask(&["ED.SCAN", &low, "0"])?)?.1, [low.as_str()]);
+    assert!(crate::keyspace::scan(|cursor| ask(&["ED.SCAN", &high, cursor]))?.is_empty());
     Ok(())
 }
 
@@ -127,21 +115,17 @@ fn a_consumer_that_asks_for_the_slots_afterwards_finds_the_stream_of_each_part()
 }
 
 #[test]
-fn a_scan_through_a_fixed_key_lists_each_key_of_its_family_once() -> Result<()> {
-    let (cluster, [low, _, high, _]) = (start(Options { shards: 2, ..losing() })?, quarters());
+fn the_scans_of_all_parts_list_each_key_once() -> Result<()> {
+    let cluster = start(Options { shards: 2, ..single() })?;
     let keys = Vec::from_iter((0..400).map(|number| format!("{number:03}")));
     let mut a0 = cluster.node("a0").connect()?;
     keys.iter().try_for_each(|key| receipt(&a0.call(&["ED.SET", key, "1"])?).map(drop))?;
     split(&cluster, &["--to", "4"])?;
-    edkv(&cluster, &["home", "--shards", "2-3", "b"], "", 0).and_then(|_| cluster.wait_ready())?;
-    for (key, word, slots) in [(&low, None, 0..8192), (&high, None, 8192..16384), (&low, Some("SHARD"), 0..4096)] {
-        let mut found =
-            crate::keyspace::scan(|cursor| a0.call(&[&["ED.SCAN", key, cursor], word.as_slice()].concat()))?;
-        found.sort();
-        assert!(
-            found.iter().eq(keys.iter().filter(|key| slots.contains(&edkv_wire::slot(key.as_bytes())))),
-            "{slots:?}"
-        );
+    let mut found = Vec::new();
+    for key in quarters() {
+        found.extend(crate::keyspace::scan(|cursor| a0.call(&["ED.SCAN", &key, cursor]))?);
     }
+    found.sort();
+    assert_eq!(found, keys);
     Ok(())
 }

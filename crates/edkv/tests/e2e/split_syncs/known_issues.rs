@@ -57,3 +57,17 @@ fn a_new_feed_through_a_fixed_key_has_both_halves_or_fails() {
         "known issue: the feed misses the other half"
     );
 }
+
+/// The node gets the same bytes from a program that will scan the other half next.
+#[test]
+#[should_panic(expected = "known issue: the scan misses the other half")]
+fn a_scan_through_a_fixed_key_lists_both_halves_or_fails() {
+    let (cluster, [fixed, .., trip]) = (start(Options { shards: 1, ..single() }).unwrap(), quarters());
+    let mut node = cluster.node("a0").connect().unwrap();
+    let of_no_keys = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
+    assert_eq!(node.call(&["SET", &trip, "1"]).unwrap(), ok());
+    assert_ne!(node.call(&["ED.SCAN", &fixed, "0"]).unwrap(), of_no_keys);
+    split(&cluster, &["0"]).unwrap();
+    let page = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
+    assert_ne!(page, of_no_keys, "known issue: the scan misses the other half");
+}
