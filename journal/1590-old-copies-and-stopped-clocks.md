@@ -65,3 +65,13 @@ These cases have no such proof, and are [known issues](../docs/known-issues.md#o
 - A restore that loses less than the allowance goes unnoticed. So does one beside a peer of `8d601802`, or beside a peer that has not been connected to the machine since either rebooted.
 
 No test has met a real hypervisor. A preloaded library stops the boot clock, and a file stands in for VMClock. The code that reads the host's clock has never had a device to read.
+
+## A second reader
+
+All three arguments stand.
+
+- **The restore.** A broken connection is the only other sign, and the partition of run 1 gives that too.
+- **The pause.** It stands for a put, and for a command that reads and writes. For a get that is alone on its connection it is narrower: the node cannot know that no put will follow within the round trip, and a program that gets and then puts would wait either way.
+- **The old disks.** It stands where no witness answers, which is all that it claims.
+
+Two of the costs above were too high: see [slewed clocks](bugs/1785-one-slewed-clock-restarted-every-peer.md) and [the hold](bugs/1787-a-small-step-held-puts-for-a-replicas-age.md).

@@ -25,8 +25,14 @@ const FILE: &str = "clocks";
 const TOLERATED_LOSS: Duration = Duration::from_millis(500);
 /// A clock may also run slow by one part in so many.
 const DRIFT_PARTS: u32 = 100;
-/// How often connected nodes repeat the exchange, since the allowance for drift grows with its age.
-pub const COMPARE_EVERY: Duration = Duration::from_secs(60);
+/// A repeated exchange is saved once in this time.
+const SAVE_EVERY: Duration = Duration::from_secs(60);
+
+/// How often a node with so many `peers` repeats its exchanges. In the least of these times, no clock that a lease
+/// tolerates drifts by half a second. The longer ones keep a large cluster's handshakes few.
+pub fn compare_every(peers: usize) -> Duration {
+    Duration::from_secs(peers as u64 / 4).clamp(TOLERATED_LOSS * 8, SAVE_EVERY)
+}
 
 /// A reading of a node's boot clock. An incarnation never outlasts a boot, so it has only one such clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -111,7 +117,8 @@ impl PeerClocks {
         let their_lag = shown.own.lag_behind(last.map(|last| last.theirs.after(began - last.ended)));
         if loss.is_none() && their_lag <= TOLERATED_LOSS {
             with.insert(peer.0, Exchange { began, theirs: shown.own, ended });
-            *is_unsaved = true;
+            let period = |time: Time| (time - Time::ZERO).as_secs() / SAVE_EVERY.as_secs();
+            *is_unsaved |= last.is_none_or(|last| period(last.ended) != period(ended));
         }
         loss.is_none()
     }
@@ -175,6 +182,20 @@ mod tests {
         let (b, c) = (node(1), node(2));
         meet((&b, 5_000), (&c, 5_000));
         assert_eq!(meet((&b, 7_600), (&c, 8_000)), [false, true], "known issue: a quick restore passes for current");
+    }
+
+    #[test]
+    fn a_connected_peer_whose_clock_is_a_tenth_fast_stops_nobody() {
+        let (b, c, step) = (node(1), node(2), compare_every(16).as_millis() as u64);
+        assert!((0..100).all(|round| meet((&b, round * step), (&c, round * step * 11 / 10)) == [true; 2]));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a sound node stops")]
+    fn a_peer_whose_boot_clock_jumps_ahead_stops_nobody() {
+        let (b, c) = (node(1), node(2));
+        meet((&b, 5_000), (&c, 5_000));
+        assert_eq!(meet((&b, 9_000), (&c, 11_000)), [true; 2], "known issue: a sound node stops");
     }
 
     #[test]

@@ -14,9 +14,23 @@ pub(crate) fn now() -> Now {
 
 pub(crate) fn boot_time() -> Time {
     crate::vmclock::check();
-    // Through the C library, as the wall clock is, so that a preloaded library can stop both.
-    let reading = nix::time::ClockId::CLOCK_BOOTTIME.now().expect("Linux has a boot clock");
-    Time::ZERO + Duration::from(reading)
+    Time::ZERO + read(nix::time::ClockId::CLOCK_BOOTTIME)
+}
+
+/// The boot clock without a time daemon's corrections, to within a millisecond. chrony slews by up to a twelfth.
+pub(crate) fn unslewed_boot_time() -> Time {
+    let monotonic = || read(nix::time::ClockId::CLOCK_MONOTONIC);
+    loop {
+        let (before, boot, raw) = (monotonic(), boot_time(), read(nix::time::ClockId::CLOCK_MONOTONIC_RAW));
+        if monotonic().saturating_sub(before) < Duration::from_millis(1) {
+            return Time::ZERO + (boot + raw - (Time::ZERO + before));
+        }
+    }
+}
+
+/// Through the C library, as the wall clock is read, so that a preloaded library can stop both.
+fn read(clock: nix::time::ClockId) -> Duration {
+    clock.now().expect("Linux has this clock").into()
 }
 
 /// A monotonic clock that is very cheap to read, with a resolution of a few milliseconds.

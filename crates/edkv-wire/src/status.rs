@@ -19,6 +19,8 @@ pub struct NodeStatus {
     pub founding_id: Option<String>,
     /// Every id by which a client may name the node's cluster, oldest first.
     pub cluster_ids: Vec<String>,
+    /// The peer address that the node was started with, while the placement has other addresses for the node.
+    pub announced_peer: Option<String>,
     /// The node's id.
     pub node: String,
     /// The release of edkv that the node runs.

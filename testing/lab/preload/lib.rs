@@ -7,8 +7,8 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, fs, mem, thread};
 
@@ -54,16 +54,21 @@ fn flush_delay(file: c_int) -> Option<Duration> {
 #[unsafe(no_mangle)]
 extern "C" fn clock_gettime(clock: c_int, time: &mut [i64; 2]) -> c_int {
     const CLOCK_REALTIME: c_int = 0;
+    const CLOCK_MONOTONIC_RAW: c_int = 4;
     const CLOCK_BOOTTIME: c_int = 7;
     // SAFETY: the C library defines this name, and on a 64-bit machine a `timespec` is seconds and nanoseconds.
     static REAL: LazyLock<extern "C" fn(c_int, &mut [i64; 2]) -> c_int> =
         LazyLock::new(|| unsafe { mem::transmute(dlsym(RTLD_NEXT, c"clock_gettime".as_ptr())) });
     static OFFSET: LazyLock<Option<&AtomicI64>> = LazyLock::new(|| map_fault("clock-offset-seconds"));
     static LOST: LazyLock<Option<&AtomicI64>> = LazyLock::new(|| map_fault("lost-seconds"));
-    let result = REAL(clock, time);
+    static SLEWED: LazyLock<Option<&AtomicI64>> = LazyLock::new(|| map_fault("slewed-seconds"));
+    let (result, seconds) =
+        (REAL(clock, time), |fault: Option<&AtomicI64>| fault.map_or(0, |it| it.load(Ordering::Relaxed)));
     match clock {
-        CLOCK_REALTIME => time[0] += OFFSET.map_or(0, |offset| offset.load(Ordering::Relaxed)),
-        CLOCK_BOOTTIME => time[0] -= LOST.map_or(0, |lost| lost.load(Ordering::Relaxed)),
+        CLOCK_REALTIME => time[0] += seconds(*OFFSET),
+        CLOCK_BOOTTIME => time[0] += seconds(*SLEWED) - seconds(*LOST),
+        // A real slew moves the monotonic clock, by which the kernel times waits. This leaves the same gap between the two.
+        CLOCK_MONOTONIC_RAW => time[0] -= seconds(*SLEWED),
         _ => {}
     }
     result

@@ -135,13 +135,13 @@ impl Runner {
         self.session.outlives_client(self.context)
     }
 
-    /// After a sign of a pause, no request runs until every earlier lease, and every replica's earlier news, has aged out.
+    /// After a sign of a pause, no request runs until every earlier lease has aged out, and on the `replica` address
+    /// every replica's earlier news too.
     #[inline]
     fn waits_after_pause(&mut self, cx: &mut Context, now: Now) -> bool {
         let Some(sign) = pauses::last_sign(now).filter(|&sign| Some(sign) != self.past_sign) else { return false };
-        let cluster = self.context.host.cluster;
-        let settings = cluster.settings();
-        let replica_age = if cluster.me.replica.is_some() { settings.replica_max_age } else { Duration::ZERO };
+        let settings = self.context.host.cluster.settings();
+        let replica_age = if self.session.is_on_replica() { settings.replica_max_age } else { Duration::ZERO };
         let left = sign + settings.timing.lease.max(replica_age) - now.time;
         if left.is_zero() {
             self.past_sign = Some(sign);

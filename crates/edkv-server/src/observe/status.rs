@@ -130,6 +130,7 @@ impl StatusReporter {
             memory: self.memory.status(),
             log_bytes: self.metrics.log_bytes.load(Ordering::Relaxed),
             checkpoint_bytes: self.metrics.checkpoint_bytes.load(Ordering::Relaxed),
+            announced_peer: self.address_problem().map(|_| self.host.cluster.me.peer.clone()),
             clock_skew_ms: self.clock_skew_ms(),
             unconfirmed_step_ms: self.unconfirmed_step_ms(),
             disk: self.disk.status(),

@@ -23,7 +23,7 @@ use std::time::Duration;
 use ed_raft::{NodeId, Time};
 use edkv_cluster::{ClusterId, Node};
 use edkv_core::bootstrap::{Admission, admit};
-use edkv_core::lost_time::COMPARE_EVERY;
+use edkv_core::lost_time::compare_every;
 use edkv_core::witnesses::Witnesses;
 use edkv_log::Sighting;
 use edkv_secure::Stream;
@@ -125,7 +125,7 @@ pub(super) async fn is_unknown_to(cluster: &Cluster, to: NodeId) -> bool {
 async fn dial_address(cluster: &Cluster, address: &str, peer: &Node, worker: usize) -> io::Result<(Stream, u64)> {
     let to = &*peer.id;
     let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, to]);
-    let began = clock::boot_time();
+    let began = clock::unslewed_boot_time();
     let Answered { mut stream, answer, lines, .. } =
         call(address, tls, cluster.versions(), names, &details(cluster, worker)).await?;
     if let Err(why) = check_not_left_behind(&answer) {
@@ -160,12 +160,15 @@ fn parse_welcome(answer: &str, lines: LineCheck) -> Option<(u64, Option<&str>, V
 }
 
 fn show_clock(cluster: &Cluster, peer: NodeId) -> io::Result<String> {
-    Ok(serde_json::to_string(&cluster.peer_clocks.show(peer, clock::boot_time()))?)
+    Ok(serde_json::to_string(&cluster.peer_clocks.show(peer, clock::unslewed_boot_time()))?)
 }
 
 /// Judges the clock that `peer` has `shown` since `began`.
 fn hear_clock(cluster: &Cluster, peer: NodeId, shown: &str, began: Time) -> io::Result<()> {
-    stop_unless(cluster, cluster.peer_clocks.hear(peer, serde_json::from_str(shown)?, began, clock::boot_time()))
+    stop_unless(
+        cluster,
+        cluster.peer_clocks.hear(peer, serde_json::from_str(shown)?, began, clock::unslewed_boot_time()),
+    )
 }
 
 fn stop_unless(cluster: &Cluster, is_current: bool) -> io::Result<()> {
@@ -179,7 +182,7 @@ fn stop_unless(cluster: &Cluster, is_current: bool) -> io::Result<()> {
 /// Repeats the handshake with each witness now and then, so that their last exchange of clocks is recent.
 pub(crate) async fn compare_clocks_for_ever(cluster: &'static Cluster) {
     loop {
-        sleep(COMPARE_EVERY).await;
+        sleep(compare_every(Witnesses::of(&cluster.placement(), cluster.id()).len())).await;
         for peer in Witnesses::of(&cluster.placement(), cluster.id()) {
             tokio::spawn(timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, peer, USERS)));
         }
@@ -245,7 +248,7 @@ async fn welcome(cluster: &Cluster, stream: &mut Stream, lines: LineCheck, calle
     if !lines.is_on() {
         return lines.send(stream, &format!("welcome {version} {testimony}")).await;
     }
-    let began = clock::boot_time();
+    let began = clock::unslewed_boot_time();
     lines.send(stream, &format!("welcome {version} {} {testimony}", show_clock(cluster, caller)?)).await?;
     let shown = timeout(HANDSHAKE_TIMEOUT, read_line(stream)).await??;
     hear_clock(cluster, caller, lines.verify(&shown)?, began)

@@ -110,6 +110,11 @@ impl<N: Node> Session<N> {
         self.routing.reader = Some(Box::default());
     }
 
+    /// Whether [`Self::read_from_replicas`] has been called.
+    pub fn is_on_replica(&self) -> bool {
+        self.routing.reader.is_some()
+    }
+
     /// `waker` will be woken whenever [`Self::run`] can progress without new input. Call `run` next.
     pub fn wake_through(&self, waker: Waker) {
         self.wakeups.wake_through(waker);

@@ -159,7 +159,7 @@ impl PlacementClient {
         let (placement, _) = self.fetch().await?;
         match placement.node_named(&wanted.id) {
             Some(node)
-                if node.zone == wanted.zone && node.entry() != *wanted && self.answers_at(&node.client).await =>
+                if node.zone == wanted.zone && node.entry() != *wanted && self.runs_elsewhere(node, wanted).await =>
             {
                 Err(Failure::new(
                     Exit::BadInput,
@@ -169,6 +169,14 @@ impl PlacementClient {
             }
             known => Ok(known.is_none()),
         }
+    }
+
+    /// A node that has kept its client address answers there although it has restarted with the `wanted` peer address.
+    async fn runs_elsewhere(&self, listed: &Node, wanted: &NodeEntry) -> bool {
+        let has_moved =
+            async |node: &mut Connection| Ok(node.status().await?.announced_peer.as_ref() == Some(&wanted.peer));
+        self.answers_at(&listed.client).await
+            && !(listed.client == wanted.client && self.ask_at(&listed.client, has_moved).await.unwrap_or(false))
     }
 
     pub(crate) async fn status(&self) -> ClusterStatus {

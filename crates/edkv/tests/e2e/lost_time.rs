@@ -10,8 +10,9 @@ use anyhow::{Context, Result};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
 
+use crate::settings::succeed;
 use crate::support::{
-    Records, Router, bulk, holds_within, impatient, is_refusal, led_by_a0, losing, ok, start, wait_until,
+    Records, Router, address, bulk, holds_within, impatient, is_refusal, led_by_a0, losing, ok, start, wait_until,
 };
 
 const LOST_SECONDS: u64 = 2;
@@ -116,5 +117,31 @@ fn no_pause_partition_or_step_of_the_wall_clock_keeps_a_bare_majority_from_servi
     cluster.heal();
     assert_eq!(Router::new(&cluster).call(&["SET", "trip", "paid"])?, ok());
     assert!(cluster.nodes().iter().all(|node| !node.log().contains(LOST_TIME)));
+    Ok(())
+}
+
+#[test]
+fn a_clock_that_a_time_daemon_has_slewed_restarts_no_peer() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let c0 = cluster.node("c0");
+    c0.stop()?;
+    c0.set_slew(5)?;
+    c0.start()?;
+    cluster.wait_ready()?;
+    assert!(cluster.nodes().iter().all(|node| !node.log().contains(LOST_TIME)));
+    Ok(())
+}
+
+#[test]
+fn a_step_of_the_wall_clock_holds_no_put_for_the_age_of_replica_reads() -> Result<()> {
+    let cluster = start(Options { has_replica_addresses: true, ..led_by_a0() })?;
+    let a0 = cluster.node("a0");
+    succeed(&address(&cluster, "a0"), "config set replica_max_age 60s")?;
+    wait_until("the setting", || Ok(a0.placement()?.settings.replica_max_age.as_secs() == 60))?;
+    let mut client = a0.connect()?;
+    a0.set_clock_offset(1)?;
+    let began = Instant::now();
+    client.call(&["SET", "trip", "paid"])?;
+    assert!(began.elapsed() < Duration::from_secs(30));
     Ok(())
 }

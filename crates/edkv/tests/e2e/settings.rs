@@ -22,7 +22,7 @@ fn edkv(address: &str, line: &str) -> Result<Output> {
 }
 
 /// Like [`edkv`], for a command that must succeed. Returns the output.
-fn succeed(address: &str, line: &str) -> Result<String> {
+pub(crate) fn succeed(address: &str, line: &str) -> Result<String> {
     let output = edkv(address, line)?;
     ensure!(output.status.success(), "edkv {line}: {output:?}");
     Ok(String::from_utf8(output.stdout)?)
@@ -241,6 +241,22 @@ fn a_node_announces_its_new_addresses_although_the_meta_group_has_moved_meanwhil
     restart_with(&cluster, moved, &entries)?;
     wait_until("the new addresses", || Ok(added.placement()?.nodes.iter().any(|it| it.entry() == entries[0])))?;
     wait_until_healthy_at(&entries[1])
+}
+
+#[test]
+fn a_rebooted_node_is_given_a_new_peer_address_while_it_runs_at_its_old_client_address() -> Result<()> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let (moved, seed) = (cluster.node("c0"), address(&cluster, "a0"));
+    succeed(&seed, "put trip paid --durable")?;
+    let entry = NodeEntry { peer: at_addresses_of(cluster.node("c1"), moved).peer, http: None, ..moved.entry() };
+    let add = format!("node add c0 --zone c --client {} --peer {}", entry.client, entry.peer);
+    assert_eq!(edkv(&seed, &add)?.status.code(), Some(2), "c0 still runs at its old peer address");
+
+    moved.stop().and_then(|()| moved.delete_marker())?;
+    restart_with(&cluster, moved, &[cluster.node("a0").entry(), cluster.node("b0").entry(), entry.clone()])?;
+    wait_for("c0 to start", || moved.status())?;
+    succeed(&seed, &add)?;
+    wait_until_healthy_at(&entry)
 }
 
 #[test]

@@ -17,6 +17,7 @@ use super::Node;
 
 const CLOCK_OFFSET: &str = "clock-offset-seconds";
 const LOST_TIME: &str = "lost-seconds";
+const SLEW: &str = "slewed-seconds";
 
 /// The library is kept in a memfd, since the lab's directories may be mounted `noexec`.
 static LIBRARY: LazyLock<File> = LazyLock::new(|| {
@@ -62,6 +63,11 @@ impl Node {
         Ok(self.clock_file(LOST_TIME)?.write_all_at(&seconds.to_ne_bytes(), 0)?)
     }
 
+    /// Sets the node's boot clock `seconds` ahead, as if a time daemon had made it run fast for a while.
+    pub fn set_slew(&self, seconds: i64) -> Result<()> {
+        Ok(self.clock_file(SLEW)?.write_all_at(&seconds.to_ne_bytes(), 0)?)
+    }
+
     /// The node maps this file into memory, so the file must be changed in place.
     fn clock_file(&self, name: &str) -> Result<File> {
         fs::create_dir_all(self.faults_dir())?;
@@ -95,7 +101,7 @@ impl Node {
 
     /// Gives `command` this node's faults, such as its wrong clock.
     pub fn preload_into(&self, command: &mut Command) -> Result<()> {
-        self.clock_file(CLOCK_OFFSET).and(self.clock_file(LOST_TIME))?;
+        self.clock_file(CLOCK_OFFSET).and(self.clock_file(LOST_TIME)).and(self.clock_file(SLEW))?;
         command.env("LD_PRELOAD", format!("/proc/{}/fd/{}", process::id(), LIBRARY.as_raw_fd()));
         command.env("EDKV_LAB_FAULTS", self.faults_dir());
         Ok(())
