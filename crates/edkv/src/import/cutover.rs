@@ -32,6 +32,8 @@ pub(super) enum Stage {
     Finished(u32),
     /// The cluster's keys are from a backup.
     Restored,
+    /// Like `Copied`, in a cluster that had keys of its own before.
+    Added(u32),
 }
 
 impl Stage {
@@ -42,6 +44,7 @@ impl Stage {
             Self::Copied(fingerprint) => (2 << 32) | u64::from(fingerprint),
             Self::Finished(digest) => (3 << 32) | u64::from(digest),
             Self::Restored => 4 << 32,
+            Self::Added(fingerprint) => (5 << 32) | u64::from(fingerprint),
         }
     }
 
@@ -51,6 +54,7 @@ impl Stage {
             1 => Self::Begun,
             2 => Self::Copied(number as u32),
             3 => Self::Finished(number as u32),
+            5 => Self::Added(number as u32),
             _ => Self::Restored,
         }
     }
@@ -86,7 +90,15 @@ impl<'a> Cutover<'a> {
             Stage::Begun => false,
             Stage::Copied(fingerprint) => fingerprint != fingerprint::of(target).await?,
             Stage::Finished(digest) => digest != self.digest().await?,
-            Stage::Restored => true,
+            Stage::Restored | Stage::Added(_) => true,
+        })
+    }
+
+    /// Whether `target` may get the keys that it lacks although it is in use, since no imported key is known to be at stake.
+    pub(super) async fn takes_more_keys(&self, target: &Target) -> Result<bool> {
+        Ok(match self.stage() {
+            Stage::Added(fingerprint) => fingerprint == fingerprint::of(target).await?,
+            stage => stage == Stage::Unknown,
         })
     }
 

@@ -188,8 +188,17 @@ async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &
             return Ok(summary);
         }
     } else if !undoes_every_write && cutover.is_in_use(target).await? {
-        let only_adds = cutover.stage() == Stage::Unknown && !policy.replace && !policy.delete;
-        return run_passes(source, target, policy, !policy.undo_later_writes && !only_adds).await;
+        let takes_more = cutover.takes_more_keys(target).await?;
+        let may_write = policy.undo_later_writes || (takes_more && !policy.replace && !policy.delete);
+        // So that the run can be repeated if it is interrupted.
+        if takes_more && may_write {
+            cutover.record(Stage::Unknown).await?;
+        }
+        let summary = run_passes(source, target, policy, !may_write).await?;
+        if takes_more && summary.is_whole() {
+            cutover.record(Stage::Added(fingerprint::of(target).await?)).await?;
+        }
+        return Ok(summary);
     }
     // Otherwise an import that was interrupted could not be run again.
     if !was_finished {

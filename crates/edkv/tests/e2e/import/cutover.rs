@@ -49,6 +49,19 @@ fn an_import_deletes_no_key_of_a_cluster_that_no_import_has_found_empty() -> Res
 }
 
 #[test]
+fn a_plain_import_brings_no_deleted_key_back_to_a_cluster_that_had_a_key_of_its_own() -> Result<()> {
+    let ((source, _), cluster) = (with_records(single())?, start(single())?);
+    let (mut router, from) = (Router::new(&cluster), format!("--from={}", address(&source, "a0")));
+    router.call(&["SET", "trial", "1"])?;
+    edkv(&cluster, &["import", "--match=record:0", &from], "", 0)?;
+    edkv(&cluster, &["import", &from], "", 0)?;
+    assert_eq!(router.call(&["DEL", "record:1"])?, Reply::Int(1));
+    assert!(edkv(&cluster, &["import", &from], "", 1)?.contains("record:1"));
+    assert_eq!(router.call(&["GET", "record:1"])?, Reply::Nil);
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "known issue: the deleted key is back")]
 fn a_plain_import_brings_no_deleted_key_back_to_a_cluster_with_no_record() {
     let ((source, _), (cluster, _)) = (with_records(single()).unwrap(), with_records(single()).unwrap());
