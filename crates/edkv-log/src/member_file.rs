@@ -35,9 +35,10 @@ impl MemberFile {
         Self { runtime_dir: runtime_dir.into(), state_dir: state_dir.into(), name: format!("{place:08x}.member") }
     }
 
-    /// Creates the copy in memory. Fails where a freshness marker could not be kept either.
+    /// Creates the copy in memory, and then a file that shows that it was there. Fails where a freshness marker could not be
+    /// kept either.
     pub fn create(&self) -> io::Result<()> {
-        open_in_memory(&self.runtime_dir, &self.name).map(drop)
+        [&self.name, &self.trace_name()].iter().try_for_each(|name| open_in_memory(&self.runtime_dir, name).map(drop))
     }
 
     /// The lines of the copies that can be read. Creates the copy in memory.
@@ -75,6 +76,15 @@ impl MemberFile {
     /// Whether either copy exists.
     pub fn exists(&self) -> bool {
         self.runtime_dir.join(&self.name).exists() || self.open_lasting(OFlags::RDONLY).is_ok()
+    }
+
+    /// Whether the copy in memory alone has gone, which takes an operator. A reboot would have taken its trace too.
+    pub fn was_deleted(&self) -> bool {
+        !self.runtime_dir.join(&self.name).exists() && self.runtime_dir.join(self.trace_name()).exists()
+    }
+
+    fn trace_name(&self) -> String {
+        self.name.replace(".member", ".joined")
     }
 
     fn read_in_memory(&self) -> io::Result<Vec<u8>> {

@@ -48,7 +48,8 @@ impl Life {
             Self::AwaitsId => {
                 "this node's cluster lacks the `id` in its cluster file, or that of the cluster which the machine was in \
                  last, so the node neither serves nor votes: check the disk, and connect the node to the recovered nodes. \
-                 To go on with this disk, correct the file, or delete `*.member` in --runtime-dir and --state-dir"
+                 To go on with this disk, take out any such `id`, delete `*.member` in --runtime-dir and --state-dir (by \
+                 default, beside the cluster file), and restart the node"
             }
             Self::Replaced => "the shard has a new history, so this replica's keys are being set aside",
         })

@@ -8,6 +8,7 @@ mod identity;
 mod inspect;
 mod listeners;
 mod loading;
+mod membership;
 mod options;
 mod reconciler;
 mod shutdown;
@@ -203,7 +204,7 @@ fn build(options: &Options, me: edkv_cluster::Node, placement: Placement) -> Res
     let (control, log, disk) = (leak(control), leak(LogQueue::default()), leak(DiskSpace::new()));
     let memory = leak(Arc::new(Memory::new(options.allocator, placement.settings.max_memory)));
     let (metrics, security) = (leak(Metrics::default()), options.security.clone());
-    let required_id = startup::required_id(options, &placement);
+    let required_id = membership::required_id(options, &Directories::of(options).member_file, &placement);
     let listed = (options.listed_nodes(), options.given_peers());
     let cluster = leak(Cluster::new(me, placement, listed, required_id, security.peer_tls.clone(), memory.clone()));
     tokio::spawn(reserve_descriptors(cluster, workers.count()));

@@ -9,6 +9,7 @@ use edkv_secure::{PeerTls, SealingKey};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::membership::{id_in_force, note_saved};
 use crate::clock;
 use crate::state::LocalHost;
 
@@ -31,13 +32,13 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
         host.cluster.watchwords.renew(&placement, clock::entropy);
         // Like the freshness marker, this file may be deleted under a running node.
         drop(member_file.create());
-        let (founding, member_file) = (placement.last_decision().0, member_file.clone());
+        let id = id_in_force(&placement);
         if host.cluster.desk.awaited_id(&placement).is_none() {
-            drop(spawn_blocking(move || member_file.note_cluster(&founding.to_string())).await);
+            let (file, disk, placement) = (member_file.clone(), disk.clone(), placement.clone());
+            drop(spawn_blocking(move || note_saved(&file, &disk, &placement)).await);
         }
         drop(spawn_blocking(move || save_small_files(host, &disk)).await);
-        let news =
-            placements.wait_for(|it| it.removed.len() > placement.removed.len() || it.last_decision().0 != founding);
+        let news = placements.wait_for(|it| it.removed.len() > placement.removed.len() || id_in_force(it) != id);
         tokio::select! { _ = news => {}, () = host.cluster.imported.offered.notified() => {}, () = sleep(SAVE_EVERY) => {} }
     }
 }

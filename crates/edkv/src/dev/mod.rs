@@ -121,6 +121,7 @@ fn run_cluster(args: Args) -> Result<()> {
 
     let cluster = Cluster::start_uninitialized(options)?;
     say(format!("starting {} nodes, with their data and logs in {}", cluster.nodes().len(), cluster.dir().display()));
+    delete_member_files(&cluster)?;
     cluster.init(&[])?;
     // A node that was added just before the last `quit` may be in the placement only once the meta group serves.
     wait_for("the cluster to be ready", || match cluster.check_none_exited() {
@@ -140,6 +141,17 @@ fn run_cluster(args: Args) -> Result<()> {
     let is_clean = outcome.is_ok();
     last_request.answer(outcome.map(|()| farewell));
     anyhow::ensure!(is_clean, "a node did not stop cleanly");
+    Ok(())
+}
+
+/// No volume can be unmounted here, so a cluster whose disks were all wiped may start afresh.
+fn delete_member_files(cluster: &Cluster) -> Result<()> {
+    for entry in fs::read_dir(cluster.dir())? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|it| it == "member") {
+            fs::remove_file(path)?;
+        }
+    }
     Ok(())
 }
 

@@ -291,3 +291,12 @@ fn clients_in_a_chosen_zone_have_its_delays_and_a_replica_address() -> Result<()
         Ok(())
     })
 }
+
+#[test]
+fn a_cluster_whose_disks_were_all_wiped_starts_afresh() -> Result<()> {
+    let site = Site::new()?;
+    let (mut first, _output) = site.start(Stdio::null())?;
+    ["kill a b c", "wipe a b c", "quit"].iter().try_for_each(|words| site.order(words).map(drop))?;
+    first.wait_for_exit()?;
+    site.start(Stdio::null()).map(drop)
+}

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Stdio;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -9,13 +10,14 @@ use edkv_client::{Client, Put};
 use edkv_cluster::{AdminOp, ClusterId};
 use edkv_lab::{Cluster, Node, Options, PATIENCE, wait_for, wait_until};
 use edkv_wire::key_for_shard;
+use edkv_wire::resp::Reply;
 use edkv_wire::status::LifeStatus;
 
 use crate::identity::{delete_member_files, member_files};
 use crate::init::{edkv, start_empty};
 use crate::recovery::{confirms_a_put, lose_majority, start_listening};
 use crate::settings::{at_addresses_of, restart_with};
-use crate::support::{Records, Router, address, bulk, holds_within, impatient, single, small, start};
+use crate::support::{Process, Records, Router, address, bulk, holds_within, impatient, single, small, start};
 
 fn ever_confirm_a_put(nodes: &[&Node]) -> bool {
     wait_until("a durable put", || Ok(nodes.iter().any(|node| confirms_a_put(node, 0)))).is_ok()
@@ -378,23 +380,93 @@ fn a_new_client_with_no_id_reads_nothing_from_an_earlier_clusters_own_machines()
     assert!(!reads_the_earlier_key(false), "known issue: the client reads the earlier cluster's key");
 }
 
-/// No disk is left that knows of the recovery, and no marker.
-#[test]
-fn recovered_machines_that_boot_with_their_old_disks_serve_nothing() -> Result<()> {
-    let cluster = start(small())?;
+/// Recovers from what `lose` does. Then no disk is left that knows of the recovery, and no marker.
+fn check_that_old_disks_wait(cluster: &Cluster, flags: &[&str], lose: impl Fn(&Cluster) -> Result<()>) -> Result<()> {
+    let placement = cluster.current_placement()?;
     cluster.stop_all()?;
     cluster.nodes().iter().try_for_each(Node::save_disk)?;
-    lose_majority(&cluster)?;
-    let id = recover(&cluster).and_then(|_| cluster.current_placement())?.cluster_id.to_string();
+    let id = lose(cluster).and_then(|()| recover_with(cluster, flags))?.to_string();
     for node in cluster.nodes() {
-        wait_until("its note", || Ok(fs::read_to_string(lasting_member_file(&cluster, node)?)?.contains(&id)))?;
+        wait_until("its note", || Ok(fs::read_to_string(lasting_member_file(cluster, node)?)?.contains(&id)))?;
     }
     cluster.kill_all();
     cluster.nodes().iter().try_for_each(|node| node.restore_disk().and_then(|()| node.delete_marker()))?;
     start_listening(&Vec::from_iter(cluster.nodes()))?;
-    let is_waiting =
-        |node: &Node| Ok(node.status()?.replicas.iter().filter(|it| it.life == LifeStatus::Waiting).count() == 6);
-    cluster.nodes().iter().try_for_each(|node| wait_until("the node to wait", || is_waiting(node)))
+    for node in &placement.nodes {
+        let held = placement.shards.iter().filter(|it| it.is_held_by(node.number)).count();
+        wait_until("the node to wait", || {
+            let replicas = cluster.node(&node.id).status()?.replicas;
+            Ok(replicas.iter().filter(|it| it.life == LifeStatus::Waiting).count() == held)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn recovered_machines_that_boot_with_their_old_disks_serve_nothing() -> Result<()> {
+    check_that_old_disks_wait(&start(small())?, &[], lose_majority)
+}
+
+#[test]
+fn old_disks_serve_nothing_although_the_cluster_file_still_names_their_id() -> Result<()> {
+    let cluster = start(small())?;
+    restart_with_id(&cluster, &[], cluster.current_placement()?.cluster_id)?;
+    check_that_old_disks_wait(&cluster, &[], lose_majority)
+}
+
+#[test]
+fn old_disks_serve_nothing_after_a_recovery_that_kept_the_meta_group() -> Result<()> {
+    check_that_old_disks_wait(&start(Options { nodes_per_zone: 2, ..single() })?, &["--empty"], |cluster| {
+        let [a0, a1] = ["a0", "a1"].map(|id| cluster.node(id));
+        a1.wipe_disk().and_then(|()| start_listening(&[a0, a1]))
+    })
+}
+
+#[test]
+fn half_an_id_in_the_member_file_keeps_no_node_waiting() -> Result<()> {
+    let cluster = start(single())?;
+    let node = cluster.node("a0");
+    let (id, path) = (node.placement()?.cluster_id.to_string(), lasting_member_file(&cluster, node)?);
+    node.stop().and_then(|()| node.delete_marker())?;
+    fs::write(path, format!("cluster {}", &id[..8]))?;
+    node.start().and_then(|()| cluster.wait_ready())
+}
+
+#[test]
+fn a_cluster_starts_afresh_once_the_operator_has_deleted_the_member_file_in_memory() -> Result<()> {
+    let cluster = start(single())?;
+    start_empty(&cluster).and_then(|()| edkv(&cluster, &["init"], 1))?;
+    member_files(&cluster.node("a0").runtime_dir())?.iter().try_for_each(fs::remove_file)?;
+    cluster.init(&[])
+}
+
+/// What `a0` says of a synced key on an old copy, while its only witness is in a refounding that it has not seen work.
+fn read_beside_an_unfinished_refounding() -> Result<Reply> {
+    let cluster = start(Options { nodes_per_zone: 2, ..single() })?;
+    let ([a0, a1], key) = (["a0", "a1"].map(|id| cluster.node(id)), key_for_shard(0, 6));
+    a0.stop().and_then(|()| a0.save_disk()).and_then(|()| a0.start()).and_then(|()| cluster.wait_ready())?;
+    Router::new(&cluster).call(&["ED.SET", &key, "paid", "DURABLE"])?;
+    a0.restart().and_then(|()| cluster.wait_ready()).and_then(|()| a0.stop())?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    a0.wipe_disk().and_then(|()| start_listening(&[a0]))?;
+    let mut recovery = cluster.tool(&["recover", "--yes", "--empty", "--timeout=60s"])?;
+    let recovery = Process(recovery.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?);
+    wait_until("the witness to move", || Ok(!a1.placement()?.foundings.is_empty()))?;
+    drop(recovery);
+    a0.kill();
+    cluster.heal();
+    fs::remove_file(lasting_member_file(&cluster, a0)?)?;
+    a0.restore_disk().and_then(|()| a0.delete_marker()).and_then(|()| start_listening(&[a0]))?;
+    wait_until("the old copy to serve or to be accused", || {
+        Ok(a0.status()?.replicas.iter().any(|it| it.shard == 0 && (it.serving || it.has_lost_data)))
+    })?;
+    a0.connect()?.call(&["GET", &key])
+}
+
+#[test]
+#[should_panic(expected = "known issue: the old copy serves")]
+fn a_witness_accuses_an_old_copy_from_within_an_unfinished_refounding() {
+    assert_ne!(read_beside_an_unfinished_refounding().unwrap(), Reply::Nil, "known issue: the old copy serves");
 }
 
 #[tokio::test]

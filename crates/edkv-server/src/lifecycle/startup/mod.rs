@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use edkv_cluster::{ClusterId, NodeEntry, Placement};
+use edkv_cluster::{NodeEntry, Placement};
 use edkv_core::bootstrap::{self, Answer, ENOUGH_ANSWERS, Newcomer, Shortfall, Stage, Volume, needed_of};
 use edkv_log::{Disk, FreshnessMarker, Log, MemberFile, Owner, Preload, RealDisk, Recovered};
 use edkv_secure::PeerTls;
@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use super::error::Error;
 use super::listeners::Listeners;
+use super::membership;
 use super::options::{Options, Origin};
 use crate::clock;
 use crate::net::accept::accept_each;
@@ -95,7 +96,7 @@ impl Volume for Directories {
     }
 
     fn was_sealed(&self) -> bool {
-        self.member_file.exists()
+        self.member_file.exists() && !self.member_file.was_deleted()
     }
 }
 
@@ -123,23 +124,8 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
     let placement = directories.disk(false).and_then(|disk| bootstrap::load_placement(&*disk)).map_err(unusable)?;
     let placement =
         placement.ok_or_else(|| unusable(io::Error::other("it was emptied while the node was starting")))?;
-    if required_id(options, &placement).is_none_or(|id| placement.ids.contains(&id))
-        && let Err(error) = directories.member_file.note_cluster(&placement.last_decision().0.to_string())
-    {
-        tracing::warn!(
-            "cannot keep the member file in {}: {error}. After a reboot, an unmounted volume would pass for a new node's; \
-             pass --state-dir, or put the `id` line in the cluster file",
-            options.state_dir.display()
-        );
-    }
+    membership::note_at_start(options, &directories.member_file, &placement);
     Ok(placement)
-}
-
-/// The id that the node's cluster must have: the cluster file's, or else that of a cluster which this machine has been in,
-/// and which the disk's `placement` knows nothing of.
-pub(crate) fn required_id(options: &Options, placement: &Placement) -> Option<ClusterId> {
-    let remembered = || Directories::of(options).member_file.cluster()?.parse().ok();
-    options.required_id().or_else(|| remembered().filter(|id| !placement.ids.contains(id)))
 }
 
 /// The cluster's name, if the cluster file or the peer certificate gives one.
