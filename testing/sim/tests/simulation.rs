@@ -218,6 +218,12 @@ fn no_shard_is_moved_while_it_has_no_leader() {
 }
 
 #[test]
+fn no_lone_replica_gets_an_old_copy_that_its_marker_cannot_show() {
+    let report = run(Target::Cluster, 171_000_154, false);
+    assert!(report.violations.is_empty(), "{report}");
+}
+
+#[test]
 fn a_shard_beside_one_slow_disk_commits_within_fifteen_leases() {
     let report = run(Target::Sleep, 70_057_671_676_010, false).to_string();
     assert!(!report.contains("[Outage]"), "{report}");
