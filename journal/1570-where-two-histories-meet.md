@@ -38,3 +38,10 @@ In each pair, every running node has the same files and gets the same messages i
 | A backup of `8d601802` lacks its users | The manifest is lost, and the files hold only what `5e345bc4` could. | `5e345bc4` made the backup. | Earlier backups restore. |
 
 An id in every client would end the first two for clients that were given the new id. But stock Redis libraries name none, so to require one would refuse every such program. A client that is cut off with the given-up machines would still name the old id.
+
+### A second reader's verdict
+
+The first four proofs stand, and so does the stream's. Two do not, so those faults are known issues:
+
+- **An empty node believes removed nodes.** An operator's word for each empty disk would cost work, but would break no promise.
+- **A backup lacks its users.** To ask for `--allow-missing-users` with every backup that has no manifest would only cost a flag. We left that, since backups of `5e345bc4` must restore with their old command.
