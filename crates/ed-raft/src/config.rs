@@ -25,8 +25,6 @@ pub struct Config {
     pub tie_break: u32,
     /// How long a voter may be silent, or store nothing, before its leader [writes it off](crate::Standing). `None` means never.
     pub write_off_after: Option<Duration>,
-    /// Whether a replica that wins its pre-vote late waits a little longer for its leader, which may have shared its stall.
-    pub waits_after_a_stall: bool,
     /// The limits on uncommitted writes.
     pub window: Window,
     /// The most entry bytes in one message or write, unless a single entry is larger.
@@ -93,7 +91,6 @@ impl Default for Config {
             preferred: false,
             tie_break: 0,
             write_off_after: Some(Duration::from_secs(300)),
-            waits_after_a_stall: true,
             window: Window::default(),
             batch_bytes: 256 << 10,
             in_flight_bytes: 2 << 20,

@@ -45,7 +45,7 @@ impl RaftCore {
         let late = now - if is_early { self.follower_lease_end() } else { self.free_at(true) + lease / 4 };
         // A leader that is slow, and not silent, has had its wait while this replica passed a link test.
         let may_be_stalled = self.awaited_leader().is_some() && !self.tester.has_passed(now, &self.config);
-        if self.config.waits_after_a_stall && may_be_stalled && late > lease / ON_TIME {
+        if may_be_stalled && late > lease / ON_TIME {
             self.election.reprieve.late_until.get_or_insert(now + (late * 2).min(lease));
         }
     }

@@ -46,7 +46,6 @@ impl Group {
             ["set", "window_entries", limit] => self.config.window.entries = number(limit),
             ["set", "window_bytes", limit] => self.config.window.bytes = number(limit),
             ["set", "write_off_after", time] => self.config.write_off_after = (*time != "off").then(|| span(time)),
-            ["set", "waits_after_a_stall", "off"] => self.config.waits_after_a_stall = false,
             ["set", "tie_break", bits] => self.config.tie_break = number(bits) as u32,
             ["set", "batch_bytes", limit] => self.config.batch_bytes = number(limit),
             ["set", "in_flight_bytes", limit] => self.config.in_flight_bytes = number(limit),

@@ -432,7 +432,6 @@ fn draw_config(rng: &mut Rng) -> Config {
         },
         batch_bytes: rng.pick(&[1, 200, 256 << 10]),
         in_flight_bytes: rng.pick(&[200, 1_000, 2 << 20]),
-        waits_after_a_stall: true,
         buffer_bytes: rng.pick(&[0, 300, 3_000, 4 << 20]),
     }
 }
