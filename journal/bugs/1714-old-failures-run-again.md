@@ -17,6 +17,9 @@ Earlier checks had left these unexplained. We ran them again with [a proxy that 
 | A clean stop lost 160 puts | `slow-handovers-5` with seed 728923 | Nothing was lost. But **a change of home did not end,** below. |
 | A node died of `SIGABRT` | `sick-disk-3` with seed 547824935 | Kept |
 | Healthy nodes went unready | 18 nodes with 138 shards, and one zone dead for 20 s | The other 12 stayed ready. A node is unready by design while any shard is down. |
+| An epoch was cut in a change of home under a flood | `shards_go_to_a_new_home_while_a_flood_fills_every_link`, once | Passed |
+| [A test of full memory failed 2 runs of 208](1087-a-follower-did-not-say-that-it-lacked-memory.md) | That test, six times | Passed, which is too few to tell |
+| [A test found 19 jobs of 20](620-two-failures-of-a-whole-run.md) | That test, 30 times | Passed |
 
 ## Healing that takes 19 s
 
