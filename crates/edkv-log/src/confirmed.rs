@@ -30,6 +30,11 @@ impl ConfirmedEnd {
         Ok(file_header::unwrap_in(THIRD_FORMAT, MAGIC, &bytes)?.map(|(record, _)| record))
     }
 
+    /// The file is made after the log's others, so by itself it shows that those are lost.
+    pub(crate) fn exists(disk: &dyn Disk) -> io::Result<bool> {
+        Ok(disk.list()?.iter().any(|name| name == FILE_NAME))
+    }
+
     /// Makes a new file with no record, durably. The old one may have a bad sector.
     pub(crate) fn create(disk: &dyn Disk) -> io::Result<Self> {
         Self::remove(disk)?;

@@ -121,14 +121,16 @@ pub fn open_with(
 
 /// Whether a directory has never held a log. Only lists the directory.
 pub fn is_blank(disk: &dyn Disk) -> Result<bool> {
-    Ok(Name::list(disk)?.iter().all(|name| matches!(name, Name::Incomplete(_))))
+    Ok(Name::list(disk)?.iter().all(|name| matches!(name, Name::Incomplete(_))) && !ConfirmedEnd::exists(disk)?)
 }
 
 /// Deletes a directory's log and checkpoints, leaving the directory blank. If a crash interrupts this call, call again.
 pub fn erase(disk: &dyn Disk) -> Result<()> {
     let _lock = disk.lock()?.ok_or(Error::Locked)?;
     let names = Name::list(disk)?;
-    ConfirmedEnd::remove(disk)?;
+    if ConfirmedEnd::exists(disk)? {
+        ConfirmedEnd::remove(disk).and_then(|()| disk.sync())?;
+    }
     names.iter().try_for_each(|name| disk.remove(&name.to_string()))?;
     Ok(if names.is_empty() { Ok(()) } else { disk.sync() }?)
 }

@@ -76,7 +76,7 @@ impl Scan {
         let end = end.unwrap_or_default();
         let mut scan =
             Scan { names, owner_file, segments, end, catalog, records, preloaded, set_aside, damage, damaged_end };
-        scan.check_owner_file(confirmed);
+        scan.check_owner_file(confirmed, ConfirmedEnd::exists(disk)?);
         scan.check_tail();
         let segments = std::mem::take(&mut scan.segments);
         let chains = chains(&segments);
@@ -113,9 +113,9 @@ impl Scan {
         self.segments.iter().rev().find_map(|segment| Some((segment, segment.last_frame.as_ref()?)))
     }
 
-    fn check_owner_file(&mut self, confirmed: Option<MarkerRecord>) {
+    fn check_owner_file(&mut self, confirmed: Option<MarkerRecord>, has_held_a_log: bool) {
         let damage = match &self.owner_file {
-            None if self.is_blank() => return,
+            None if self.is_blank() && !has_held_a_log => return,
             None => "the owner file is missing or damaged".to_owned(),
             Some(OwnerFile { accused_by: Some(witness), .. }) => {
                 format!("node {witness} has heard of writes that it lacks, so it is probably an old copy")
