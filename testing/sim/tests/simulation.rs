@@ -143,6 +143,7 @@ fn seeds_that_once_failed_pass() {
     pass(Target::ClockSteps, 7_300_003_778, 1);
     pass(Target::LongFaults, 7_300_009_851, 1);
     pass(Target::Splits, 77_200_063, 1);
+    pass(Target::FieldExpiry, 4_410_000_382, 1);
     pass(Target::Node, 5_291, 1);
     pass(Target::Node, 5_582, 1);
     pass(Target::Recovery, 3_021, 1);

@@ -65,11 +65,12 @@ impl Connection {
         let is_too_much = is_error(b"-ERR too much work");
         let may_be_too_much = self.has_huge_sets && steps.iter().any(|step| step.key() >= FIRST_HASH);
         assert!(!is_too_much || may_be_too_much, "{steps:?} is too much work");
-        if is_too_much
-            || is_error(b"-DISKFULL")
-            || is_error(b"-OOM")
-            || out.as_bytes().get(1..).is_some_and(|it| it.starts_with(EXPIRY_IN_DOUBT.as_bytes()))
-        {
+        let is_in_doubt = out.as_bytes().get(1..).is_some_and(|it| it.starts_with(EXPIRY_IN_DOUBT.as_bytes()));
+        if is_in_doubt {
+            let time = shard.wall_time(now);
+            assert!(time.latest_ms - time.earliest_ms > 500, "{steps:?} is refused, although the time is {time:?}");
+        }
+        if is_too_much || is_error(b"-DISKFULL") || is_error(b"-OOM") || is_in_doubt {
             return Err(Refusal::WindowFull);
         }
 
