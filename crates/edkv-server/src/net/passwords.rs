@@ -13,8 +13,9 @@ use super::guesses::Guesses;
 use super::security::RELOAD_EVERY;
 use super::users::{Directory, OwnPasswords};
 
-/// So many hexadecimal digits are a secret, and no word, name or date.
-const FEWEST_DIGITS: usize = 32;
+/// What a line needs to [look random](looks_random). A date and a time have fewer digits, and a few words fewer switches.
+const FEWEST_CHARACTERS: usize = 16;
+const FEWEST_SWITCHES: usize = 6;
 
 /// Some passwords of a built-in user.
 #[derive(Clone)]
@@ -101,21 +102,33 @@ impl Logins {
     }
 }
 
-/// Every line of a node's file logs in, and any word may be a comment. So several lines must all be plain secrets.
+/// Every line of a node's file logs in, and any word may be a comment. So several lines must all look random.
 fn check_has_no_comment(lines: &[Password]) -> Result<(), String> {
-    let is_secret = |line: &[u8]| line.len() >= FEWEST_DIGITS && line.iter().all(u8::is_ascii_hexdigit);
     match lines {
         [only] if only.begins_like_a_comment() => {
             Err("its line begins like a comment, and would log in. If the line is the password, give it to the node \
                  in the password's variable"
                 .into())
         }
-        [_, _, ..] if !lines.iter().all(|line| is_secret(line.reveal())) => Err(format!(
-            "one of its lines may be a comment, and would log in. A file may have several passwords only if each is \
-             {FEWEST_DIGITS} or more hexadecimal digits. Put any other password in a file of its own, and repeat the flag"
-        )),
+        [_, _, ..] if !lines.iter().all(|line| looks_random(line.reveal())) => {
+            Err("one of its lines may be a comment, and would log in. A file may have several passwords only if each \
+                 is long and random, as from `openssl rand -hex 24`. Put any other password in a file of its own, and \
+                 repeat the flag"
+                .into())
+        }
         _ => Ok(()),
     }
+}
+
+/// Whether `line` has a long run of hexadecimal digits, or often switches between letters and digits or to a capital.
+fn looks_random(line: &[u8]) -> bool {
+    let switches = line.windows(2).filter(|pair| {
+        let (left, right) = (pair[0], pair[1]);
+        let is_mixed = pair.iter().all(u8::is_ascii_alphanumeric) && left.is_ascii_digit() != right.is_ascii_digit();
+        is_mixed || (left.is_ascii_lowercase() && right.is_ascii_uppercase())
+    });
+    line.windows(FEWEST_CHARACTERS).any(|run| run.iter().all(u8::is_ascii_hexdigit))
+        || (line.len() >= FEWEST_CHARACTERS && switches.count() >= FEWEST_SWITCHES)
 }
 
 /// Gives `None` for a file that has gone, and for a pipe, which can be read only once.

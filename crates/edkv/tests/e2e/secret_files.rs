@@ -96,6 +96,26 @@ fn a_comment_of_one_word_in_a_password_file_is_no_password() -> Result<()> {
 }
 
 #[test]
+fn a_random_password_in_any_alphabet_is_changed_by_a_second_line() -> Result<()> {
+    let (cluster, old) = (start(single())?, "mJ3u+XqTz8Lw/0aKpRv5YcNe2HdBg7Sf");
+    let file = save(&cluster, "password", old)?;
+    restart_as(&cluster, serve(&cluster).arg("--password-file").arg(&file))?;
+    for new in ["3f2c9a7e-51b4-4d08-9c6a-e07b1d5f8a23", "vR7!kq2Z_pX9m&Tb4wLe", "kestrel-0123456789abcdef"] {
+        fs::write(&file, format!("{old}\n{new}\n"))?;
+        wait_until("the new password to log in", || accepts(&cluster, new))?;
+        restart_as(&cluster, serve(&cluster).arg("--password-file").arg(&file))?;
+        assert!(accepts(&cluster, old)? && accepts(&cluster, new)?, "{new}");
+    }
+
+    cluster.node("a0").kill();
+    for comment in ["old-password-remove-after-2027-01-09", "BillingTeamPassword2027Q1", "2027-01-09T13:20:00Z"] {
+        fs::write(&file, format!("{comment}\n{old}\n"))?;
+        assert!(complaint(serve(&cluster).arg("--password-file").arg(&file))?.contains("comment"), "{comment}");
+    }
+    Ok(())
+}
+
+#[test]
 fn certificates_work_as_windows_saves_them_and_errors_name_the_cause() -> Result<()> {
     let cluster = start(Options { secure: true, ..single() })?;
     let authority = &cluster.secrets().context("it is secure")?.authority;
