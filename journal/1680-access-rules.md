@@ -22,6 +22,8 @@ Take two runs. In one, a client behind the guesser's address sends the right pas
 If it answers the first at once however many guesses came before, it tells the guesser at once of each guess. So slowing guesses must slow right logins of that address and user. It need not slow any other, and does not.
 A limit for each user over all addresses would let any stranger slow every login, so there is none.
 
+A second reader: the proof stands. It shows that right logins must be slowed, and not that they must fail. They do fail while 50 logins of that address and user wait for a turn.
+
 ## Watchwords
 
 To draw new watchwords at a revocation fails: the list reaches the nodes one by one, and a node without it passes the new watchwords to the thief. So a node with a list takes none.
@@ -38,6 +40,8 @@ To refuse in both stops a shard whose majority runs. So a member's key controls 
 
 This does not cover adding and removing nodes, or other nodes' shards. Those need placements that a majority of the meta group has signed, and orders that the operator has signed: new formats, and a new key for operators.
 That was not attempted, and `one_members_key_cannot_add_a_node` still fails.
+
+A second reader: the proof stands for stock clients, and only for the shards of which the member has a replica.
 
 ## Advisories
 

@@ -88,13 +88,10 @@ fn set_user(call: &mut Call, args: Args) -> Result {
         client.shown.lock().given = Some(PasswordHash::of(given));
     }
     let is_reset = |rule: &Vec<u8>| rule.eq_ignore_ascii_case(b"resetpass") || rule.eq_ignore_ascii_case(b"reset");
-    let reach = Reach {
-        is_removal: call.node.security.logins.directory().is_removal(name, &rules),
-        files_of: [DEFAULT, ADMIN].into_iter().find(|&built_in| built_in == name && rules.iter().any(is_reset)),
-    };
-    change_users(call, reach, move |directory, elsewhere| {
+    let files_of = [DEFAULT, ADMIN].into_iter().find(|&built_in| built_in == name && rules.iter().any(is_reset));
+    change_users(call, files_of, move |directory, elsewhere| {
         let entry = directory.entry_after(&own_name, &rules, elsewhere, Context::table())?;
-        Ok(vec![(own_name.clone(), Some(entry))])
+        Ok(Plan { entries: vec![(own_name.clone(), Some(entry))], is_removal: directory.is_removal(&own_name, &rules) })
     })?;
     let mut rules = call.node.security.logins.directory().grant(name).map_or(Vec::new(), |it| it.user().rules());
     rules.retain(|rule| !rule.starts_with('#'));
@@ -109,43 +106,44 @@ fn delete_users(call: &mut Call, args: Args) -> Result {
         return Err(bad_input(format!("The '{name}' user cannot be removed")));
     }
     call.caller.describe_for_audit(names.join(" "));
-    let deleted = change_users(call, Reach { is_removal: true, files_of: None }, move |directory, _| {
-        Ok(names.iter().filter(|name| directory.grant(name).is_some()).map(|name| (name.clone(), None)).collect())
+    let deleted = change_users(call, None, move |directory, _| {
+        let known = names.iter().filter(|name| directory.grant(name).is_some());
+        Ok(Plan { entries: known.map(|name| (name.clone(), None)).collect(), is_removal: true })
     })?;
     call.out().int(deleted);
     Ok(())
 }
 
-/// What a change of the users needs of the other nodes.
-struct Reach {
+/// What a command does to one version of the users.
+struct Plan {
+    entries: Vec<(String, Option<edkv_acl::Entry>)>,
     /// Every node must confirm the change.
     is_removal: bool,
-    /// The change ends this built-in user's passwords in every node's files.
-    files_of: Option<&'static str>,
 }
 
 /// Suspends the command until the entries that `plan` gives are in force. Returns their number. `plan` gets the
-/// passwords that [`Reach::files_of`] has found.
+/// passwords that the other nodes accept for the built-in user `files_of`.
 fn change_users(
     call: &mut Call,
-    reach: Reach,
-    plan: impl Fn(&Directory, &[PasswordHash]) -> Result<Vec<(String, Option<edkv_acl::Entry>)>, BadRule> + Send + 'static,
+    files_of: Option<&'static str>,
+    plan: impl Fn(&Directory, &[PasswordHash]) -> Result<Plan, BadRule> + Send + 'static,
 ) -> Result<i64> {
     super::check_loaded(call)?;
     let (host, logins, main_thread) = (call.node.host, call.node.security.logins.clone(), &call.node.main_thread);
     let plan = move |elsewhere: &[PasswordHash]| {
         let directory = logins.directory();
-        Ok(UsersChange { base: directory.stored.version, entries: plan(&directory, elsewhere)?.into_iter().collect() })
+        let Plan { entries, is_removal } = plan(&directory, elsewhere)?;
+        Ok((UsersChange { base: directory.stored.version, entries: entries.into_iter().collect() }, is_removal))
     };
     let asker = call.caller.client.permissions.grant();
     call.caller.client.is_changing_users.store(true, SeqCst);
     let outcome = call.await_host(|verdict, waker| {
         main_thread.spawn(async move {
-            let (elsewhere, is_complete) = match reach.files_of {
+            let (elsewhere, is_complete) = match files_of {
                 Some(name) => peer::passwords_elsewhere(host.cluster, asker.name(), name).await,
                 None => (Vec::new(), Ok(())),
             };
-            let changed = peer::change_users(host, reach.is_removal, move || plan(&elsewhere)).await;
+            let changed = peer::change_users(host, move || plan(&elsewhere)).await;
             _ = verdict.set(match (changed, is_complete) {
                 (Ok(_) | Err(ErrorReply::Unknown(_)), Err(incomplete)) => Err(incomplete),
                 (changed, _) => changed.map(|change| change.entries.len() as i64),

@@ -163,8 +163,9 @@ impl Directory {
             return false;
         }
         let user = self.user(name);
+        let is_open = user.is_open || has("nopass");
         // A first password ends `nopass`. One that the user has already may have done so.
-        let may_be_first = |hash| user.is_open || user.passwords.first() == Some(&hash);
+        let may_be_first = |hash| is_open || user.passwords.first() == Some(&hash);
         rules.iter().any(|rule| match (rule.to_ascii_lowercase().as_slice(), rule.as_slice()) {
             (_, [b'>', password @ ..]) => may_be_first(PasswordHash::of(password)),
             (_, [b'#', hex @ ..]) => PasswordHash::parse(hex).is_ok_and(may_be_first),

@@ -60,16 +60,15 @@ enum Answer {
     Submitted(Option<Result<u64, String>>),
 }
 
-/// Makes the change that `plan` gives for the node's latest users, and returns it. A change that `is_removal`, and so
-/// may take a login or a right away, succeeds only once every node enforces it.
+/// Makes the change that `plan` gives for the node's latest users, and returns it. `plan` also says whether the change
+/// is a *removal*, which may take a login or a right away, and succeeds only once every node enforces it.
 pub(crate) async fn change_users(
     host: LocalHost,
-    is_removal: bool,
-    plan: impl Fn() -> Result<UsersChange, BadRule>,
+    plan: impl Fn() -> Result<(UsersChange, bool), BadRule>,
 ) -> Result<UsersChange, ErrorReply> {
     let unknown = |why: &str| ErrorReply::Unknown(format!("{why}; send the command again").into());
     let stored = timeout(TIME_LIMIT, store(host, plan)).await;
-    let (change, wanted) =
+    let (change, is_removal, wanted) =
         stored.map_err(|_| unknown("the meta group has not confirmed the change, which may still take effect"))??;
     let mut silent = Vec::new();
     match timeout(TIME_LIMIT, confirm(host, wanted, is_removal, &mut silent)).await {
@@ -109,13 +108,14 @@ pub(crate) async fn change_setting(host: LocalHost, name: &str, value: String) -
     Ok(())
 }
 
-/// Returns the change once it is durable.
+/// Returns the plan that has become durable.
 async fn store(
     host: LocalHost,
-    plan: impl Fn() -> Result<UsersChange, BadRule>,
-) -> Result<(UsersChange, Wanted), ErrorReply> {
+    plan: impl Fn() -> Result<(UsersChange, bool), BadRule>,
+) -> Result<(UsersChange, bool, Wanted), ErrorReply> {
     let plan = move || plan().map_err(|BadRule(why)| ErrorReply::Err(why.into()));
-    let (mut change, name) = (plan()?, OrderName { id: clock::entropy(), after: host.cluster.placement().version });
+    let (mut change, mut is_removal) = plan()?;
+    let name = OrderName { id: clock::entropy(), after: host.cluster.placement().version };
     loop {
         if let Some(leader) = host.leader_info(META_GROUP).1
             && let Some(Answer::Outcome(outcome)) = call(host, leader, Ask::Store(change.clone(), name)).await
@@ -123,10 +123,10 @@ async fn store(
             match outcome {
                 UsersOutcome::Stored { users_version, rule_version } => {
                     let rule_version = change.has_durable_user().then_some(rule_version);
-                    return Ok((change, Wanted { users_version, rule_version }));
+                    return Ok((change, is_removal, Wanted { users_version, rule_version }));
                 }
                 UsersOutcome::Undecided => {}
-                UsersOutcome::Overtaken => change = plan()?,
+                UsersOutcome::Overtaken => (change, is_removal) = plan()?,
                 UsersOutcome::Refused(why) => return Err(ErrorReply::Err(why.into())),
             }
         }

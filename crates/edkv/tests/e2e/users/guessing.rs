@@ -1,4 +1,4 @@
-//! Guessing passwords is slow, and keeps nobody out.
+//! Guessing passwords is slow, and locks no user.
 
 use std::thread;
 use std::time::{Duration, Instant};

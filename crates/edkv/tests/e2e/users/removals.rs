@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use edkv_lab::{Cluster, Node, Options};
 
-use super::{change, expect, log_in, say, with_eve};
+use super::{change, expect, log_in, say, shown, with_eve};
 use crate::support::{led_by_a0, serve, single, start, wait_until};
 
 #[test]
@@ -19,6 +19,7 @@ fn no_removal_succeeds_while_a_node_that_is_cut_off_lets_the_user_in() -> Result
         ("cat", ">pw", "SETUSER cat resetpass >new"),
         ("dan", ">pw", "SETUSER dan -ping"),
         ("eve", "nopass", "SETUSER eve >new"),
+        ("fay", ">pw", "SETUSER fay nopass >new"),
     ];
     for (name, password, _) in removals {
         change(&mut a0.connect()?, &format!("SETUSER {name} on {password} +@all"))?;
@@ -45,6 +46,24 @@ fn no_removal_succeeds_while_a_node_that_is_cut_off_lets_the_user_in() -> Result
         change(&mut a0.connect()?, removal)?;
         assert_ne!(say(&mut c0.connect()?, &format!("AUTH {name} pw; PING")).unwrap_or_default(), "PONG");
     }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_not_heard_of_a_user_does_not_take_its_removal_for_a_new_user() -> Result<()> {
+    let cluster = start(Options { shards: 1, replicas: 5, ..led_by_a0() })?;
+    let (a0, d0, e0) = (cluster.node("a0"), cluster.node("d0"), cluster.node("e0"));
+    cluster.change_network(|network| network.isolate(&["d0"]));
+    change(&mut a0.connect()?, "SETUSER eve on >pw +@all")?;
+    wait_until("e0 to know the user", || Ok(say(&mut log_in(e0, "eve")?, "ACL WHOAMI")? == "eve"))?;
+    e0.kill();
+
+    let mut admin = d0.connect()?;
+    admin.send(&["ACL", "SETUSER", "eve", "-get"])?;
+    wait_until("d0 to begin the change", || Ok(say(&mut d0.connect()?, "CLIENT LIST")?.contains("cmd=acl")))?;
+    cluster.heal();
+    let reply = shown(&admin.receive()?);
+    assert!(reply.starts_with("UNKNOWN"), "{reply}");
     Ok(())
 }
 
