@@ -11,3 +11,5 @@
 **The test.** `no_id_is_given_again_by_a_shard_that_has_gone_back_to_a_backup`.
 
 **The cost.** Such a stream's sequence numbers have 19 digits under its first leader too.
+
+CI then failed Redis's test "XADD streamID edge", which wants sequence number 0 after a millisecond's last id. A shard's first leader gives that one id as Redis does, so a restore can still repeat it.

@@ -31,6 +31,8 @@ pub(crate) struct Ceiling {
     committed: Option<u64>,
     /// The lowest time that no other leader can have used.
     floor: u64,
+    /// Whether no earlier leader had given an id when this one gave its first.
+    is_first: bool,
     /// The highest ceiling that this leader has logged, committed or not.
     own: Option<u64>,
     /// From the first of the ids that this leader has lately given, until it stops renewing the ceiling.
@@ -56,7 +58,9 @@ impl Ceiling {
         }
         // An earlier leader may have counted on from an id that this one did not give.
         let is_foreign = free.0 > ms || (free.0 == ms && !self.served.contains(&key_hash));
-        let band = if is_foreign { self.floor.saturating_mul(BAND_PER_MS) } else { 0 };
+        // As in Redis, a millisecond's last id is followed by the next one's first.
+        let rolls_over = self.is_first && free.1 == 0;
+        let band = if is_foreign && !rolls_over { self.floor.saturating_mul(BAND_PER_MS) } else { 0 };
         let id = free.max((free.0, band)).max((ms, sequence));
         if id.0 > ms {
             return Some(id);
@@ -71,7 +75,7 @@ impl Ceiling {
     fn time_for_ids(&mut self, now_ms: u64) -> Option<u64> {
         // A restore or a recovery may have lost the ceilings of later leaders, so the band also rises with the clock.
         if self.in_use.is_none() {
-            self.floor = self.floor.max(now_ms);
+            (self.is_first, self.floor) = (self.floor == 0, self.floor.max(now_ms));
         }
         let since = self.in_use.filter(|&(_, until)| now_ms <= until).map_or(now_ms, |(since, _)| since.min(now_ms));
         self.in_use = Some((since, now_ms.saturating_add(IN_USE_MS)));
