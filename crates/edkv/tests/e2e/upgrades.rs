@@ -295,7 +295,8 @@ fn check_previous_build_stops_after(use_feature: fn(&Cluster) -> Result<()>, in_
     // As if the entry had reached c0 before the placement did.
     fs::write(&cluster_meta, &before_finalizing[&cluster_meta])?;
     // These are saved with the placement's version, and would stop the node before it had read its log.
-    let hints = ["covered", "sightings", "watchwords"].map(|name| c0.data_dir().join(name));
+    let hints =
+        ["clock", "clocks", "covered", "sightings", "silences", "watchwords"].map(|name| c0.data_dir().join(name));
     hints.iter().filter(|&path| before.contains_key(path)).try_for_each(fs::remove_file)?;
     c0.start().and_then(|()| check_it_stops(c0, in_log))?;
     let said = complaint(old_tool().arg("inspect").arg(c0.data_dir()))?;
