@@ -300,6 +300,17 @@ These four are running records, and are long.
 - 1250 [A replica is judged by its flushes](1250-a-replica-is-judged-by-its-flushes.md)
 - 1260 [What the first fixes cost](1260-what-the-first-fixes-cost.md)
 - 1300 [A fixed share for each node](1300-a-fixed-share-for-each-node.md)
+- 1500 [What a key stands for](1500-what-a-key-stands-for.md)
+- 1501 [Totals after a failover](1501-totals-after-a-failover.md)
+- 1530 [Forwarding to the leader](1530-forwarding-to-the-leader.md)
+- 1570 [Where two histories meet](1570-where-two-histories-meet.md)
+- 1590 [Old copies and stopped clocks](1590-old-copies-and-stopped-clocks.md)
+- 1620 [An election waits for a live leader](1620-an-election-waits-for-a-live-leader.md)
+- 1626 [Stops that protect data](1626-stops-that-protect-data.md)
+- 1650 [Expiry in doubt](1650-expiry-in-doubt.md)
+- 1656 [What the second fixes cost](1656-what-the-second-fixes-cost.md)
+- 1680 [Access rules that hold on every path](1680-access-rules.md)
+- 1749 [Where the limits on memory and time pull against other promises](1749-limits-that-pull-apart.md)
 
 ## Bugs
 

@@ -115,6 +115,48 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1402 [A redirected scan showed speculation](1402-a-redirected-scan-showed-speculation.md)
 - 1410 [A library added up the whole cluster](1410-a-library-added-up-the-whole-cluster.md)
 - 1420 [A split during an upgrade let a sync confirm a lost put](1420-a-split-during-an-upgrade-confirmed-a-lost-put.md)
+- 1502 [A put's receipt covered one half](1502-a-puts-receipt-covered-one-half.md)
+- 1503 [A scan or a feed covered one half](1503-a-scan-or-a-feed-covered-one-half.md)
+- 1504 [Marks beside the last release](1504-marks-of-the-last-release.md)
+- 1505 [An unnamed library's prefix](1505-an-unnamed-librarys-prefix.md)
+- 1506 [A slow census failed a sync](1506-a-slow-census-failed-a-sync.md)
+- 1507 [Totals were refused for good](1507-totals-were-refused-for-good.md)
+- 1508 [A repeated flush left a shard](1508-a-repeated-flush-left-a-shard.md)
+- 1509 [ED.KEYS outlasted the recipe's timeout](1509-ed-keys-outlasted-the-timeout.md)
+- 1510 [Scans after READONLY showed speculation](1510-readonly-scans-showed-speculation.md)
+- 1511 [A mark of every shard missed a failover](1511-a-mark-of-every-shard-missed-a-failover.md)
+- 1560 [A recovery passed over a disk that was only down](1560-a-recovery-passed-over-a-disk-that-was-down.md)
+- 1561 [A machine forgot its cluster at a reboot](1561-a-machine-forgot-its-cluster-at-a-reboot.md)
+- 1562 [A revocation stayed undone after its node had returned](1562-a-revocation-stayed-undone.md)
+- 1563 [Clocks chose between two refoundings](1563-clocks-chose-between-two-refoundings.md)
+- 1564 [The status sided with the larger part](1564-status-sided-with-the-larger-part.md)
+- 1565 [The guard of the cutover had gaps](1565-the-guard-of-the-cutover-had-gaps.md)
+- 1566 [A backup without its manifest verified](1566-a-backup-without-its-manifest-verified.md)
+- 1567 [A stream gave its ids again after a restore](1567-a-stream-gave-ids-again-after-a-restore.md)
+- 1568 [A needless recovery failed although it had mended the cluster](1568-a-needless-recovery-failed.md)
+- 1569 [A backup needed more places than full nodes had](1569-a-backup-needed-more-places-than-nodes-had.md)
+- 1590 [A bad sector kept its node down](1590-a-bad-sector-kept-a-node-down.md)
+- 1591 [The right disks counted as old copies](1591-the-right-disks-counted-as-old.md)
+- 1592 [An undone flush passed for a torn write](1592-an-undone-flush-passed-for-a-torn-write.md)
+- 1593 [A restored machine passed for current](1593-a-restored-machine-passed-for-current.md)
+- 1594 [A copy took a node's place](1594-a-copy-took-a-nodes-place.md)
+- 1595 [A paused leader kept its lease](1595-a-paused-leader-kept-its-lease.md)
+- 1596 [A damaged handshake accused sound disks](1596-a-damaged-handshake-accused-sound-disks.md)
+- 1651 [A jump of every clock deleted synced keys](1651-a-jump-of-every-clock-deleted-synced-keys.md)
+- 1652 [An expired key was shown beside a wrong clock](1652-an-expired-key-was-shown-beside-a-wrong-clock.md)
+- 1655 [A directory with only the file `confirmed` passed for a new one](1655-a-directory-with-only-its-confirmed-end.md)
+- 1770 [A plain client's sync needed every shard](1770-a-plain-sync-needed-every-shard.md)
+- 1771 [A split shard refused its feed](1771-a-split-shard-refused-its-feed.md)
+- 1772 [ioredis added up the surviving masters](1772-ioredis-added-up-the-surviving-masters.md)
+- 1773 [The scans of all shards repeated keys](1773-the-scans-of-all-shards-repeated-keys.md)
+- 1785 [One slewed clock restarted every peer](1785-one-slewed-clock-restarted-every-peer.md)
+- 1786 [A rebooted node could not be given its address](1786-a-rebooted-node-could-not-be-given-its-address.md)
+- 1787 [A small step of a clock held puts for `replica_max_age`](1787-a-small-step-held-puts-for-a-replicas-age.md)
+- 1800 [The member file doubled every two seconds](1800-the-member-file-doubled.md)
+- 1801 [Old disks got past the member file](1801-old-disks-got-past-the-member-file.md)
+- 1802 [A fresh start was refused although the operator had asked for it](1802-a-fresh-start-was-refused.md)
+- 1803 [One key disarmed the guard of the cutover](1803-one-key-disarmed-the-guard-of-the-cutover.md)
+- 1804 [An old copy served beside a blank marker](1804-an-old-copy-beside-a-blank-marker.md)
 
 ## Hangs, and shards that stopped
 
@@ -174,6 +216,16 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1324 [The watchdog kept the old lease](1324-the-watchdog-kept-the-old-lease.md)
 - 1382 [A bad sector in a small file kept its node down](1382-a-bad-sector-in-a-small-file.md)
 - 1421 [A split of a restored shard failed syncs](1421-a-split-of-a-restored-shard-failed-syncs.md)
+- 1621 [A shared stall lost puts](1621-a-shared-stall-lost-puts.md)
+- 1622 [A link check never expired](1622-a-link-check-never-expired.md)
+- 1623 [A write larger than the window was lost](1623-a-write-larger-than-the-window-was-lost.md)
+- 1624 [Write-offs that never came](1624-write-offs-that-never-came.md)
+- 1625 [A lost link test rested too long](1625-a-lost-link-test-rested-too-long.md)
+- 1653 [A disk that just met each deadline held a shard's writers for good](1653-a-disk-that-just-met-each-deadline.md)
+- 1654 [A quick repair moved a shard that had no leader](1654-a-quick-repair-moved-a-shard-with-no-leader.md)
+- 1711 [A drain waited for a dead node](1711-a-drain-waited-for-a-dead-node.md)
+- 1712 [Elections starved each other](1712-elections-starved-each-other.md)
+- 1713 [A split paused its shard again and again](1713-a-split-paused-its-shard-in-vain.md)
 
 ## The clients and the import
 
@@ -264,6 +316,16 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1380 [A partial import erased the record of the cutover](1380-a-partial-import-erased-the-cutover.md)
 - 1381 [A plain import ignored the cutover](1381-a-plain-import-ignored-the-cutover.md)
 - 1400 [Three recipes dropped a popped job](1400-three-recipes-dropped-a-popped-job.md)
+- 1531 [A recipe dropped a job that a pipeline had popped](1531-a-recipe-dropped-a-job-that-a-pipeline-popped.md)
+- 1532 [Libraries repeated or shuffled a pipeline in a handover](1532-libraries-repeated-or-shuffled-a-pipeline-in-a-handover.md)
+- 1533 [Three libraries were held without limit](1533-three-libraries-were-held-without-limit.md)
+- 1534 [node-redis failed for a second when the lead came back](1534-node-redis-failed-for-a-second-when-the-lead-came-back.md)
+- 1535 [A pop of the ioredis recipe ended a watch](1535-a-pop-of-the-ioredis-recipe-ended-a-watch.md)
+- 1536 [Two libraries' transactions stay broken after a handover](1536-two-libraries-transactions-stay-broken-after-a-handover.md)
+- 1537 [valkey-glide shuffles a pipeline after a crash](1537-valkey-glide-shuffles-a-pipeline-after-a-crash.md)
+- 1538 [The node-redis recipe took another call's loss for its pop's](1538-the-node-redis-recipe-took-another-calls-loss.md)
+- 1539 [A redirected replica read of ioredis was not durable](1539-a-redirected-replica-read-of-ioredis-was-not-durable.md)
+- 1540 [A pop of a durable key can lose its job](1540-a-pop-of-a-durable-key-can-lose-its-job.md)
 
 ## Security
 
@@ -278,6 +340,16 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1160 [A login inside a transaction gave admin rights, and skipped the durable flag](1160-a-login-inside-a-transaction.md)
 - 1161 [A login from before its user stayed `default`](1161-a-login-from-before-its-user.md)
 - 1168 [`SLOWLOG`, `MONITOR`, tracking and the metrics told of what a user may not read](1168-logs-and-tracking-told-of-forbidden-keys.md)
+- 1681 [A removal of a user said `OK` too early](1681-a-removal-said-ok-too-early.md)
+- 1682 [A removed password went on working](1682-a-removed-password-went-on.md)
+- 1683 [A comment was a password](1683-a-comment-was-a-password.md)
+- 1684 [Guesses at a password were not slowed](1684-guesses-were-not-slowed.md)
+- 1685 [Passwords crossed the network in clear text by default](1685-passwords-crossed-in-clear.md)
+- 1686 [Strangers could shut new clients out](1686-strangers-shut-clients-out.md)
+- 1687 [Counts told of forbidden keys](1687-counts-told-of-forbidden-keys.md)
+- 1688 [The removal of a node was reported as done too early](1688-a-removal-of-a-node-was-done-too-early.md)
+- 1689 [Watchwords outlived a revocation](1689-watchwords-outlived-a-revocation.md)
+- 1690 [Clients stayed with a revoked node](1690-clients-stayed-with-a-revoked-node.md)
 
 ## Lost puts, disk, memory and the rest
 
@@ -340,6 +412,16 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1327 [Users with thousands of patterns stalled a node](1327-many-patterns-stalled-a-node.md)
 - 1351 [A stop trusted disks that had shown nothing](1351-a-stop-trusted-disks-that-had-shown-nothing.md)
 - 1401 [Messages took memory for each peer](1401-messages-took-memory-for-each-peer.md)
+- 1740 [A full node refused every pop from a sorted set of 17,476 members](1740-a-full-node-refused-pops.md)
+- 1741 [Connections within their limits ended a node that had many peers](1741-connections-took-the-last-descriptor.md)
+- 1742 [A node that started again found its piped password gone](1742-a-restart-found-its-pipe-empty.md)
+- 1743 [`edkv status` said healthy although a node could not restart](1743-status-ignored-unusable-certificate-files.md)
+- 1744 [`edkv node add` succeeded for a node that never started](1744-a-node-that-never-ran-was-added.md)
+- 1745 [An empty node exited on a full disk](1745-an-empty-node-exited-on-a-full-disk.md)
+- 1746 [`eval` failed as `Rejected` although the script had written](1746-a-rejected-script-had-written.md)
+- 1747 [A read-only script could publish, and was sent again](1747-a-read-only-script-published.md)
+- 1748 [A held message stopped its client's puts](1748-a-held-message-stopped-puts.md)
+- 1750 [One `SUBSCRIBE` kept its thread for over a lease](1750-one-subscribe-kept-its-thread.md)
 
 ## Limits, and whether they can be lifted
 
@@ -405,3 +487,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1086 [Clients met shards that their maps lacked](1086-clients-met-shards-that-their-maps-lacked.md)
 - 1087 [A follower did not say that it lacked memory](1087-a-follower-did-not-say-that-it-lacked-memory.md)
 - 1174 [A counter of 99 after 100 heavy transactions](1174-a-counter-of-99.md)
+- 1710 [The check's proxy excused too much](1710-the-proxy-excused-too-much.md)
+- 1714 [The old failures, run again](1714-old-failures-run-again.md)
+- 1715 [A second reading of eased checks](1715-a-second-reading-of-eased-checks.md)
