@@ -175,7 +175,7 @@ impl Node for Context {
     }
 
     fn dial_as(&self, node: NodeId, user: &str) -> Option<Box<dyn Pipe>> {
-        Some(crate::peer::dial_as(&self.main_thread, self.host.cluster, node, user))
+        crate::peer::dial_as(&self.main_thread, self.host.cluster, node, user, self.metrics.clients.count())
     }
 
     fn is_stopping(&self) -> bool {

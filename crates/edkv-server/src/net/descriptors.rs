@@ -69,6 +69,11 @@ pub(crate) fn max_operators() -> usize {
     max_clients() / CLIENTS_PER_OPERATOR
 }
 
+/// How many connections the node may open to forward commands, while it has so many `clients`.
+pub(crate) fn max_forwarding(clients: usize) -> usize {
+    unreserved().saturating_sub(clients + max_operators())
+}
+
 /// How many unauthenticated connections one port may have.
 pub(super) fn max_handshakes() -> usize {
     (limit() / PART_FOR_HANDSHAKES).clamp(1, 1024)
@@ -87,9 +92,11 @@ pub(crate) fn leave_room(port: Port, tcp: TcpStream) -> io::Result<TcpStream> {
 }
 
 fn room_for_clients() -> usize {
-    let free =
-        limit().saturating_sub(OWN.load(Relaxed)).saturating_sub(FOR_PEERS.load(Relaxed) + PORTS * max_handshakes());
-    (free / (CLIENTS_PER_OPERATOR + 1) * CLIENTS_PER_OPERATOR).min(limit() / 2)
+    (unreserved() / (CLIENTS_PER_OPERATOR + 1) * CLIENTS_PER_OPERATOR).min(limit() / 2)
+}
+
+fn unreserved() -> usize {
+    limit().saturating_sub(OWN.load(Relaxed)).saturating_sub(FOR_PEERS.load(Relaxed) + PORTS * max_handshakes())
 }
 
 fn limit() -> usize {

@@ -13,11 +13,13 @@ use edkv_session::Pipe;
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::handshake::{FORWARDING, dial_once};
 use super::preamble::{HANDSHAKE_TIMEOUT, read_line, send};
+use crate::net::descriptors::max_forwarding;
 use crate::state::Cluster;
 
 /// As long as a command is held.
@@ -25,15 +27,28 @@ const DIAL_FOR: Duration = Duration::from_secs(5);
 const REDIAL_AFTER: Duration = Duration::from_millis(50);
 const READ_BYTES: usize = 16 << 10;
 
+/// Each call holds one permit for its descriptor.
+static CALLS: Semaphore = Semaphore::const_new(Semaphore::MAX_PERMITS);
+
+type Counted = (Stream, SemaphorePermit<'static>);
+
 enum Call {
-    Dialling(JoinHandle<io::Result<Stream>>),
-    Open(Stream),
+    Dialling(JoinHandle<io::Result<Counted>>),
+    Open(Counted),
 }
 
-/// The handshake runs on `thread`, where it delays no put.
-pub(crate) fn dial_as(thread: &Handle, cluster: &'static Cluster, to: NodeId, user: &str) -> Box<dyn Pipe> {
-    let login = format!("{user}\n");
-    Box::new(Call::Dialling(thread.spawn(async move { timeout(DIAL_FOR, dial(cluster, to, login)).await? })))
+/// The handshake runs on `thread`, where it delays no put. `None` if the node's `clients` leave no descriptor for the call.
+pub(crate) fn dial_as(
+    thread: &Handle,
+    cluster: &'static Cluster,
+    to: NodeId,
+    user: &str,
+    clients: usize,
+) -> Option<Box<dyn Pipe>> {
+    let fits = |_: &_| Semaphore::MAX_PERMITS - CALLS.available_permits() <= max_forwarding(clients);
+    let (permit, login) = (CALLS.try_acquire().ok().filter(fits)?, format!("{user}\n"));
+    let dialling = async move { Ok((timeout(DIAL_FOR, dial(cluster, to, login)).await??, permit)) };
+    Some(Box::new(Call::Dialling(thread.spawn(dialling))))
 }
 
 /// Tries again after a failure, since the node may not have heard yet that `to` has died.
@@ -59,11 +74,11 @@ pub(super) async fn answer(mut stream: Stream, admit: impl Fn(Stream, &str)) {
 impl Call {
     fn poll_open(&mut self, cx: &mut Context) -> Poll<io::Result<&mut Stream>> {
         match self {
-            Self::Open(stream) => Poll::Ready(Ok(stream)),
+            Self::Open((stream, _)) => Poll::Ready(Ok(stream)),
             Self::Dialling(task) => {
-                let mut stream = ready!(Pin::new(task).poll(cx))??;
+                let (mut stream, permit) = ready!(Pin::new(task).poll(cx))??;
                 stream.move_here()?;
-                *self = Self::Open(stream);
+                *self = Self::Open((stream, permit));
                 self.poll_open(cx)
             }
         }

@@ -8,7 +8,7 @@ use edkv_lab::{Cluster, Node, Options, Threads};
 use edkv_wire::resp::Reply;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::support::{Records, Router, complaint, single, start, wait_until};
+use crate::support::{Records, Router, complaint, single, small, start, wait_until};
 
 fn with_many_threads() -> Result<Cluster> {
     Cluster::prepare(Options { threads: Threads::Each(32), ..single() })
@@ -58,14 +58,34 @@ fn connections_leave_a_node_that_is_nearly_out_of_descriptors_some_for_its_disk(
     let cluster = start(single())?;
     let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
     router.save(&Records::small(0..100))?;
-    let limit = Some(in_use(node)? as u64 + 60);
-    let pid = node.pid().and_then(|pid| Pid::from_raw(pid as i32)).context("it is running")?;
-    prlimit(Some(pid), Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+    lower_limit(node, in_use(node)? as u64 + 60)?;
 
     let open = |number: usize| TcpStream::connect([node.addresses().http, node.addresses().listen_peer][number % 2]);
     let _silent: Vec<_> = (0..100).map(open).collect::<Result<_, _>>()?;
     wait_until("a connection to be turned away", || Ok(node.log().contains("cannot accept a connection")))?;
     router.save(&Records::large(0))
+}
+
+fn lower_limit(node: &Node, limit: u64) -> Result<Rlimit> {
+    let pid = node.pid().and_then(|pid| Pid::from_raw(pid as i32)).context("it is running")?;
+    Ok(prlimit(Some(pid), Resource::Nofile, Rlimit { current: Some(limit), maximum: Some(limit) })?)
+}
+
+/// Each client greets as fred does, and writes to the shards of both other nodes.
+#[test]
+fn forwarding_leaves_the_node_its_own_descriptors() -> Result<()> {
+    let cluster = start(Options { shards: 3, threads: Threads::Each(2), ..small() })?;
+    let node = cluster.node("a0");
+    lower_limit(node, 512)?;
+    let connect = |_| node.connect().and_then(|mut client| client.call(&["CLIENT", "ID"]).map(|_| client));
+    let mut clients: Vec<_> = (0..170).map(connect).collect::<Result<_>>()?;
+    clients.iter_mut().try_for_each(|client| client.send_raw(b"INFO server\r\nINCR a\r\nINCR c\r\n"))?;
+    for client in &mut clients {
+        (0..3).try_for_each(|_| client.receive().map(drop))?;
+        let open = in_use(node)?;
+        assert!(open < 512 - 40, "{open} descriptors are in use");
+    }
+    Ok(())
 }
 
 #[test]
