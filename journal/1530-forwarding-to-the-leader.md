@@ -73,3 +73,13 @@ The new leader cannot tell that subscription from a new subscriber's, to whom it
 **A loading node holds ioredis and redis-py,** where the last release refused at once. When all nodes restart, there is no leader to name. A refusal that these libraries retry makes them [reorder](bugs/1194-redis-py-reordered-a-pipeline-in-a-brief-restart.md),
 and ioredis uses up its tries in 1.6 s, after which BullMQ [records a finished job as failed](bugs/1200-finished-jobs-were-recorded-as-failed.md). A refusal that they do not retry would fail every program that rides out a brief restart today.
 So this one is a choice, and the promise of an immediate refusal stays weaker for these two. The hold now has a limit.
+
+### A second reader
+
+| Argument | Verdict |
+|---|---|
+| A library that must leave a node | Stands. A stopping node could give final errors until it exits, but the close then repeats whatever pipeline is under way. |
+| fred after a partition | Stands where the node has redirected. It need not be so for a short partition, which the hold outlasts. |
+| A client with no name | Stands. |
+| ioredis's sharded subscribers | Stands. |
+| A loading node | A choice, as it says, and no proof. |

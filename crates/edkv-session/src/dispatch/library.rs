@@ -85,6 +85,12 @@ impl Library {
         self == Self::Fred
     }
 
+    /// Whether `MOVED` in a transaction can end the library's client. fred sends a transaction with nothing else under way,
+    /// so it follows `ASK` there.
+    pub(crate) fn stops_at_a_moved_transaction(self) -> bool {
+        self == Self::Fred
+    }
+
     /// Whether the library sends a whole pipeline again if any of its commands is refused.
     pub(crate) fn repeats_pipelines(self) -> bool {
         self == Self::RedisRs
@@ -170,7 +176,7 @@ impl Library {
 }
 
 /// Whether `error` says that a command was not applied, and should be sent again.
-pub(crate) fn is_refusal(error: &ErrorReply) -> bool {
+fn is_refusal(error: &ErrorReply) -> bool {
     matches!(error.code(), "MOVED" | "ASK" | "TRYAGAIN" | "CLUSTERDOWN")
 }
 

@@ -49,7 +49,7 @@ pub(super) fn send_back<N: Node>(call: &mut Call<N>, slot: u16) -> ErrorReply {
     if redirection.is_moved { ErrorReply::Moved { slot, address } } else { ask(slot, &address) }
 }
 
-fn ask(slot: u16, address: &str) -> ErrorReply {
+pub(crate) fn ask(slot: u16, address: &str) -> ErrorReply {
     ErrorReply::Other(format!("ASK {slot} {address}").into())
 }
 
@@ -160,7 +160,14 @@ fn in_place_of_clusterdown<N: Node>(call: &Call<N>, slot: u16, reply: ErrorReply
         return ErrorReply::Moved { slot, address: dialect.spell(address) };
     }
     // A stop ends the connection anyway, and the library's own retries outlast a brief restart.
-    if library.mishandles_clusterdown() && !is_stopping { library.never_retried(&reply) } else { reply }
+    if is_stopping || !library.mishandles_clusterdown() {
+        return reply;
+    }
+    match library.never_retried(&reply) {
+        // Programs that mark and sync begin again after this code.
+        ErrorReply::Err(words) if call.command_name() == "ed.mark" => ErrorReply::Timeout(words),
+        error => error,
+    }
 }
 
 pub(crate) fn reply_without_guess(

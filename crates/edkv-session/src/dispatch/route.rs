@@ -12,10 +12,10 @@ use edkv_wire::{ErrorReply, Receipt, SlotMap};
 
 use super::batch::Batch;
 use super::library::{Library, USUAL_HOLD};
+pub(crate) use super::refusals::{ask, check_order, redirect, refuse, reply, reply_without_guess};
 use super::refusals::{
     check_batch, follows_unseen_refusal, is_routed_by_key, note_missed_deadline, note_refusal, send_back,
 };
-pub(crate) use super::refusals::{check_order, redirect, refuse, reply, reply_without_guess};
 use super::{BRIEF_HOLD, Dialect, Lull};
 use crate::commands::feed::Following;
 use crate::commands::replica::{self, Reader};

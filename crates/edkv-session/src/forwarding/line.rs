@@ -14,7 +14,6 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Protocol, Stop, Token, Tokens, encode_request};
 
 use super::Request;
-use crate::dispatch::library::is_refusal;
 use crate::{Call, Node};
 
 /// How far ahead each deadline is set. A new one is sent when half of that has passed.
@@ -175,7 +174,7 @@ impl Line {
                 (None, Token::Error(_)) => return None,
                 (None, &Token::Int(ms)) if is_first => self.clock = Some((ms.try_into().ok()?, call.node.now().time)),
                 (None, _) => {}
-                (Some(_), Token::Error(text)) if is_first && is_refusal(&ErrorReply::parse(text)) => {
+                (Some(request), Token::Error(text)) if is_first && request.is_refused_by(&ErrorReply::parse(text)) => {
                     (self.has_refusal, outcome) = (true, Outcome::NotApplied);
                 }
                 (Some(request), _) => call.replies.extend_reply(request.gap, &input[start..tokens.position()]),

@@ -19,7 +19,7 @@ use edkv_wire::resp::encode_request;
 pub use self::line::Pipe;
 use self::queue::Queue;
 use crate::commands::{feed, scripts};
-use crate::dispatch::{Dialect, Handler};
+use crate::dispatch::{Dialect, Handler, route};
 use crate::{Args, BRIEF_HOLD, Call, Command, Node, Result, Stop, Suspended};
 
 /// How long a tie outlasts its last write. A library learns of the leader only from the `MOVED` that comes afterwards.
@@ -35,6 +35,8 @@ pub(crate) struct Forwarding {
     pub(crate) queue: Queue,
     /// The time of the last write, while the next command is evidently of that write's pipeline.
     pipeline_wrote_at: Option<Time>,
+    /// The shard of the last write.
+    last_written: u32,
     /// The bytes of the requests since the last gap in the input.
     unbroken_bytes: usize,
     /// The input has ended between two requests, and all of them had run.
@@ -63,6 +65,7 @@ pub(crate) struct Request {
     /// The client has chosen how long the reply may take.
     may_take_long: bool,
     follows_write: bool,
+    is_script: bool,
     /// The gap for the reply.
     gap: u64,
     /// Since when no leader has taken the command.
@@ -81,6 +84,10 @@ impl Forwarding {
             self.pipeline_wrote_at.take_if(|at| !may_be_cut || now - *at >= BRIEF_HOLD);
         }
         self.unbroken_bytes += wire_bytes;
+    }
+
+    fn note_write(&mut self, shard: u32, now: Time) {
+        (self.last_written, self.pipeline_wrote_at) = (shard, Some(now));
     }
 
     pub(crate) fn memory(&self) -> usize {
@@ -121,12 +128,19 @@ pub(crate) fn around<N: Node>(
         // A script without keys may have used no shard.
         Ok(()) if writes(command) && (!is_script || slot_of(call, command, args).is_some()) => {
             *state(call).tie(shard) = Tie::WrittenHere(now);
-            state(call).pipeline_wrote_at = Some(now);
+            state(call).note_write(shard, now);
             Ok(())
         }
         Err(Stop::Error(error)) => {
+            call.streak.end();
+            if let ErrorReply::Moved { slot, address } = &*error
+                && is_in_multi
+                && call.routing.library.stops_at_a_moved_transaction()
+                && is_led_elsewhere(call, shard)
+            {
+                return Err(route::ask(*slot, address).into());
+            }
             if call.routing.batch.refusals() > refusals {
-                call.streak.end();
                 if matches!(*error, ErrorReply::Moved { .. })
                     // In a handover, a replica names its successor before that leads.
                     && (call.node.lock(shard).is_some() || is_led_elsewhere(call, shard))
@@ -140,11 +154,18 @@ pub(crate) fn around<N: Node>(
                 }
                 untie(call, shard);
             }
-            let follows_write = state(call).pipeline_wrote_at.is_some() && !is_in_multi;
+            let follows_write = follows_write_to(call, shard) && !is_in_multi;
             Err(call.routing.library.unless_it_repeats(*error, follows_write).into())
         }
         other => other,
     }
+}
+
+/// Whether the running command may share its pipeline with a write to `shard`. A pipeline that redis-rs repeats has one slot,
+/// so a write to another shard is of another call.
+fn follows_write_to<N: Node>(call: &mut Call<N>, shard: u32) -> bool {
+    let Forwarding { pipeline_wrote_at, last_written, .. } = *state(call);
+    pipeline_wrote_at.is_some() && call.node.descends_from(shard, last_written)
 }
 
 /// Returns the request if it must follow its shard's earlier ones. Suspends it if it can neither follow nor overtake them.
@@ -193,7 +214,7 @@ fn forward<N: Node>(call: &mut Call<N>, request: Request) {
         _ => Tie::Forwarded(now),
     };
     if request.writes && !is_stopping {
-        state.pipeline_wrote_at = Some(now);
+        state.note_write(shard, now);
     }
     forward_into(call, gap, request);
 }
@@ -216,6 +237,17 @@ pub(crate) fn poll<N: Node>(call: &mut Call<N>) {
 }
 
 impl Request {
+    /// Whether the leader has not run the request. A script may write, and then return a `TRYAGAIN` of its own.
+    fn is_refused_by(&self, error: &ErrorReply) -> bool {
+        match error {
+            ErrorReply::TryAgain(why) if self.is_script => {
+                let shard = why.strip_prefix("shard ").and_then(|rest| rest.split_once(": "));
+                shard.is_some_and(|(number, _)| number.parse::<u32>().is_ok())
+            }
+            _ => error.is_refusal(),
+        }
+    }
+
     /// `None` unless the running command may be forwarded.
     fn if_tied<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args) -> Option<Self> {
         let (slot, library, now) = (slot_of(call, command, args)?, call.routing.library, call.now.time);
@@ -239,7 +271,8 @@ impl Request {
             writes: writes(command),
             blocks,
             may_take_long,
-            follows_write,
+            follows_write: follows_write_to(call, shard),
+            is_script: matches!(command.handler, Handler::Script(_)),
             gap: 0,
             held_since: now,
         })

@@ -911,6 +911,21 @@ fn no_transaction_of_the_phpredis_recipe_fails_for_anothers_lost_watch() -> Resu
     puppet.expect("swap a mine", "won")
 }
 
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: no later transaction begins")]
+fn phpredis_s_transactions_go_on_after_a_handover() {
+    let begins = || -> Result<bool> {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let mut puppet = Puppet::seeded(&cluster, "a0", "php", &["puppet.php", "RedisCluster"])?;
+        puppet.expect("swap a free", "won")?;
+        crate::holding::order::settle_lead(&cluster, "b")?;
+        puppet.ask("swap a mine")?;
+        Ok(puppet.ask("multi")? == "queued")
+    };
+    assert!(begins().unwrap(), "known issue: no later transaction begins");
+}
+
 /// What stock phpredis says to `order`, after its transaction was aborted because another client left with a watch.
 fn phpredis_after_an_abort(order: &str) -> Result<String> {
     let (_cluster, mut puppet) = phpredis_after_a_lost_watch("RedisCluster")?;

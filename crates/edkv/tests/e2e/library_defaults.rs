@@ -108,7 +108,9 @@ fn fred_keeps_a_watch() {
         let cluster = start(Options { shards: 1, ..losing() })?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let config = fred::prelude::Config::from_url(&format!("redis-cluster://{}", address(&cluster, "a0")))?;
-        let client = fred::prelude::Builder::from_config(config).build()?;
+        // Without a policy, the transaction would never reach `b0`.
+        let policy = fred::prelude::ReconnectPolicy::new_constant(0, 100);
+        let client = fred::prelude::Builder::from_config(config).set_policy(policy).build()?;
         let attempt = async {
             client.init().await?;
             client.watch("seat").await?;
@@ -121,13 +123,17 @@ fn fred_keeps_a_watch() {
             ensure!(client.get::<String, _>("seat").await? == "rival");
             let transaction = client.multi();
             transaction.set::<(), _, _>("seat", "mine", None, None, false).await?;
-            Ok(!transaction.exec::<fred::prelude::Value>(true).await?.is_null())
+            match transaction.exec::<fred::prelude::Value>(true).await {
+                Err(error) if error.details().starts_with("EXECABORT") => Ok(false),
+                replies => Ok(!replies?.is_null()),
+            }
         };
         runtime.block_on(async { tokio::time::timeout(PATIENCE, attempt).await })?
     };
     // On a busy machine a refusal can end an attempt.
-    let has_committed = (0..10).any(|_| commits().inspect_err(|error| println!("{error:#}")).unwrap_or(false));
-    assert!(!has_committed, "fred commits unchecked");
+    let outcomes = Vec::from_iter((0..10).filter_map(|_| commits().inspect_err(|error| println!("{error:#}")).ok()));
+    assert!(!outcomes.is_empty(), "no transaction was answered");
+    assert!(!outcomes.contains(&true), "fred commits unchecked");
 }
 
 /// Prints the figures for `docs/guide/redis-clients.md`: the longest time for which some shard accepted no write from a

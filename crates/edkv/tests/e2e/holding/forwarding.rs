@@ -4,13 +4,15 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use edkv_lab::{Cluster, Connection, Flushes, Options};
+use edkv_lab::{Cluster, Connection, Flushes, Options, PATIENCE};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
+use redis::AsyncTypedCommands;
 
 use super::await_blocked_clients;
 use super::order::{connect_as, redirection, settle_lead};
 use crate::info::figures;
+use crate::redis_tools::run;
 use crate::support::{Router, address, bulk, is_refusal, losing, ok, receipt, small, start, wait_until};
 
 fn one_shard() -> Options {
@@ -165,6 +167,45 @@ fn redis_rs_gets_no_refusal_that_would_repeat_the_start_of_its_pipeline() -> Res
         assert!(error.starts_with("ERR CLUSTERDOWN"), "{error}");
     }
     wait_until("a redirection", || Ok(redirection(library.call(&["INCR", "trips"])?).starts_with("MOVED")))
+}
+
+/// The tasks that share a client send their calls together. Only `MOVED` makes the library read the slots.
+#[test]
+fn redis_rs_is_redirected_behind_another_call_s_write() -> Result<()> {
+    let cluster = start(Options { shards: 2, ..losing() })?;
+    let client = redis::cluster::ClusterClient::builder([format!("redis://{}", address(&cluster, "a0"))]);
+    let client = client.connection_timeout(PATIENCE).response_timeout(PATIENCE).build()?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut writer = client.get_async_connection().await?;
+        let mut reader = writer.clone();
+        run(&mut cluster.tool(&["home", "b", "--key", "b"])?)?;
+        let (count, exists) = tokio::join!(biased; writer.incr("a", 1), reader.exists("b"));
+        assert_eq!((count?, exists?), (1, false));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_forwarded_script_runs_once_although_its_own_error_has_the_code_of_a_refusal() -> Result<()> {
+    let (_cluster, mut library) = forwarded(Options { shards: 1, ..losing() })?;
+    let script = "redis.call('INCR', KEYS[1]) return redis.error_reply(KEYS[1])";
+    for error in ["TRYAGAIN over the rate limit", "ASK the rider first"] {
+        assert_eq!(error_text(library.call(&["EVAL", script, "1", error])?), error);
+        assert_eq!(library.call(&["GET", error])?, bulk("1"));
+    }
+    Ok(())
+}
+
+/// Every recipe's `durably` takes a new mark after `TIMEOUT`. Those of 8d601802 give up at `ERR CLUSTERDOWN`.
+#[test]
+fn a_mark_that_was_held_in_vain_times_out() -> Result<()> {
+    let cluster = start(one_shard())?;
+    let mut library = connect_as(&cluster, "a0", "ioredis")?;
+    ["b0", "c0"].into_iter().for_each(|id| cluster.node(id).kill());
+    wait_until("a0 to lose the lead", || Ok(cluster.node("a0").shards()?[0].leader.is_none()))?;
+    let error = error_text(library.call(&["ED.MARK", "trip"])?);
+    assert!(error.starts_with("TIMEOUT"), "{error}");
+    Ok(())
 }
 
 /// After a crash, valkey-glide sends each command to a random node, until one redirects it.

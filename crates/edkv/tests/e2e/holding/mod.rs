@@ -5,6 +5,7 @@ mod forwarding;
 mod matrix;
 pub(crate) mod order;
 mod recipes;
+mod transactions;
 
 use std::thread;
 use std::time::{Duration, Instant};
