@@ -39,3 +39,5 @@ A claim is a release that names its own sender. Older builds ignore such a relea
 A leader that stalls alone for over a lease still loses its tail. Take two runs, in which leader a acknowledges a put, and is frozen before it has sent the put.
 In the first a wakes after any time T. In the second a's machine is dead. Until T, b and c see the same. If they wait for every T, one dead machine stops its shards for good, and the brief's replicas serve no purpose.
 If a acknowledges only what it has replicated, puts no longer return before replication. So some stall loses the put, and the lease says how long that stall is.
+
+A second reader could not refute this. A longer wait only moves T.

@@ -43,3 +43,7 @@ So the shard waits, and loses nothing. Only [a write that is larger than the win
 Below a crawl, a burst passes for a fast link. We let a test go on for 16 MiB, in messages of 1 MiB (`82cfd775`).
 Five replicas at 1 MB a second, with bursts of 8 MB, cut 29 shards in 24 simulated floods before. With the longer test and [the reprieves](1620-an-election-waits-for-a-live-leader.md) they cut 25.
 In most of the cuts that we traced, the end of the burst had silenced the leader's link for over four leases, and no test played a part. Any test is fooled by a larger burst, so we took the change out.
+
+## A second reader
+
+Both pairs of runs look the same to a and b. But each shows only that one of two stops must remain, and not that the present one must. So these stay known issues, as does the slow leader.

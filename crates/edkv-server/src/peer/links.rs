@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ed_raft::{NodeId, Time};
+use ed_raft::{Body, Message, NodeId, Time};
 use edkv_cluster::Placement;
 use edkv_core::flow::Pacer;
 use edkv_core::leases::LeaseMessage;
@@ -28,6 +28,7 @@ use edkv_wire::META_GROUP;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, watch};
 
+use super::challenges::Copies;
 use super::handshake::{CONTROL_THREAD, dial};
 use super::liveness::{self, Connected, SILENT_AFTER};
 use crate::clock;
@@ -84,6 +85,8 @@ struct Link {
     answered_at: Cell<Time>,
     /// How many reviews in a row have found the link silent and its peer alive.
     failed_reviews: Cell<u32>,
+    /// Used on the connection for heartbeats.
+    challenges: RefCell<Copies>,
 }
 
 impl Links {
@@ -103,6 +106,9 @@ impl Links {
 
     /// Queues a message until the next [`Self::send_queued`].
     pub(crate) fn queue(&mut self, to: NodeId, shard: u32, peer_message: PeerMessage) {
+        if let PeerMessage::Raft(message @ Message { body: Body::Stalled(Some(_)), .. }, _) = &peer_message {
+            self.copy_challenge(to, shard, message);
+        }
         let link = self.to(to, self.lane_of(shard));
         let mut queued = link.queued.borrow_mut();
         // Windows bound the entries for a stuck peer, but nothing bounds heartbeats. Snapshot chunks are kept, because
@@ -113,6 +119,15 @@ impl Links {
         if queued.len() < MAX_QUEUED_BYTES && !is_futile {
             link.has_large_value.update(|it| it || peer_message.is_large());
             queued.push(&Frame::PeerMessage { shard, peer_message });
+        }
+    }
+
+    fn copy_challenge(&mut self, to: NodeId, shard: u32, message: &Message) {
+        let lease = self.cluster.settings().timing.lease;
+        let link = self.to(to, Lane::Leases);
+        if link.challenges.borrow_mut().take_turn(shard, clock::now().time, lease) {
+            let peer_message = PeerMessage::Raft(message.clone(), None);
+            link.queued.borrow_mut().push(&Frame::PeerMessage { shard, peer_message });
         }
     }
 

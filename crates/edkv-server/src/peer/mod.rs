@@ -11,6 +11,7 @@
 mod acceptor;
 mod addresses;
 mod backup_points;
+mod challenges;
 mod charters;
 mod death_notice;
 mod errands;

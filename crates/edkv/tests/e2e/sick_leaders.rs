@@ -75,6 +75,21 @@ fn a_leader_whose_links_pass_only_small_packets_is_replaced() -> Result<()> {
     Ok(())
 }
 
+/// The shards' questions together make a large packet, while the node's heartbeats pass and keep every lease.
+#[test]
+fn a_leader_of_many_shards_whose_links_pass_only_small_packets_is_replaced() -> Result<()> {
+    let (shards, timing) = (96, Timing { lease: LEASE / 2, ..led_by_a0().timing });
+    let cluster = start(Options { shards, timing, threads: Threads::Each(1), ..led_by_a0() })?;
+    let home = cluster.node("a0");
+    wait_until("a0 to lead every shard", || Ok(home.serving()?.len() == shards as usize))?;
+    limit_links(&cluster, &["a0"], LinkLimit { largest_write: Some(1400), ..LinkLimit::default() });
+    let (mut writer, value) = (home.connect()?, "x".repeat(3000));
+    (0..shards).try_for_each(|shard| writer.send(&["SET", &key_for_shard(shard, shards), &value]))?;
+    wait_until("the others to lead every shard", || {
+        Ok(cluster.node("b0").serving()?.len() + cluster.node("c0").serving()?.len() == shards as usize)
+    })
+}
+
 #[test]
 fn a_leader_whose_links_are_very_narrow_is_replaced() -> Result<()> {
     let limit = LinkLimit { bytes_per_second: Some(5000), ..LinkLimit::default() };
