@@ -322,7 +322,7 @@ impl LeaderTransfer {
     /// about that fast. Otherwise the old leader is elected again, and the shard has paused for no gain.
     fn flushes_promptly(&mut self, now: Time, replica: &Replica, home: NodeId) -> bool {
         let flushed = replica.followers().find(|it| it.id == home).map(|it| it.flushed);
-        self.home_flush_check.is_prompt(now, replica, flushed, replica.config().lease / 2)
+        self.home_flush_check.is_prompt(now, replica, flushed)
     }
 }
 

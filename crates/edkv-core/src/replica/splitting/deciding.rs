@@ -123,10 +123,7 @@ impl Deciding {
     /// A member with a slow disk answers in time, and so is fit. But each drain would pause the shard for a lease in vain.
     fn are_disks_prompt(&mut self, now: Time, replica: &Replica) -> bool {
         let flushed = replica.followers().map(|it| it.flushed).chain([replica.last_flushed()]).min();
-        // A short pause is worth half the wait. After that, any drain that can end will do.
-        let lease = replica.config().lease;
-        let limit = if now - self.began < lease * LEASES_TO_WAIT_FOR_MEMBERS / 2 { lease / 2 } else { lease };
-        self.slowest_disk.is_prompt(now, replica, flushed, limit) || mutant::on("split-without-every-voter")
+        self.slowest_disk.is_prompt(now, replica, flushed) || mutant::on("split-without-every-voter")
     }
 
     /// Whether the followers are to hear of the commit in this round, and the term is to end in the next.
