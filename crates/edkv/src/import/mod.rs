@@ -182,12 +182,14 @@ async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &
     let undoes_every_write = policy.undo_later_writes && is_last && policy.pattern() == b"*";
     let was_finished = matches!(cutover.stage(), Stage::Finished(_));
     // The application may start at any moment now, so a run that has nothing to bring must write nothing.
-    if was_finished && !policy.undo_later_writes {
+    let was_copied = !is_last && matches!(cutover.stage(), Stage::Copied(_) | Stage::Added(_));
+    if (was_finished || was_copied) && !policy.undo_later_writes {
         let summary = run_passes(source, target, policy, true).await?;
-        if summary.skipped.is_empty() || cutover.is_in_use(target).await? {
+        if summary.skipped.is_empty() || (!cutover.takes_more_keys(target).await? && cutover.is_in_use(target).await?) {
             return Ok(summary);
         }
-    } else if !undoes_every_write && cutover.is_in_use(target).await? {
+    }
+    if !undoes_every_write && cutover.is_in_use(target).await? {
         let takes_more = cutover.takes_more_keys(target).await?;
         let may_write = policy.undo_later_writes || (takes_more && !policy.replace && !policy.delete);
         // So that the run can be repeated if it is interrupted.

@@ -87,16 +87,31 @@ fn a_write_after_a_plain_import_counts_as_use_and_an_expiry_or_an_election_does_
     Ok(())
 }
 
-/// Starts a last import, and returns once it has read a key of `cluster`.
-fn start_slow_import(cluster: &Cluster, from: &str) -> Result<Process> {
+/// Starts the import `command`, and returns once it has read a key of `cluster`.
+fn start_slow_import(cluster: &Cluster, command: &[&str]) -> Result<Process> {
     let reads = || -> Result<Option<String>> {
         let info = cluster.node("a0").connect()?.call(&["INFO", "commandstats"])?;
         let text = String::from_utf8_lossy(info.as_bytes().unwrap_or_default());
         Ok(text.lines().find_map(|line| Some(line.strip_prefix("cmdstat_type:")?.split_once(',')?.0.to_owned())))
     };
-    let (before, mut import) = (reads()?, cluster.tool(&["import", "--replace", "--delete", from])?);
+    let (before, mut import) = (reads()?, cluster.tool(command)?);
     let process = Process(import.arg("--keys-per-second=50").stdout(Stdio::null()).spawn()?);
     wait_until("the import to begin", || Ok(reads()? != before)).map(|()| process)
+}
+
+#[test]
+fn a_plain_import_brings_no_deleted_key_back_after_a_needless_one_was_killed() -> Result<()> {
+    for first_command in [["GET", "trial"], ["INCR", "trial"]] {
+        let ((source, _), cluster) = (with_records(single())?, start(single())?);
+        let (mut router, plain) = (Router::new(&cluster), ["import", "--from", &address(&source, "a0")]);
+        router.call(&first_command)?;
+        edkv(&cluster, &plain, "", 0)?;
+        drop(start_slow_import(&cluster, &plain)?);
+        assert_eq!(router.call(&["DEL", "record:1"])?, Reply::Int(1));
+        assert!(edkv(&cluster, &plain, "", 1)?.contains("record:1"));
+        assert_eq!(router.call(&["GET", "record:1"])?, Reply::Nil);
+    }
+    Ok(())
 }
 
 /// Whether a synced put outlasts a last import that runs meanwhile, or that `is_killed` before and run again.
@@ -107,7 +122,7 @@ fn outlasts_a_last_import(has_finished_before: bool, is_killed: bool) -> Result<
     if has_finished_before {
         edkv(&cluster, &last, "", 0)?;
     }
-    let running = Some(start_slow_import(&cluster, &from)?).filter(|_| !is_killed);
+    let running = Some(start_slow_import(&cluster, &last)?).filter(|_| !is_killed);
     router.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
     match running {
         Some(mut import) => drop(import.wait_for_exit()?),
