@@ -17,3 +17,5 @@
 
 **The proof.** In one run, a plain client marks `k` on shard 0, and syncs. In the other, a library does the same, but reads `app:k` on shard 1's leader in between. That leader crashes in both.
 The survivors have seen the same. To fail both would make a sync of shard 0 depend on every other shard, and the promises are per shard.
+
+**A second reader.** The proof stands. Refusing in both runs would stop billing on sound shards for as long as any other shard is down.

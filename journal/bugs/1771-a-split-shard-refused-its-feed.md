@@ -16,3 +16,5 @@
 
 **Why no rule serves both.** That program sends `ED.FEED k` and `XREAD`, and so does a consumer that wants only the changes of `k`. To refuse either command stops the second consumer for good.
 One stream cannot hold both halves, since an id is a place in one log. The former stream would only say `SPLIT`, with an id that replays old changes or sends the consumer back to `ED.FEED`.
+
+**A second reader.** The two runs look the same, but that is no proof. A refusal stops the second consumer only until it is changed to send one more word, which is a cost. So this stays a known issue.

@@ -16,3 +16,5 @@
 
 **Why no rule serves both.** A program with one key for each former shard sends `ED.SCAN k 0`. So does one that will then ask `ED.SLOTS k`, and scan the other half. The family is a wrong answer for the second, and a refusal stops it for good.
 Only the second follows the documents.
+
+**A second reader.** As with the feed, a refusal would cost a change of the program. So this is a choice, and stays a known issue.

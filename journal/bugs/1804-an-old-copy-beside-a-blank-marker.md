@@ -13,3 +13,5 @@ Only a witness can show such a loss. The witnesses ran, but an unfinished refoun
 **The test.** `no_lone_replica_gets_an_old_copy_that_its_marker_cannot_show`. `a_witness_accuses_an_old_copy_from_within_an_unfinished_refounding` is expected to fail.
 
 **The cost.** The simulator leaves that fault out with one replica, or while another disk is lost.
+
+**A second reader.** The simulator is weaker. A blank marker can show nothing, but that seed also met the silent witnesses, which are a real fault. The seed passes only because its fault is left out, and only the test that is expected to fail now shows that.
