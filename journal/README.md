@@ -311,6 +311,7 @@ These four are running records, and are long.
 - 1656 [What the second fixes cost](1656-what-the-second-fixes-cost.md)
 - 1680 [Access rules that hold on every path](1680-access-rules.md)
 - 1749 [Where the limits on memory and time pull against other promises](1749-limits-that-pull-apart.md)
+- 1831 [The election scripts run with the wait on](1831-election-scripts-with-the-wait-on.md)
 
 ## Bugs
 

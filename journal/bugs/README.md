@@ -157,6 +157,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1802 [A fresh start was refused although the operator had asked for it](1802-a-fresh-start-was-refused.md)
 - 1803 [One key disarmed the guard of the cutover](1803-one-key-disarmed-the-guard-of-the-cutover.md)
 - 1804 [An old copy served beside a blank marker](1804-an-old-copy-beside-a-blank-marker.md)
+- 1657 [A late election prolonged a stop](1657-a-late-election-prolonged-a-stop.md)
 
 ## Hangs, and shards that stopped
 
@@ -226,6 +227,10 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1711 [A drain waited for a dead node](1711-a-drain-waited-for-a-dead-node.md)
 - 1712 [Elections starved each other](1712-elections-starved-each-other.md)
 - 1713 [A split paused its shard again and again](1713-a-split-paused-its-shard-in-vain.md)
+- 1830 [Heartbeats kept a sick leader](1830-heartbeats-kept-a-sick-leader.md)
+- 1860 [A split never began beside a slow disk](1860-a-split-never-began-beside-a-slow-disk.md)
+- 1861 [A failed repeat disarmed the guard of a plain import](1861-a-failed-repeat-disarmed-a-plain-import.md)
+- 1862 [The documents' contradictions, read again](1862-contradictions-read-again.md)
 
 ## The clients and the import
 
@@ -326,6 +331,11 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1538 [The node-redis recipe took another call's loss for its pop's](1538-the-node-redis-recipe-took-another-calls-loss.md)
 - 1539 [A redirected replica read of ioredis was not durable](1539-a-redirected-replica-read-of-ioredis-was-not-durable.md)
 - 1540 [A pop of a durable key can lose its job](1540-a-pop-of-a-durable-key-can-lose-its-job.md)
+- 1815 [A forwarded script ran hundreds of times](1815-a-forwarded-script-ran-hundreds-of-times.md)
+- 1816 [redis-rs was never told of a new leader](1816-redis-rs-was-never-told-of-a-new-leader.md)
+- 1817 [The released recipes gave up in an outage](1817-the-released-recipes-gave-up-in-an-outage.md)
+- 1818 [fred stopped at its first transaction after a handover](1818-fred-stopped-at-its-first-transaction-after-a-handover.md)
+- 1819 [Forwarding took the last open files](1819-forwarding-took-the-last-open-files.md)
 
 ## Security
 
@@ -350,6 +360,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1688 [The removal of a node was reported as done too early](1688-a-removal-of-a-node-was-done-too-early.md)
 - 1689 [Watchwords outlived a revocation](1689-watchwords-outlived-a-revocation.md)
 - 1690 [Clients stayed with a revoked node](1690-clients-stayed-with-a-revoked-node.md)
+- 1845 [Two kinds of removal said `OK` while a node still took the old password](1845-some-removals-were-not-confirmed.md)
+- 1846 [Only a hexadecimal password could be changed in its file](1846-only-hexadecimal-passwords-could-be-changed.md)
 
 ## Lost puts, disk, memory and the rest
 

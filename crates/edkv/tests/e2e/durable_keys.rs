@@ -258,3 +258,17 @@ fn both_halves_of_a_split_keep_the_rule() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: MONITOR shows a write that is not durable")]
+fn monitor_shows_no_write_of_a_durable_key_that_no_majority_has() {
+    let cluster = start_with_rule(patient()).unwrap();
+    let (mut monitor, _) = send(cluster.node("a0"), "MONITOR").unwrap();
+    assert_eq!(monitor.receive().unwrap(), ok());
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    let _writer = send(cluster.node("a0"), "SET trip:1 x; ECHO the-end").unwrap();
+    let lines = std::iter::repeat_with(|| format!("{:?}", monitor.receive().unwrap()));
+    for line in lines.take_while(|line| !line.contains("the-end")) {
+        assert!(!line.contains("trip:1"), "known issue: MONITOR shows a write that is not durable");
+    }
+}

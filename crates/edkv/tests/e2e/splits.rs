@@ -1,6 +1,7 @@
 //! `edkv split`, and what receipts, feeds, scans and backups from before a split mean afterwards.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use edkv_client::{Client, Error, Event, Feed, FeedPosition, Put, ShardCopy};
@@ -278,4 +279,26 @@ async fn an_export_restores_a_child_that_the_saved_placement_lacks() -> Result<(
     restored.init(&["--from", &export])?;
     restored.wait_ready()?;
     check_all(&connect(&restored).await?, "saved").await
+}
+
+#[test]
+#[should_panic(expected = "known issue: the split does not begin")]
+fn a_shard_splits_beside_a_disk_whose_flushes_take_under_half_a_lease() {
+    let mut options = crate::support::led_by_a0();
+    options.timing.lease = Duration::from_secs(2);
+    let (shards, cluster) = (options.shards, start(options).unwrap());
+    cluster.node("c0").set_flushes(edkv_lab::Flushes::Slow(Duration::from_millis(950))).unwrap();
+    let (mut router, key) = (Router::new(&cluster), edkv_wire::key_for_shard(0, shards));
+    router.call(&["SET", &key, "first"]).unwrap();
+    let split = std::thread::scope(|scope| {
+        let splitting = scope.spawn(|| edkv(&cluster, &["split", "0", "--wait=6s"], "", 0));
+        for value in (0..).take_while(|_| !splitting.is_finished()) {
+            router.call(&["SET", &key, &value.to_string()]).unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        splitting.join().unwrap()
+    });
+    if let Err(error) = split {
+        panic!("known issue: the split does not begin: {error}");
+    }
 }
