@@ -12,7 +12,7 @@ use edkv_wire::{ErrorReply, FeedSplit, key_in};
 use crate::backups::edkv;
 use crate::client::connect;
 use crate::client_feed::with_feed;
-use crate::support::{bulk, led_by_a0, losing, ok, receipt, single, small, start, unhurried, wait_until};
+use crate::support::{Router, bulk, led_by_a0, losing, ok, receipt, single, small, start, unhurried, wait_until};
 
 const DURABLE: Put = Put { ttl: None, durable: true };
 
@@ -284,7 +284,7 @@ async fn an_export_restores_a_child_that_the_saved_placement_lacks() -> Result<(
 #[test]
 #[should_panic(expected = "known issue: the split does not begin")]
 fn a_shard_splits_beside_a_disk_whose_flushes_take_under_half_a_lease() {
-    let mut options = crate::support::led_by_a0();
+    let mut options = led_by_a0();
     options.timing.lease = Duration::from_secs(2);
     let (shards, cluster) = (options.shards, start(options).unwrap());
     cluster.node("c0").set_flushes(edkv_lab::Flushes::Slow(Duration::from_millis(950))).unwrap();
