@@ -71,6 +71,7 @@ pub struct Log {
     marker: FreshnessMarker,
     displaced: Displaced,
     confirmed: ConfirmedEnd,
+    flushes_twice: bool,
     options: Options,
     /// Set by the last space review.
     limits: Limits,
@@ -163,6 +164,7 @@ impl Log {
             marker,
             displaced,
             confirmed,
+            flushes_twice: true,
             options,
             limits: Limits::usual(options),
             head_start: head.end.position,
@@ -226,12 +228,18 @@ impl Log {
             }
         }
         self.flush_frame(next, !has_data && mutant::on("marker-ignores-votes"))?;
-        if has_data {
+        if has_data && self.flushes_twice {
             self.confirmed.flush(self.head.marker_record())?;
         }
         self.standing.confirm(self.head.end.position, has_data)?;
         self.poisoned = false;
         Ok(())
+    }
+
+    /// Whether each write of data flushes the file `confirmed` too, as it does at first. Without that, a disk that undoes its
+    /// last flush before a power cut has no known loss.
+    pub fn flush_twice(&mut self, flushes_twice: bool) {
+        self.flushes_twice = flushes_twice;
     }
 
     /// Makes the segment's end mark durable, as the next write would. Call this when no write has come for a while.

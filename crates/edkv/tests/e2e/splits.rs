@@ -282,23 +282,30 @@ async fn an_export_restores_a_child_that_the_saved_placement_lacks() -> Result<(
 }
 
 #[test]
+fn a_shard_splits_beside_a_disk_whose_flushes_take_a_fifth_of_a_lease() {
+    split_beside_a_slow_disk(400, "--wait=80s").unwrap();
+}
+
+#[test]
 #[should_panic(expected = "known issue: the split does not begin")]
 fn a_shard_splits_beside_a_disk_whose_flushes_take_under_half_a_lease() {
+    split_beside_a_slow_disk(950, "--wait=6s").expect("known issue: the split does not begin");
+}
+
+/// Splits a shard under puts, with a lease of 2 s.
+fn split_beside_a_slow_disk(flush_ms: u64, wait: &str) -> Result<String> {
     let mut options = led_by_a0();
     options.timing.lease = Duration::from_secs(2);
     let (shards, cluster) = (options.shards, start(options).unwrap());
-    cluster.node("c0").set_flushes(edkv_lab::Flushes::Slow(Duration::from_millis(950))).unwrap();
+    cluster.node("c0").set_flushes(edkv_lab::Flushes::Slow(Duration::from_millis(flush_ms))).unwrap();
     let (mut router, key) = (Router::new(&cluster), edkv_wire::key_for_shard(0, shards));
     router.call(&["SET", &key, "first"]).unwrap();
-    let split = std::thread::scope(|scope| {
-        let splitting = scope.spawn(|| edkv(&cluster, &["split", "0", "--wait=6s"], "", 0));
+    std::thread::scope(|scope| {
+        let splitting = scope.spawn(|| edkv(&cluster, &["split", "0", wait], "", 0));
         for value in (0..).take_while(|_| !splitting.is_finished()) {
             router.call(&["SET", &key, &value.to_string()]).unwrap();
             std::thread::sleep(Duration::from_millis(1));
         }
         splitting.join().unwrap()
-    });
-    if let Err(error) = split {
-        panic!("known issue: the split does not begin: {error}");
-    }
+    })
 }
