@@ -236,3 +236,10 @@ fn a_node_that_is_elected_after_the_others_have_stopped_stops_in_time() {
     let report = run(Target::Node, 167_294_949_222_400, false);
     assert!(!report.to_string().contains("let its machines stop"), "known issue: the stop takes over 20 s: {report}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the outage is too long")]
+fn a_leader_on_a_very_narrow_link_is_replaced_within_fifteen_leases() {
+    let report = run(Target::Raft, 23_889_922_914_051, false);
+    assert!(!report.to_string().contains("[Outage]"), "known issue: the outage is too long: {report}");
+}
