@@ -243,3 +243,10 @@ fn a_leader_on_a_very_narrow_link_is_replaced_within_fifteen_leases() {
     let report = run(Target::Raft, 23_889_922_914_051, false);
     assert!(!report.to_string().contains("[Outage]"), "known issue: the outage is too long: {report}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the outage is too long")]
+fn a_leader_of_several_shards_on_a_very_narrow_link_is_replaced_within_fifteen_leases() {
+    let report = run(Target::Feed, 207_931_740_683_198, false);
+    assert!(!report.to_string().contains("[Outage]"), "known issue: the outage is too long: {report}");
+}
