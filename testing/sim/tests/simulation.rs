@@ -231,10 +231,11 @@ fn a_shard_beside_one_slow_disk_commits_within_fifteen_leases() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the stop takes over 20 s")]
 fn a_node_that_is_elected_after_the_others_have_stopped_stops_in_time() {
-    let report = run(Target::Node, 167_294_949_222_400, false);
-    assert!(!report.to_string().contains("let its machines stop"), "known issue: the stop takes over 20 s: {report}");
+    for seed in [167_294_949_222_400, 34_094_118_220_086] {
+        let report = run(Target::Node, seed, false);
+        assert!(!report.to_string().contains("let its machines stop"), "{report}");
+    }
 }
 
 #[test]

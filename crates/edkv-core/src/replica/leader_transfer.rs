@@ -166,9 +166,12 @@ impl LeaderTransfer {
     fn has_retired(&self, replica: &Replica) -> bool {
         let (committed, released) = (replica.committed_meta().last(), replica.release().map(|Release(end)| end));
         let is_succeeded = |term| committed.term > term || released.is_some_and(|end| end.term > term);
-        let is_replaced = replica.may_stop() && self.handed_over.is_none_or(is_succeeded);
+        // A former leader claims the lead again for its tail's sake. A tail of only its settle entry has no put to save.
+        let has_only_settled = replica.last().term > committed.term && replica.last().index == committed.index + 1;
+        let may_stop = replica.may_stop() || (has_only_settled && replica.leader().is_none());
+        let is_replaced = may_stop && self.handed_over.is_none_or(is_succeeded);
         let has_waited = self.stage == Stage::Closed;
-        is_replaced || (has_waited && (replica.may_stop() || replica.is_plain_follower()))
+        is_replaced || (has_waited && (may_stop || replica.is_plain_follower()))
     }
 
     /// Forgets a replica that was replaced by an empty one. Returns the stage from which its shutdown continues.
