@@ -142,6 +142,8 @@ pub enum Withhold {
     Read,
     /// The request has made one.
     Write,
+    /// The same, and the caller knows that the reply has the only copy of what the write has removed.
+    Pop,
     /// The request's write is larger than the whole window, which bounds what a failure may erase.
     OversizedWrite,
 }

@@ -1,6 +1,6 @@
 //! `EVAL`, its variants, and `SCRIPT`. A script is compiled before its shard is locked, and then runs there like a `MULTI`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use edkv_core::replica::{Action, Interpreter, Outcome, Program, Step, Steps};
@@ -11,6 +11,7 @@ use edkv_wire::resp::Writer;
 
 use super::data::{self, common_slot};
 use super::feed;
+use super::withheld::{is_pop, note_pop};
 use crate::dispatch::{Handler, Keys, route};
 use crate::push::publishing::{Drafts, with_drafts};
 use crate::push::tracking::Observer;
@@ -81,6 +82,7 @@ fn run_script<N: Node>(call: &mut Call<N>, form: Form, args: Args) -> Result {
             if !call.ran.is_undone {
                 call.pushes.outbox.drafts = host.drafts.take();
             }
+            note_pop(call, || host.has_popped.get());
             data::finish(call, slot, start, outcome)
         }
     }
@@ -164,6 +166,10 @@ impl<'a, N: Node> Queued<'a, N> {
         self.runner.run(script, &invocation, &self.host, keys, out)
     }
 
+    pub(super) fn have_popped(&self) -> bool {
+        self.host.has_popped.get()
+    }
+
     /// What the scripts have published.
     pub(super) fn take_drafts(&self) -> Drafts {
         self.host.drafts.take()
@@ -189,6 +195,7 @@ struct Commands<'a, N> {
     node: &'a N,
     observer: Option<Observer>,
     drafts: RefCell<Drafts>,
+    has_popped: Cell<bool>,
     /// Unless the user may do everything.
     user: Option<(Arc<Grant>, Permissions)>,
     generation: crate::Generation,
@@ -201,6 +208,7 @@ impl<'a, N: Node> Commands<'a, N> {
             node: call.node,
             observer: Observer::of(call),
             drafts: RefCell::default(),
+            has_popped: Cell::new(false),
             user,
             generation: call.routing.generation,
         }
@@ -223,6 +231,7 @@ impl<N: Node> Host for Commands<'_, N> {
             // A receipt exists only once the script has ended. `ED.SET` and its like would add nothing to `SET`.
             Handler::Data(data) if data.has_receipt == data.spec.has_receipt() => {
                 self.observer.iter().for_each(|observer| observer.note(self.node, data.spec, args));
+                self.has_popped.update(|it| it || (data.spec.writes && is_pop(command.name)));
                 Ok(data.spec)
             }
             _ => Err(BadCommand::NotAllowed),

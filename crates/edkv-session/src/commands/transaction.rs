@@ -17,7 +17,7 @@ use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES};
 use super::data::{common_slot, cross_slot, slot_of, with_receipt, without_durable};
 use super::marks::Stamp;
 use super::scripts::{self, Queued};
-use super::withheld::{Answer, conclude};
+use super::withheld::{Answer, conclude, is_pop, note_pop};
 use crate::dispatch::{self, FirstKey, Handler, Keys, route};
 use crate::push::publishing::{is_publish, with_drafts};
 use crate::{Args, BRIEF_HOLD, Call, Caller, Command, Flags, Node, Result, Stop, bad_input};
@@ -387,6 +387,8 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
             call.caller.count_lookups(call.ran.lookups);
             call.pushes.outbox.drafts = scripts.take_drafts();
             fill_blanks(call, start, steps, &blanks, stamp);
+            let pops = |step: Step| matches!(step.action, Action::Run(command) if is_pop(command.spec.name));
+            note_pop(call, || scripts.have_popped() || steps.iter().any(pops));
             // A command without a key may have done anything, and a watched transaction must never be refused.
             let may_run_again = call.transaction.keyless == 0 && call.transaction.watches.is_empty();
             let answer = if may_run_again { Answer::From(start) } else { Answer::Final(start) };

@@ -50,6 +50,18 @@ impl WithheldRead {
     }
 }
 
+/// Whether the command `name` removes data that only its reply has afterwards.
+pub(crate) fn is_pop(name: &str) -> bool {
+    ["pop", "popmin", "popmax", "getdel"].iter().any(|end| name.ends_with(end))
+}
+
+/// Call before a write is [concluded](conclude), with whether it `has_popped`.
+pub(super) fn note_pop<N: Node>(call: &mut Call<N>, has_popped: impl FnOnce() -> bool) {
+    if call.ran.withhold == Some(Withhold::Write) && has_popped() {
+        call.ran.withhold = Some(Withhold::Pop);
+    }
+}
+
 /// Ends a command that has [run](Call::ran) on `slot`. Its `answer` is withheld if the shard says so.
 #[inline(always)]
 pub(super) fn conclude<N: Node>(call: &mut Call<N>, slot: u16, answer: Answer) -> Result {
@@ -62,6 +74,8 @@ pub(super) fn conclude<N: Node>(call: &mut Call<N>, slot: u16, answer: Answer) -
 
 #[inline(never)]
 fn withhold<N: Node>(call: &mut Call<N>, slot: u16, receipt: Receipt, why: Withhold, answer: Answer) -> Result {
+    let name = call.command_name();
+    note_pop(call, || is_pop(name));
     let must_wait = why != Withhold::Read
         || !call.pushes.outbox.drafts.is_empty()
         || call.replies.waiters().rev().any(|it| it.awaits_write_after(receipt));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use edkv_wire::ErrorReply;
 
+use crate::session::waits::DEFAULT_TIMEOUT;
 use crate::{BRIEF_HOLD, Call, Node, Result, Stop, Suspended};
 
 /// How long a Redis library's command is held. This outlasts a failover, and the stalls of a healthy cluster.
@@ -73,6 +74,15 @@ impl Library {
     pub(super) fn hold_limit(self) -> Duration {
         // After a timeout, redis-py sends a whole pipeline again, with the writes that other shards have applied.
         if self == Self::RedisPy { REDIS_PY_HOLD } else { USUAL_HOLD }
+    }
+
+    /// How long the reply to an applied write may take, if the library may time out by default, and then send the write again.
+    pub(crate) fn longest_silence(self) -> Option<Duration> {
+        match self {
+            Self::RedisPy => Some(REDIS_PY_HOLD),
+            Self::OtherNamed => Some(DEFAULT_TIMEOUT),
+            _ => None,
+        }
     }
 
     /// Whether a redirection in the middle of a pipeline can make the library repeat, shuffle or fail its commands.

@@ -18,7 +18,7 @@ use edkv_wire::resp::encode_request;
 
 pub use self::line::Pipe;
 use self::queue::Queue;
-use crate::commands::{feed, scripts};
+use crate::commands::{feed, scripts, withheld};
 use crate::dispatch::{Dialect, Handler, route};
 use crate::{Args, BRIEF_HOLD, Call, Command, Node, Result, Stop, Suspended};
 
@@ -62,7 +62,7 @@ pub(crate) struct Request {
     writes: bool,
     /// The command may wait for data, and no later command may run meanwhile.
     blocks: bool,
-    /// The client has chosen how long the reply may take.
+    /// The client has chosen how long the reply may take, or the reply has a popped job.
     may_take_long: bool,
     follows_write: bool,
     is_script: bool,
@@ -263,7 +263,7 @@ impl Request {
             Tie::WrittenHere(at) | Tie::Forwarded(at) if !library.is_always_tied() => now - at < TIE,
             _ => true,
         };
-        let may_take_long = blocks || matches!(command.handler, Handler::Function(_));
+        let may_take_long = blocks || withheld::is_pop(command.name) || matches!(command.handler, Handler::Function(_));
         is_tied.then(|| Self {
             bytes: encode(call, command, args),
             command: command.name,

@@ -12,12 +12,14 @@ use edkv_wire::{ErrorReply, Receipt};
 use super::family::FamilyWait;
 use crate::commands::{marks, prefixes, splits};
 use crate::dispatch::{Dialect, route};
-use crate::{Call, Caller, Node, forwarding};
+use crate::{BRIEF_HOLD, Call, Caller, Node, forwarding};
 
 /// How long a command waits, unless it has a `TIMEOUT`.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a write waits that is larger than the window. The default window crosses a link of 1 MB a second in that time.
 const OVERSIZED_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a pop waits for its fate once its replica no longer serves. The client of a node that is cut off must go elsewhere.
+const POP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A command that is waiting for a [`DurabilityResult`].
 pub(crate) struct Waiter {
@@ -34,6 +36,8 @@ pub(crate) struct Waiter {
     asked: Option<u32>,
     began: Time,
     deadline: Time,
+    /// The deadline moves on for as long as the replica serves.
+    outlasts_stalls: bool,
     /// When the shard first refused the query. The query is held like a command, but suspends no later command.
     held_since: Option<Time>,
     /// `Some` once the receipt has turned out to cover other shards.
@@ -63,9 +67,16 @@ enum End {
 
 /// Withholds the reply that begins at `reply_start` until `receipt` is durable.
 pub(crate) fn await_durable<N: Node>(call: &mut Call<N>, slot: u16, kind: Kind, receipt: Receipt, reply_start: usize) {
-    let is_oversized = call.ran.withhold == Some(Withhold::OversizedWrite);
-    let timeout = if is_oversized { OVERSIZED_WRITE_TIMEOUT } else { DEFAULT_TIMEOUT };
-    let waiter = Waiter::new(call, slot, kind, DurabilityQuery::Durable(receipt), timeout);
+    let (timeout, outlasts_stalls) = match call.ran.withhold {
+        Some(Withhold::OversizedWrite) => (OVERSIZED_WRITE_TIMEOUT, false),
+        // `UNKNOWN` would take the place of the job. Our own clients take a longer silence for a dead node.
+        Some(Withhold::Pop) if call.routing.dialect != Dialect::Edkv => {
+            call.routing.library.longest_silence().map_or((POP_TIMEOUT, true), |limit| (limit, false))
+        }
+        _ => (DEFAULT_TIMEOUT, false),
+    };
+    let waiter =
+        Waiter { outlasts_stalls, ..Waiter::new(call, slot, kind, DurabilityQuery::Durable(receipt), timeout) };
     let number = call.replies.leave_gap(waiter, reply_start);
     poll(call, number);
 }
@@ -172,6 +183,7 @@ impl Waiter {
             asked: None,
             began,
             deadline: began + timeout,
+            outlasts_stalls: false,
             held_since: None,
             family: None,
             request: None,
@@ -225,6 +237,12 @@ impl Waiter {
                 }
                 drop(shard);
                 return self.ask(call, number);
+            }
+            Ok(None) if self.outlasts_stalls && !call.node.is_stopping() && shard.is_serving(call.now) => {
+                self.deadline = call.now.time + POP_TIMEOUT;
+                // The end of a lease wakes nobody.
+                shard.wake_for(call.caller.id(), Awaited::Durability(self.wait), call.now.time + BRIEF_HOLD, waker());
+                return None;
             }
             Ok(None) if is_late => return Some(End::TimedOut),
             Ok(None) => {

@@ -7,10 +7,14 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use edkv_lab::{Cluster, Flushes, Options, wait_for};
+use edkv_wire::ErrorReply;
+use edkv_wire::resp::Reply;
 use redis::AsyncCommands;
 
+use crate::durable_keys::{last_reply, send, start_with_rule};
+use crate::holding::order::connect_as;
 use crate::libraries::{id_of, recipe};
-use crate::support::{Process, ROOT, Router, address, led_by_a0, single, start, wait_until};
+use crate::support::{Process, ROOT, Router, address, bulk, led_by_a0, single, start, wait_until};
 
 #[test]
 #[ignore = "cargo xtask compat"]
@@ -105,18 +109,45 @@ fn the_recipe_for_redis_rs_gives_no_nil_to_an_endless_wait_in_a_pipeline() -> Re
     Ok(())
 }
 
+/// The stall lasts until a later write has got `UNKNOWN`.
+#[test]
+fn a_pop_of_a_durable_key_loses_no_job_in_a_stall() -> Result<()> {
+    let cluster = start_with_rule(single())?;
+    let a0 = cluster.node("a0");
+    let pops = [
+        "LPOP trip:todo",
+        "BRPOP trip:todo 0",
+        "MULTI; LPOP trip:todo; ED.MARK trip:todo; EXEC",
+        r#"EVAL "return redis.call('LPOP', KEYS[1])" 1 trip:todo"#,
+        r#"MULTI; EVAL "return redis.call('LPOP', KEYS[1])" 1 trip:todo; EXEC"#,
+    ];
+    last_reply(send(a0, &format!("RPUSH trip:todo{}", " job".repeat(pops.len())))?)?;
+    a0.set_flushes(Flushes::Hung)?;
+    let workers = pops.map(|pop| send(a0, &format!("{pop}; INCR sent")));
+    wait_until("the pops", || Ok(a0.connect()?.call(&["GET", "sent"])? == bulk(&pops.len().to_string())))?;
+    let write = last_reply(send(a0, "SET trip:1 x")?)?;
+    assert!(matches!(write, Reply::Error(ErrorReply::Unknown(_))), "{write:?}");
+    a0.set_flushes(Flushes::Normal)?;
+    for (pop, worker) in pops.into_iter().zip(workers) {
+        let reply = last_reply(worker.map(|(connection, count)| (connection, count - 1))?)?;
+        assert_eq!(reply.as_array().map_or(&reply, |it| &it[usize::from(pop.starts_with('B'))]), &bulk("job"), "{pop}");
+    }
+    Ok(())
+}
+
+/// redis-py would give up at 5 s, and pop again without a word.
 #[test]
 #[should_panic(expected = "known issue: the job is gone")]
-fn a_pop_of_a_durable_key_loses_no_job_in_a_stall() {
+fn a_pop_of_redis_py_loses_no_job_in_a_long_stall() {
     let is_kept = || -> Result<bool> {
-        let cluster = start(single())?;
-        crate::redis_tools::run(&mut cluster.tool(&["config", "set", "durable_keys", "todo"])?)?;
-        let mut worker = cluster.node("a0").connect()?;
-        Router::new(&cluster).call(&["RPUSH", "todo", "trip:1"])?;
+        let cluster = start_with_rule(single())?;
+        let mut worker = connect_as(&cluster, "a0", "redis-py")?;
+        Router::new(&cluster).call(&["RPUSH", "trip:todo", "job"])?;
         cluster.node("a0").set_flushes(Flushes::Hung)?;
-        let job = worker.call(&["LPOP", "todo"])?;
+        let job = worker.call(&["LPOP", "trip:todo"])?;
         cluster.node("a0").set_flushes(Flushes::Normal)?;
-        let left: u64 = wait_for("the length", || worker.call(&["LLEN", "todo"])?.as_int().context("it was refused"))?;
+        let left: u64 =
+            wait_for("the length", || worker.call(&["LLEN", "trip:todo"])?.as_int().context("it was refused"))?;
         Ok(job.as_str().is_some() || left > 0)
     };
     assert!(is_kept().unwrap(), "known issue: the job is gone");

@@ -20,7 +20,7 @@ pub(crate) fn settle_lead(cluster: &Cluster, zone: &str) -> Result<()> {
     })
 }
 
-pub(super) fn connect_as(cluster: &Cluster, node: &str, library: &str) -> Result<Connection> {
+pub(crate) fn connect_as(cluster: &Cluster, node: &str, library: &str) -> Result<Connection> {
     let mut connection = cluster.node(node).connect()?;
     assert_eq!(connection.call(&["CLIENT", "SETINFO", "LIB-NAME", library])?, ok());
     Ok(connection)
