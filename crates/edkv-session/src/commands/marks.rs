@@ -27,7 +27,7 @@ pub(crate) fn mark<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let mut shard = route::enter(call, slot, false)?;
     splits::check_client(call, &shard)?;
     let is_of_shard = says_shard || !shard.is_serving(call.now) || splits::names_stream(args[1], &shard, call.now);
-    let may_lack_prefix = (!is_of_shard).then(|| prefixes::may_lack_prefix(call, args[1]));
+    let may_lack_prefix = (!is_of_shard).then(|| prefixes::may_lack_prefix(call, args[1], &mut shard));
     let mut coverage = None;
     if let Some(family) = may_lack_prefix.and_then(|it| family_of_key(call.node, &shard, it)) {
         let counts;

@@ -91,7 +91,12 @@ pub(crate) fn ask<N: Node>(call: &mut Call<N>, key: &[u8], kind: Kind, query: Du
     waiter.may_lack_prefix = match query {
         // A made-up key says nothing of the key that was marked.
         _ if waiter.meant.is_some() => true,
-        DurabilityQuery::Sync(_) => prefixes::may_lack_prefix(call, key),
+        // The mark may have had a doubt on another connection.
+        DurabilityQuery::Sync(Some(_)) => !prefixes::is_whole(call, key),
+        DurabilityQuery::Sync(None) => {
+            let shard = call.node.lock(call.node.shard_of(slot));
+            shard.is_none_or(|mut shard| prefixes::may_lack_prefix(call, key, &mut shard))
+        }
         _ => false,
     };
     waiter.request = call.routing.forwarding.as_mut().and_then(|it| it.running_wait.take());

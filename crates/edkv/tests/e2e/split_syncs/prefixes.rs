@@ -33,6 +33,23 @@ fn a_mark_of_an_unnamed_library_covers_every_shard_once_it_has_shown_its_prefix(
     Ok(())
 }
 
+/// Each command has a connection of its own, as with a pool, so only the stored keys show the prefix.
+#[test]
+fn a_mark_covers_every_shard_if_keys_like_its_own_are_stored_only_behind_a_prefix() -> Result<()> {
+    let (cluster, [.., elsewhere]) = (two_shards()?, quarters());
+    let stored: [fn(u32) -> String; 3] =
+        [|it| format!("app:trip:{it}"), |it| format!("lock:fare:{it}"), |it| format!("fare:old{it}")];
+    for key in stored.map(in_lower_shard) {
+        assert_eq!(connect_as(&cluster, "")?.call(&["SET", &key, "1"])?, ok());
+    }
+    let (bare, whole) = (in_lower_shard(|it| format!("trip:{it}")), in_lower_shard(|it| format!("fare:{it}")));
+    let [of_bare, of_whole] = [&bare, &whole].map(|key| receipt(&connect_as(&cluster, "")?.call(&["ED.MARK", key])?));
+    lose_a_put(&cluster, &elsewhere, 1)?;
+    assert!(is_lost(&sync(&mut connect_as(&cluster, "")?, &bare, &of_bare?)?), "the sync misses the prefixed key");
+    assert!(is_lost(&connect_as(&cluster, "")?.call(&["ED.SYNC", &bare, "TIMEOUT", "60000"])?));
+    receipt(&sync(&mut connect_as(&cluster, "")?, &whole, &of_whole?)?).map(drop)
+}
+
 #[test]
 fn a_sync_of_ioredis_depends_only_on_its_keys_shard() -> Result<()> {
     let (cluster, [key, next, _, other]) = (two_shards()?, quarters());
