@@ -138,7 +138,7 @@ impl Counting {
         }
         if self.audience.has_monitors && !self.audience.is_unmonitored {
             match metrics.monitors.has_allowance() {
-                true => monitor::show(&metrics.monitors, client, observed),
+                true => monitor::show(&metrics.monitors, host.cluster, client, observed),
                 false => self.thread.lock().unmonitored += 1,
             }
         }

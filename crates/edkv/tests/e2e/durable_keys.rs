@@ -260,15 +260,35 @@ fn both_halves_of_a_split_keep_the_rule() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: MONITOR shows a write that is not durable")]
 fn monitor_shows_no_write_of_a_durable_key_that_no_majority_has() {
     let cluster = start_with_rule(patient()).unwrap();
     let (mut monitor, _) = send(cluster.node("a0"), "MONITOR").unwrap();
     assert_eq!(monitor.receive().unwrap(), ok());
     cluster.change_network(|network| network.isolate(&["a0"]));
-    let _writer = send(cluster.node("a0"), "SET trip:1 x; ECHO the-end").unwrap();
+    let _writer = send(cluster.node("a0"), "SET trip:1 x; GET the-end").unwrap();
     let lines = std::iter::repeat_with(|| format!("{:?}", monitor.receive().unwrap()));
     for line in lines.take_while(|line| !line.contains("the-end")) {
-        assert!(!line.contains("trip:1"), "known issue: MONITOR shows a write that is not durable");
+        assert!(!line.contains("trip:1"), "MONITOR shows a write that is not durable");
     }
+}
+
+#[test]
+fn monitor_redacts_each_kind_of_write_to_a_durable_key_and_nothing_else() -> Result<()> {
+    let cluster = start_with_rule(single())?;
+    let a0 = cluster.node("a0");
+    wait_until("the user", || Ok(last_reply(send(a0, "ACL SETUSER billing on >pw +@all ~* durable")?)? == ok()))?;
+    let (mut monitor, _) = send(a0, "MONITOR")?;
+    assert_eq!(monitor.receive()?, ok());
+    let writes = "SET trip:1 secret; ED.SET trip:2 secret; MULTI; SET trip:3 secret; EXEC; \
+                  EVAL \"redis.call('SET', 'trip:4', 'secret')\" 0; SET driver:1 x; AUTH billing pw; SET own secret";
+    let (mut writer, _) = send(a0, writes)?;
+    let mut lines = String::new();
+    // Any line may be dropped.
+    while !(lines.contains("driver:1") && lines.contains("trip:read")) {
+        writer.send_raw(b"GET trip:read\r\n")?;
+        a0.connect()?.call(&["SET", "driver:1", "x"])?;
+        lines += &format!("{:?}\n", monitor.receive()?);
+    }
+    assert!(!lines.contains("secret") && !lines.contains("trip:1"), "{lines}");
+    Ok(())
 }
