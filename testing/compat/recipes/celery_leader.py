@@ -96,7 +96,7 @@ class LeaderConnection(redis.Connection):
         except ResponseError as error:
             code = str(error).split(" ")[0]
             is_refused = isinstance(error, AskError | ClusterDownError) or "a WATCH on its slot was lost" in str(error)
-            if not is_refused and code not in ("LOST", "UNKNOWN", "CLUSTERDOWN"):
+            if not is_refused and code not in ("LOST", "UNKNOWN", "CLUSTERDOWN", "TIMEOUT"):
                 raise
             self.disconnect()
             kind = redis.ConnectionError if code == "UNKNOWN" else NotApplied

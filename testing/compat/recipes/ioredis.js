@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, Command, ReplyError } from "ioredis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|(ERR )?CLUSTERDOWN|MOVED) /;
-const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|(ERR )?CLUSTERDOWN|MOVED|ASK) /;
+const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|(ERR |TIMEOUT )?CLUSTERDOWN|MOVED|ASK) /;
 const SILENT_MS = 6000; // A node that has lost the lead answers well within this time.
 const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop|b?lmove|b?rpoplpush|h?getdel)$/i;
 const SCRIPTS = /^eval(sha)?$/i;

@@ -54,6 +54,8 @@ pub(crate) struct Transaction {
     is_open: bool,
     /// The commands since then.
     queued: Steps,
+    /// Whether any of those may write.
+    may_write: bool,
     /// When the shard of `slot` was last found to need no redirection.
     routed_at: Option<Time>,
     /// A command was refused while queueing, so `EXEC` must reply `EXECABORT`.
@@ -117,6 +119,10 @@ impl Transaction {
 
     pub(crate) fn has_keys(&self) -> bool {
         self.slot.is_some()
+    }
+
+    pub(crate) fn may_write(&self) -> bool {
+        self.may_write
     }
 
     pub(crate) fn has_failed(&self) -> bool {
@@ -267,6 +273,7 @@ fn enter_to_watch<'a, N: Node>(call: &mut Call<'a, N>, slot: u16) -> Result<N::L
 pub(crate) fn enqueue<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args, key: Option<&FirstKey>) -> Result {
     let action = check_for_queue(call, command, args, key).inspect_err(|_| call.transaction.mark_failed())?;
     call.transaction.queued.push(action, args);
+    call.transaction.may_write |= crate::forwarding::writes(command);
     call.out().queued();
     Ok(())
 }

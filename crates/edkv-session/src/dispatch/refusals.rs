@@ -165,9 +165,17 @@ fn in_place_of_clusterdown<N: Node>(call: &Call<N>, slot: u16, reply: ErrorReply
     }
     match library.never_retried(&reply) {
         // Programs that mark and sync begin again after this code.
-        ErrorReply::Err(words) if call.command_name() == "ed.mark" => ErrorReply::Timeout(words),
+        ErrorReply::Err(words) if only_reads(call) => ErrorReply::Timeout(words),
         error => error,
     }
+}
+
+/// Whether the running command is a mark or a read, or a transaction of those.
+fn only_reads<N: Node>(call: &Call<N>) -> bool {
+    call.command.is_some_and(|command| match command.handler {
+        Handler::Function(_) | Handler::Subcommands => call.is_in_exec() && !call.transaction.may_write(),
+        _ => !forwarding::writes(command),
+    })
 }
 
 pub(crate) fn reply_without_guess(

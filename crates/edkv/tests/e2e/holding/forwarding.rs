@@ -208,6 +208,31 @@ fn a_mark_that_was_held_in_vain_times_out() -> Result<()> {
     Ok(())
 }
 
+/// The same `durably` runs its reads again after `TIMEOUT`.
+#[test]
+fn a_read_that_was_held_in_vain_times_out() -> Result<()> {
+    let cluster = start(one_shard())?;
+    let mut library = connect_as(&cluster, "a0", "ioredis")?;
+    ["b0", "c0"].into_iter().for_each(|id| cluster.node(id).kill());
+    wait_until("a0 to lose the lead", || Ok(cluster.node("a0").shards()?[0].leader.is_none()))?;
+    library.send_raw(b"GET trip\r\nEVAL_RO return 1 trip\r\nMULTI\r\nGET trip\r\nEXEC\r\nSET trip paid\r\n")?;
+    for start in ["TIMEOUT", "TIMEOUT", "", "", "TIMEOUT", "ERR CLUSTERDOWN"] {
+        let error = error_text(library.receive()?);
+        assert!(error.starts_with(start), "{error}");
+    }
+    Ok(())
+}
+
+/// The recipes of 8d601802 know a refusal by these codes, and ioredis by itself reorders calls after each of them.
+#[test]
+#[should_panic(expected = "known issue: an old recipe takes the write for served")]
+fn a_write_that_was_held_in_vain_gets_a_refusal_that_the_old_recipes_know() {
+    let (cluster, key) = super::with_a_full_window().unwrap();
+    let error = error_text(connect_as(&cluster, "a0", "ioredis").unwrap().call(&["INCR", &key]).unwrap());
+    let is_known = ["TRYAGAIN ", "CLUSTERDOWN ", "MOVED "].iter().any(|code| error.starts_with(code));
+    assert!(is_known, "known issue: an old recipe takes the write for served");
+}
+
 /// After a crash, valkey-glide sends each command to a random node, until one redirects it.
 #[test]
 fn a_library_that_has_written_nothing_here_is_redirected() -> Result<()> {
