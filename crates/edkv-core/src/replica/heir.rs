@@ -13,7 +13,7 @@ const BYTES_PER_SLOT: usize = 24;
 pub struct Heir {
     pub(super) connected_at: Time,
     /// The client has ended every watch that it had before this time.
-    unwatched_at: Option<Time>,
+    pub(super) unwatched_at: Option<Time>,
     /// The same for single slots, where a transaction has ended the watch. A cluster client has a watch for each node, so
     /// one transaction does not end them all. Each slot comes with its shard.
     settled: BTreeMap<(u32, u16), Time>,

@@ -10,7 +10,10 @@
 //! marks are passed on with their age. The successor counts that age from later on, which errs on the safe side.
 //!
 //! A connection can also break at its client's end alone. So a watch that seems open may belong to any later connection.
+//!
+//! And it can break before its client has read an abort. The same commands then come again with no watch, and are aborted too.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -25,6 +28,8 @@ use super::Heir;
 pub const ORPHANS_RETURN_WITHIN: Duration = Duration::from_secs(60);
 /// A slot stays in the logged set for this long after its last watch, and at most twice that.
 const LINGER: Duration = Duration::from_millis(750);
+/// How many aborts a leader remembers. A connection has at most one in each slot.
+const MOST_ABORTS: usize = 1024;
 
 /// Stands for a connection's watches in a slot. End it with [`Shard::close_watch`](super::Shard::close_watch).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,11 +60,20 @@ struct OpenWatch {
     suspected_at: Option<Time>,
 }
 
+/// A transaction that its own watch has aborted.
+struct Abort {
+    watched_since: Time,
+    /// Of the transaction's commands.
+    digest: u32,
+}
+
 /// What a leader knows of watches, in one term. `open` is bounded by the connections, and the rest by the shard's slots.
 #[derive(Default)]
 pub(super) struct Orphans {
     term: Option<Term>,
     open: BTreeMap<SlotWatch, OpenWatch>,
+    /// The aborts that their clients may not have read. Bounded by [`MOST_ABORTS`].
+    unread: BTreeMap<SlotWatch, Abort>,
     /// When a watch last began or ended in each slot, if that was lately.
     lingering: BTreeMap<u16, Time>,
     /// When to look for slots that can leave the logged set.
@@ -95,6 +109,27 @@ impl Orphans {
     pub(super) fn open(&mut self, watch: SlotWatch, keys: &[Watch], now: Time) {
         let open = self.open.entry(watch).or_insert(OpenWatch { since: now, keys: Vec::new(), suspected_at: None });
         open.keys.extend_from_slice(keys);
+        self.unread.remove(&watch);
+    }
+
+    /// The open `watch` has aborted the transaction with this `digest`.
+    pub(super) fn note_abort(&mut self, watch: SlotWatch, digest: u32) {
+        let Some(open) = self.open.get(&watch) else { return };
+        if self.unread.len() >= MOST_ABORTS
+            && let Some((&oldest, _)) = self.unread.iter().min_by_key(|(_, abort)| abort.watched_since)
+        {
+            self.unread.remove(&oldest);
+        }
+        self.unread.insert(watch, Abort { watched_since: open.since, digest });
+    }
+
+    /// Whether a transaction of `heir` that has no watch may be an aborted one. Each abort is repeated once.
+    pub(super) fn repeats_abort(&mut self, heir: &Heir, slot: u16, digest: impl FnOnce() -> u32) -> bool {
+        let digest = LazyCell::new(digest);
+        let is_repeated = |_: &SlotWatch, abort: &mut Abort| {
+            abort.watched_since < heir.connected_at && heir.unwatched_at.is_none() && abort.digest == *digest
+        };
+        self.unread.extract_if(in_slot(slot), is_repeated).next().is_some()
     }
 
     /// Returns the copies that [`Self::open`] has made.

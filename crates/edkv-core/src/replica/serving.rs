@@ -392,6 +392,16 @@ impl Shard {
         self.orphans.mark(slot, now.time);
     }
 
+    /// Notes that `watch` has aborted its transaction, whose commands have this `digest`.
+    pub fn note_abort(&mut self, watch: SlotWatch, digest: u32) {
+        self.orphans.note_abort(watch, digest);
+    }
+
+    /// Whether a transaction of `heir` that has no watch must be aborted, since it may be one that [was aborted](Self::note_abort).
+    pub fn repeats_abort(&mut self, heir: &Heir, slot: u16, digest: impl FnOnce() -> u32) -> bool {
+        self.orphans.repeats_abort(heir, slot, digest)
+    }
+
     /// Whether a transaction of `heir` in `slot` may have other watches than its `own`. Unless it `may_wait`, a doubt aborts it.
     pub fn judge_transaction(
         &mut self,

@@ -459,7 +459,8 @@ fn serve<N: Node>(
     {
         return Err(earlier_watch_is_broken());
     }
-    let inheritance = check_other_watches(call, &mut shard, slot)?;
+    let inheritance = check_other_watches(call, &mut shard, slot, steps)?;
+    let start = call.out().len();
     let watches = std::mem::take(&mut call.transaction.watches);
     let interpreter: &mut Interpreter = &mut |args, transaction, out| {
         scripts.run_next(args, Some(edkv_script::Keys { slot, transaction }), out).map_err(|it| it.to_string())
@@ -470,7 +471,22 @@ fn serve<N: Node>(
     if inheritance == Inheritance::Unbroken && served == Ok(Outcome::Done) {
         call.transaction.heir.settle(shard.number(), slot, call.now.time);
     }
+    if let Some(watch) = call.transaction.slot_watch
+        && matches!(call.out().as_bytes().get(start..), Some(b"*-1\r\n" | b"_\r\n"))
+    {
+        shard.note_abort(watch, digest(steps));
+    }
     route::leave(call, shard, slot, served)
+}
+
+/// Leaves out each script's name and source, since a library may send the source on one connection, and its digest on another.
+fn digest(steps: &Steps) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    for step in steps.iter() {
+        let skipped = if matches!(step.action, Action::Script) { 2 } else { 0 };
+        step.args().iter().skip(skipped).for_each(|arg| hasher.update(arg));
+    }
+    hasher.finalize()
 }
 
 fn earlier_watch_is_broken() -> Stop {
@@ -478,7 +494,12 @@ fn earlier_watch_is_broken() -> Stop {
 }
 
 /// Aborts or holds a transaction whose client may have begun a watch on another connection.
-fn check_other_watches<N: Node>(call: &mut Call<N>, shard: &mut Shard, slot: u16) -> Result<Inheritance> {
+fn check_other_watches<N: Node>(
+    call: &mut Call<N>,
+    shard: &mut Shard,
+    slot: u16,
+    steps: &Steps,
+) -> Result<Inheritance> {
     let (now, held_until) = (call.now, route::held_until(call));
     if !call.routing.dialect.may_orphan_watches() || call.is_on_replica() || !shard.is_serving(now) {
         return Ok(Inheritance::None);
@@ -486,7 +507,9 @@ fn check_other_watches<N: Node>(call: &mut Call<N>, shard: &mut Shard, slot: u16
     let Transaction { heir, watches, judged_at, may_discard, .. } = &mut *call.transaction;
     let since = *judged_at.get_or_insert(now.time);
     let until = held_until.min(since + LONGEST_DOUBT);
-    match shard.judge_transaction(now, heir, slot, watches, now.time < until).expect("the shard serves") {
+    let judged = shard.judge_transaction(now, heir, slot, watches, now.time < until).expect("the shard serves");
+    let is_repeated = watches.is_empty() && shard.repeats_abort(heir, slot, || digest(steps));
+    match if is_repeated { Inheritance::Broken } else { judged } {
         Inheritance::InDoubt => {
             Err(route::suspend(call, shard, Awaited::Deadline, route::next_look(since, now.time).min(until)))
         }

@@ -142,16 +142,22 @@ fn a_late_transaction_is_aborted_although_another_late_connection_came_first() {
     assert!(Client::new(&node).is_aborted("seat"), "known issue: the transaction commits without its watch");
 }
 
-/// The node cannot see whether a client that has closed its connection has read the nil.
+/// The node cannot see whether the client has read the nil, and may not see its connection end.
 #[test]
-#[should_panic(expected = "known issue: the aborted transaction commits")]
 fn a_transaction_whose_abort_was_never_read_is_aborted_again() {
-    let node = LoneNode::start();
-    let mut watcher = Client::watching(&node, "seat");
-    Client::new(&node).say("SET seat taken");
-    assert!(watcher.say("MULTI; SET seat mine; EXEC").ends_with("*-1\r\n"));
-    watcher.session.close(&node);
-    assert!(Client::new(&node).is_aborted("seat"), "known issue: the aborted transaction commits");
+    for is_closed in [true, false] {
+        let node = LoneNode::start();
+        let mut watcher = Client::watching(&node, "seat");
+        Client::new(&node).say("SET seat taken");
+        assert!(watcher.say("MULTI; SET seat mine; EXEC").ends_with("*-1\r\n"));
+        if is_closed {
+            watcher.session.close(&node);
+        }
+        assert!(!Client::new(&node).is_aborted("{seat}other"), "another transaction is aborted");
+        assert!(!Client::watching(&node, "seat").is_aborted("seat"), "one with its own watch is aborted");
+        assert!(Client::new(&node).is_aborted("seat"), "the aborted transaction commits");
+        assert!(!Client::new(&node).is_aborted("seat"), "a program that connects for each try fails for ever");
+    }
 }
 
 #[test]
