@@ -161,6 +161,17 @@ fn a_transaction_whose_abort_was_never_read_is_aborted_again() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the aborted transaction commits")]
+fn an_unread_abort_outlasts_any_number_of_others() {
+    let node = LoneNode::start();
+    for key in std::iter::once("seat").chain(["{seat}other"; 1024]) {
+        let replies = Client::watching(&node, key).say(&format!("SET {key} taken; MULTI; SET {key} mine; EXEC"));
+        assert!(replies.ends_with("*-1\r\n"));
+    }
+    assert!(Client::new(&node).is_aborted("seat"), "known issue: the aborted transaction commits");
+}
+
+#[test]
 fn noloop_hides_no_expiry_that_a_clients_own_write_finds() {
     let cases = [
         ("SET k v PX 5; GET k", "COPY k {k}2"),
