@@ -8,10 +8,10 @@
 
 Only a witness can show such a loss. The witnesses ran, but an unfinished refounding had moved them, so they refused `a0` as foreign. Real nodes do the same, in four runs of four.
 
-**The fix.** The simulator knows from its own count of flushes when a marker is blank, and treats the copy as any other hidden loss. **The witnesses' silence is not fixed,** and is [a known issue](../../docs/known-issues.md#old-disks-and-abandoned-machines). Testimony in a refusal would need a new peer format. If the member file named unfinished refoundings, the right disk would have to follow one, although that disk may know more. We tried neither.
+**The first answer** made the simulator leave that fault out. We had thought that testimony in a refusal needed a new peer format. It does not, since a refusal is free text.
 
-**The test.** `no_lone_replica_gets_an_old_copy_that_its_marker_cannot_show`. `a_witness_accuses_an_old_copy_from_within_an_unfinished_refounding` is expected to fail.
+**The fix.** A node whose refounding has not worked yet puts its sightings of the caller in its refusal, and the caller judges them like a welcome's. Until then the node also keeps its sightings of the nodes that the refounding removes. The simulator injects the fault again.
 
-**The cost.** The simulator leaves that fault out with one replica, or while another disk is lost.
+**The tests.** `a_witness_accuses_an_old_copy_from_within_an_unfinished_refounding`, and the seed, as `a_lone_old_copy_beside_a_blank_marker_loses_nothing_unreported`.
 
-**A second reader.** The simulator is weaker. A blank marker can show nothing, but that seed also met the silent witnesses, which are a real fault. The seed passes only because its fault is left out, and only the test that is expected to fail now shows that.
+**The cost.** None that we know. A node of `8d601802` neither gives nor heeds such testimony. A seed that has this fault while no witness answers would meet [the limit of witnesses](../1590-old-copies-and-stopped-clocks.md#what-no-node-can-tell).

@@ -133,6 +133,12 @@ impl Witnesses {
         self.state.lock().seen.of.get(&caller.0).cloned().unwrap_or_default()
     }
 
+    /// What this node has seen of a `caller` that it refuses as foreign. Until a refounding has worked, nothing else stops
+    /// the callers that it has left behind.
+    pub fn testimony_for_outsider(&self, placement: &Placement, caller: NodeId) -> Option<Vec<Sighting>> {
+        (!placement.is_established()).then(|| self.testimony(caller))
+    }
+
     /// Remembers a report of `caller`.
     pub fn note(&self, caller: NodeId, sighting: Sighting) {
         let State { seen, is_unsaved, .. } = &mut *self.state.lock();
@@ -152,7 +158,7 @@ impl Witnesses {
         if !std::mem::take(&mut state.is_unsaved) || mutant::on("keep-sightings-in-memory") {
             return Ok(());
         }
-        state.seen.of.retain(|&number, _| placement.node(number).is_some());
+        state.seen.of.retain(|&number, _| placement.node(number).is_some() || !placement.is_established());
         let seen = state.seen.clone();
         drop(state);
         save_hint(disk, FILE, placement, &seen).inspect_err(|_| self.state.lock().is_unsaved = true)

@@ -219,7 +219,7 @@ fn no_shard_is_moved_while_it_has_no_leader() {
 }
 
 #[test]
-fn no_lone_replica_gets_an_old_copy_that_its_marker_cannot_show() {
+fn a_lone_old_copy_beside_a_blank_marker_loses_nothing_unreported() {
     let report = run(Target::Cluster, 171_000_154, false);
     assert!(report.violations.is_empty(), "{report}");
 }

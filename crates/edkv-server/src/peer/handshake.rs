@@ -44,6 +44,8 @@ use crate::state::Cluster;
 const REMOVED: &str = "the caller has been removed from the cluster, by placement ";
 /// The end of the refusal of a caller that the placement does not list.
 const UNKNOWN: &str = "this cluster has no such node";
+/// A refusal's testimony stands between these.
+const TESTIMONY: [&str; 2] = [" (it has seen ", ")"];
 /// Names the [layout](edkv_wire::Version::LAYOUT) of frames. A build of an earlier layout can run the same cluster versions
 /// as this one, so the versions alone would not keep the two apart.
 const REVISION: &str = "r3";
@@ -138,6 +140,10 @@ async fn dial_address(cluster: &Cluster, address: &str, peer: &Node, worker: usi
     if answer.contains(OF_OTHER_CLUSTER) {
         heed_charter(cluster, to, &answer);
         cluster.met_other_cluster.notify_one();
+        if let Some((testimony, _)) = answer.split_once(TESTIMONY[0]).and_then(|(_, it)| it.split_once(TESTIMONY[1])) {
+            let testimony: Vec<Sighting> = serde_json::from_str(testimony)?;
+            stop_unless(cluster, cluster.witnesses.hear(NodeId(peer.number), &testimony))?;
+        }
     }
     if answer.ends_with(UNKNOWN) {
         drop(introduce_to(cluster, peer.number, &mut stream, lines).await);
@@ -227,7 +233,9 @@ pub(super) async fn answer(
             welcome(cluster, &mut stream, lines, NodeId(number)).await?;
             return Ok(Some((stream, Caller { node: NodeId(number), worker })));
         }
-        Admission::OtherCluster => refuse_foreign(cluster, &from, id) + &show_charter(cluster),
+        Admission::OtherCluster => {
+            refuse_foreign(cluster, &from, id) + &testify_to_outsider(cluster, NodeId(number))? + &show_charter(cluster)
+        }
         Admission::Removed => format!("{REMOVED}{}", cluster.placement().version),
         Admission::Unknown | Admission::Impostor => {
             let refused =
@@ -240,6 +248,11 @@ pub(super) async fn answer(
         }
     };
     lines.refuse(&mut stream, why).await
+}
+
+fn testify_to_outsider(cluster: &Cluster, caller: NodeId) -> io::Result<String> {
+    let testimony = cluster.witnesses.testimony_for_outsider(&cluster.placement(), caller);
+    testimony.map_or(Ok(String::new()), |it| Ok(TESTIMONY.join(&serde_json::to_string(&it)?)))
 }
 
 async fn welcome(cluster: &Cluster, stream: &mut Stream, lines: LineCheck, caller: NodeId) -> io::Result<()> {

@@ -464,9 +464,8 @@ fn read_beside_an_unfinished_refounding() -> Result<Reply> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the old copy serves")]
 fn a_witness_accuses_an_old_copy_from_within_an_unfinished_refounding() {
-    assert_ne!(read_beside_an_unfinished_refounding().unwrap(), Reply::Nil, "known issue: the old copy serves");
+    assert_ne!(read_beside_an_unfinished_refounding().unwrap(), Reply::Nil, "the old copy serves");
 }
 
 #[tokio::test]

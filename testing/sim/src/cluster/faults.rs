@@ -10,7 +10,7 @@ use edkv_core::rebalance::Host;
 use edkv_log::MemDisk;
 use fastrand::Rng;
 
-use super::machine::{Machine, State};
+use super::machine::State;
 use super::{Cluster, MachineId};
 use crate::Count;
 use crate::rng::RngExt;
@@ -264,12 +264,6 @@ impl Cluster {
         if is_ours && running != cluster && !is_hidden {
             return;
         }
-        // Beside a blank marker, the copy passes for the right disk after a reboot.
-        let is_hidden = is_hidden || (is_ours && self.machines[id].truth.is_marker_blank);
-        let mut others = self.machines.iter().enumerate().filter(|&(other, _)| other != id);
-        if is_hidden && (self.file.replicas == 1 || others.any(|(_, it)| it.lacks_its_disk())) {
-            return;
-        }
         self.trace(format_args!("FAULT OldDisk of {}, from {cluster}, hidden {is_hidden}", self.machines[id].name));
         self.stats.count(if is_ours { Count::OldDisks } else { Count::OtherClusterDisks });
         if is_hidden {
@@ -281,7 +275,7 @@ impl Cluster {
     }
 
     pub(super) fn is_any_disk_missing(&self) -> bool {
-        self.machines.iter().any(Machine::lacks_its_disk)
+        self.machines.iter().any(|machine| machine.loss.is_some() || machine.unmounted.is_some())
     }
 
     /// Records a lost disk. One loss never needs an operator, unless the disk had the only copy. A second loss may, if

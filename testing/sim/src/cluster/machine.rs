@@ -77,7 +77,7 @@ impl Volume for Disks {
         self.open_log_with(owner, None)
     }
 
-    /// As on a new machine, which is the harder case: an init may then meet unmounted volumes.
+    /// As after a reboot, which is the harder case: an init may then meet unmounted volumes.
     fn was_sealed(&self) -> bool {
         false
     }
@@ -98,10 +98,6 @@ impl Disks {
 impl Machine {
     pub(super) fn new(name: &str) -> Self {
         Self { name: name.to_owned(), ..Self::default() }
-    }
-
-    pub(super) fn lacks_its_disk(&self) -> bool {
-        self.loss.is_some() || self.unmounted.is_some()
     }
 
     pub(super) fn process(&self) -> Option<&Process> {
@@ -133,7 +129,6 @@ impl Cluster {
             return self.leave(id, placement.first_id());
         };
         let owner = bootstrap::owner(&placement, number);
-        machine.truth.note_start(&machine.disks.data, machine.disks.tmpfs.borrow().contains_key(&owner.to_string()));
         // Some starts crash halfway.
         while self.rng.percent(20) {
             machine.disks.entropy.set(self.rng.u64(..));

@@ -92,6 +92,8 @@ impl Cluster {
             }
             Admission::OtherCluster => {
                 let (own, theirs) = (caller.placement(), listener.placement());
+                let testimony = listener.witnesses.testimony_for_outsider(&theirs, caller.id());
+                testimony.inspect(|it| _ = caller.witnesses.hear(listener.id(), it));
                 let charter = Charter::of(&theirs, listener.desk());
                 if let Some(successor) = charter.and_then(|it| it.shown_by(&self.machines[to].name, &own)) {
                     caller.desk().hear_of(&own, &successor);

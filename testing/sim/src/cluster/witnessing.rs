@@ -28,8 +28,6 @@ pub(super) struct Truth {
     flushes: u64,
     /// Whether the machine was given an earlier disk, which has been neither accused nor made whole.
     is_suspect: bool,
-    /// Whether the freshness marker has seen only blank disks, as after a reboot with one. It then shows no copy to be old.
-    pub(super) is_marker_blank: bool,
     /// If set, the only machine that gets this one's reports.
     only_witness: Option<MachineId>,
 }
@@ -48,12 +46,8 @@ fn flushes_on(data: &MemDisk) -> u64 {
 
 impl Truth {
     pub(super) fn note_flush_of_data(&mut self, data: &MemDisk) {
-        (self.flushes, self.is_marker_blank) = (self.flushes + 1, false);
+        self.flushes += 1;
         data.put_file(FLUSHES, (flushes_on(data) + 1).to_le_bytes().to_vec());
-    }
-
-    pub(super) fn note_start(&mut self, data: &MemDisk, has_marker: bool) {
-        self.is_marker_blank = (self.is_marker_blank || !has_marker) && flushes_on(data) == 0;
     }
 
     pub(super) fn note_swap(&mut self, data: &MemDisk) {
