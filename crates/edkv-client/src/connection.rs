@@ -1,6 +1,7 @@
 //! A plain connection to one node.
 
 use std::io;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -20,12 +21,19 @@ const MAX_REPLY_BYTES: usize = 512 << 20;
 const READ_BYTES: usize = 16 << 10;
 
 static IS_OPERATOR: AtomicBool = AtomicBool::new(false);
+static NAME: OnceLock<&str> = OnceLock::new();
 
 /// Has this process's connections ask for the few places that a node at its limit of clients keeps for operators. This
 /// is for the command line. An application that took those places would lock the operator out.
 #[doc(hidden)]
 pub fn connect_as_operator() {
     IS_OPERATOR.store(true, Relaxed);
+}
+
+/// Gives `name` to each connection that a [`Client`](crate::Client) of this process opens from now on. Only the first call counts.
+#[doc(hidden)]
+pub fn name_connections(name: &'static str) {
+    NAME.get_or_init(|| name);
 }
 
 /// A connection to one node, for one request at a time, with no routing, retries or timeouts. Use it to query that
@@ -70,7 +78,7 @@ pub(crate) fn parse_ids(reply: &Reply) -> Vec<u64> {
 impl Connection {
     /// Dials `address`, a `host:port`, and authenticates.
     pub async fn open(address: &str, credentials: &Credentials) -> io::Result<Self> {
-        Self::open_by(address, address, credentials).await
+        Self::log_in(address, names::connect(address).await?, credentials).await
     }
 
     /// Like [`open`](Self::open), but dials `route`. The node's certificate must still match `address`.
@@ -80,6 +88,15 @@ impl Connection {
 
     /// Like [`open`](Self::open), over a TCP connection that is already open.
     pub(crate) async fn open_over(address: &str, tcp: TcpStream, credentials: &Credentials) -> io::Result<Self> {
+        let mut connection = Self::log_in(address, tcp, credentials).await?;
+        if let Some(name) = NAME.get() {
+            // Unlike `CLIENT SETNAME`, this needs no right.
+            connection.call(&["HELLO", "2", "SETNAME", name]).await?;
+        }
+        Ok(connection)
+    }
+
+    async fn log_in(address: &str, tcp: TcpStream, credentials: &Credentials) -> io::Result<Self> {
         let mut connection = Self { stream: credentials.handshake(address, tcp).await?, inbox: Vec::new() };
         let (mut requests, is_operator) = (Vec::new(), IS_OPERATOR.load(Relaxed));
         credentials.password.iter().for_each(|password| encode_request(&mut requests, &password.login()));

@@ -45,7 +45,7 @@ mod seeds;
 pub use answer::{Answer, Fate, Pending, Response};
 pub use client::{Client, Put};
 pub use commands::{Command, Nearby, Position, ReadCommands, WriteCommands};
-pub use connection::{Connection, connect_as_operator};
+pub use connection::{Connection, connect_as_operator, name_connections};
 pub use durably::Reads;
 pub use edkv_secure::{Authorities, Connector, Credentials, Password};
 pub use edkv_wire::resp::Reply;

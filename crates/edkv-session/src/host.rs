@@ -15,7 +15,7 @@ use edkv_script::Scripts;
 use edkv_store::Lookups;
 use edkv_wire::{ErrorReply, SlotMap};
 
-use crate::{Args, Denial, Flags, Lull, Permissions, Pipe, Table};
+use crate::{Args, Denial, Flags, Lull, Permissions, Pipe, Result, Table};
 
 /// A node's clocks and shards, and what it knows of the other nodes. Other threads may change it between any two calls.
 ///
@@ -162,6 +162,11 @@ pub trait Caller {
     /// Whether the deadline that the client has set for its writes has passed. Called under the shard's lock.
     fn is_past_deadline(&self) -> bool {
         false
+    }
+    /// The client has sent the command `name`, which may write. Returns false if the command must wait a moment. Takes no
+    /// shard's lock.
+    fn announce_write(&self, _name: &str) -> Result<bool> {
+        Ok(true)
     }
     /// When the client connected.
     fn connected_at(&self) -> Time {

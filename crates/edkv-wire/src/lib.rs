@@ -8,6 +8,7 @@ mod error;
 mod events;
 mod feed;
 pub mod hot;
+pub mod import;
 mod receipt;
 pub mod resp;
 mod slot_map;

@@ -184,6 +184,11 @@ impl edkv_session::Caller for Caller {
         self.deadline.is_some_and(|deadline| clock::boot_time() >= deadline)
     }
 
+    #[inline]
+    fn announce_write(&self, name: &str) -> edkv_session::Result<bool> {
+        super::import::announce_write(&self.context.host.cluster.imported, &self.name, name)
+    }
+
     fn connected_at(&self) -> Time {
         self.client.connected_at
     }

@@ -27,6 +27,7 @@ pub(crate) use self::disk_space::DiskSpace;
 pub(crate) use self::errands::Post;
 pub(crate) use self::heard_of::HeardOf;
 pub(crate) use self::host::LocalHost;
+pub(crate) use self::imported::Imported;
 pub(crate) use self::leadership::Leadership;
 pub(crate) use self::log_queue::LogQueue;
 pub(crate) use self::replicas::{LockedShard, Replicas};

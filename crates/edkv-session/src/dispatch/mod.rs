@@ -12,6 +12,8 @@ mod streak;
 mod table;
 mod unseen;
 
+use std::time::Duration;
+
 use edkv_store::fits_arity;
 use edkv_wire::ErrorReply;
 
@@ -88,7 +90,19 @@ fn admit<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result
             Handler::Subcommands => authorize(call.caller, command.row_for(args)),
             _ => Ok(()),
         });
-    verdict.map(|()| command).map_err(|error| reject(call, args, error).into())
+    verdict.map_err(|error| reject(call, args, error))?;
+    let may_write = command.has(Flags::WRITE) || matches!(command.handler, Handler::Script(form) if !form.read_only);
+    if may_write && !call.caller.announce_write(command.name)? {
+        return Err(try_again_soon(call));
+    }
+    Ok(command)
+}
+
+#[cold]
+fn try_again_soon<N: Node>(call: &mut Call<N>) -> Stop {
+    call.streak.end();
+    let has_timer = call.node.wake_after(Duration::from_millis(1), call.wakeups.for_suspended());
+    Stop::Suspend(if has_timer { Suspended::OnErrands } else { Suspended::Yielding })
 }
 
 #[inline(always)]

@@ -1,17 +1,18 @@
 //! The record of a migration, which keeps a later import from undoing the application's writes. Every node keeps it.
 //!
-//! An import that exits with 0 may be followed by the cutover, so it records what it has left. A cluster that differs from
-//! its record is *in use*.
+//! An import begins the record when the cluster has no writes to lose. From then on, a node notes in its copy that any other
+//! client has written, before it takes that write, and then refuses the import's writes. The cluster is *in use* unless every
+//! node shows that there was no such write.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use edkv_client::{Client, NodeInfo, Reply};
+use edkv_wire::import::USED;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use super::fingerprint;
 use super::target::Target;
 use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
 
@@ -20,43 +21,39 @@ const POLL_EVERY: Duration = Duration::from_millis(10);
 
 /// What the record says.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Stage {
-    /// There is no record. The nodes may have been replaced, or the cutover may have been on a build that kept none.
+enum Stage {
+    /// The cluster has no record, or one that may have missed writes, since a node lacks it or does not answer.
     Unknown,
-    /// An import has begun when the cluster had no keys but those of imports.
-    Begun,
-    /// An import has exited with 0, and left keys with this [`fingerprint`].
-    Copied(u32),
+    /// Only imports have written, on the nodes whose ids have this checksum. A removed node takes its copy with it.
+    Begun(u32),
     /// The last import has finished, and left logs whose ends had this digest. Any later entry counts as use, even an
     /// expiry or an election.
     Finished(u32),
-    /// The cluster's keys are from a backup.
-    Restored,
-    /// Like `Copied`, in a cluster that had keys of its own before.
-    Added(u32),
+    /// Another client has written, or the cluster's keys are from a backup.
+    Used,
 }
 
 impl Stage {
     fn encode(self) -> u64 {
         match self {
             Self::Unknown => 0,
-            Self::Begun => 1 << 32,
-            Self::Copied(fingerprint) => (2 << 32) | u64::from(fingerprint),
+            Self::Begun(nodes) => (1 << 32) | u64::from(nodes),
             Self::Finished(digest) => (3 << 32) | u64::from(digest),
-            Self::Restored => 4 << 32,
-            Self::Added(fingerprint) => (5 << 32) | u64::from(fingerprint),
+            Self::Used => USED,
         }
     }
 
     fn decode(number: u64) -> Self {
         match number >> 32 {
             0 => Self::Unknown,
-            1 => Self::Begun,
-            2 => Self::Copied(number as u32),
+            1 => Self::Begun(number as u32),
             3 => Self::Finished(number as u32),
-            5 => Self::Added(number as u32),
-            _ => Self::Restored,
+            _ => Self::Used,
         }
+    }
+
+    fn begun_on(client: &Client) -> Self {
+        Self::Begun(client.nodes().iter().map(|node| crc32fast::hash(node.id.as_bytes())).fold(0, u32::wrapping_add))
     }
 }
 
@@ -65,49 +62,72 @@ pub(super) struct Cutover<'a> {
     time_limit: Duration,
     /// A serial number and a [`Stage`]. Of two records, the one with the higher number holds.
     record: [u64; 2],
+    /// What the record proved when it was read.
+    stage: Stage,
 }
 
 /// Tells later imports that the cluster's keys are from a backup.
 pub(crate) async fn note_restore(client: &Client, time_limit: Duration) -> Result<()> {
-    Cutover { client, time_limit, record: [1, Stage::Restored.encode()] }.exchange().await.map(drop)
+    Cutover { client, time_limit, record: [1, Stage::Used.encode()], stage: Stage::Used }.exchange().await.map(drop)
 }
 
 impl<'a> Cutover<'a> {
     pub(super) async fn read(client: &'a Client, time_limit: Duration) -> Result<Self> {
-        let mut cutover = Self { client, time_limit, record: [0, Stage::Unknown.encode()] };
-        cutover.record = cutover.exchange().await?;
-        Ok(cutover)
+        let unknown = Self { client, time_limit, record: [0, Stage::Unknown.encode()], stage: Stage::Unknown };
+        let copies = unknown.exchange().await?;
+        let record = copies.iter().flatten().copied().max().unwrap_or_default();
+        let is_everywhere = copies.iter().all(|&copy| copy == Some(record));
+        let stage = match Stage::decode(record[1]) {
+            begun @ Stage::Begun(_) if !is_everywhere || begun != Stage::begun_on(client) => Stage::Unknown,
+            stage => stage,
+        };
+        Ok(Self { record, stage, ..unknown })
     }
 
-    pub(super) fn stage(&self) -> Stage {
-        Stage::decode(self.record[1])
+    pub(super) fn was_finished(&self) -> bool {
+        matches!(self.stage, Stage::Finished(_))
     }
 
     /// Whether `target` may have writes that no import has made.
     pub(super) async fn is_in_use(&self, target: &Target) -> Result<bool> {
-        Ok(match self.stage() {
-            Stage::Unknown => fingerprint::has_keys(target).await?,
-            Stage::Begun => false,
-            Stage::Copied(fingerprint) => fingerprint != fingerprint::of(target).await?,
+        Ok(match self.stage {
+            Stage::Unknown => target.has_keys().await?,
+            Stage::Begun(_) => false,
             Stage::Finished(digest) => digest != self.digest().await?,
-            Stage::Restored | Stage::Added(_) => true,
+            Stage::Used => true,
         })
     }
 
-    /// Whether `target` may get the keys that it lacks although it is in use, since no imported key is known to be at stake.
-    pub(super) async fn takes_more_keys(&self, target: &Target) -> Result<bool> {
-        Ok(match self.stage() {
-            Stage::Added(fingerprint) => fingerprint == fingerprint::of(target).await?,
-            stage => stage == Stage::Unknown,
-        })
+    /// Has the nodes note the writes of others, in a cluster that is not in use.
+    pub(super) async fn guard(&mut self, target: &Target) -> Result<()> {
+        if self.stage == Stage::Unknown {
+            self.forget_use().await?;
+            if target.has_keys().await? {
+                self.record(Stage::Used).await?;
+                bail!("another client has begun to write to edkv");
+            }
+        }
+        Ok(())
     }
 
-    pub(super) async fn record(&mut self, stage: Stage) -> Result<()> {
+    pub(super) async fn forget_use(&mut self) -> Result<()> {
+        self.record(Stage::begun_on(self.client)).await
+    }
+
+    /// Records the end of the last import, unless another client has written meanwhile.
+    pub(super) async fn finish(&self) -> Result<()> {
+        // In this order, any write shows either in the record or in a later digest.
+        let digest = self.digest().await?;
+        let mut latest = Self::read(self.client, self.time_limit).await?;
+        if latest.stage == Stage::Used { Ok(()) } else { latest.record(Stage::Finished(digest)).await }
+    }
+
+    async fn record(&mut self, stage: Stage) -> Result<()> {
         self.record = [self.record[0] + 1, stage.encode()];
         self.exchange().await.map(drop)
     }
 
-    pub(super) async fn digest(&self) -> Result<u32> {
+    async fn digest(&self) -> Result<u32> {
         let keys = (0..self.client.shard_count()).filter_map(|shard| self.client.key_for_shard(shard));
         let marks = try_join_all(keys.map(|key| self.client.mark(key))).await?;
         let ends =
@@ -115,21 +135,21 @@ impl<'a> Cutover<'a> {
         Ok(crc32fast::hash(ends.as_bytes()))
     }
 
-    /// Gives the record to every node that answers, and returns the latest that any has. Fails unless most nodes answer.
-    async fn exchange(&self) -> Result<[u64; 2]> {
+    /// Offers the record to every node, and returns each one's copy, if it answers. Fails unless most nodes answer.
+    async fn exchange(&self) -> Result<Vec<Option<[u64; 2]>>> {
         let nodes = self.client.nodes();
         let asking = stream::iter(&nodes).map(|node| self.exchange_with(node)).buffer_unordered(MAX_ASKING);
-        let (mut latest, mut failures) = (self.record, 0);
+        let (mut copies, mut failures) = (Vec::new(), 0);
         for answer in asking.collect::<Vec<_>>().await {
+            failures += usize::from(answer.is_err());
             match answer {
-                Ok(record) => latest = latest.max(record),
-                Err(error) if 2 * (failures + 1) >= nodes.len() => {
+                Err(error) if 2 * failures >= nodes.len() => {
                     return Err(error.context("too few nodes answer about the record of the last import"));
                 }
-                Err(_) => failures += 1,
+                answer => copies.push(answer.ok()),
             }
         }
-        Ok(latest)
+        Ok(copies)
     }
 
     async fn exchange_with(&self, node: &NodeInfo) -> Result<[u64; 2]> {

@@ -8,7 +8,6 @@
 
 mod activity;
 mod cutover;
-mod fingerprint;
 mod from_edkv;
 mod hidden;
 mod list;
@@ -29,12 +28,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use edkv_client::{Client, ReadCommands};
+use edkv_wire::import::{GUARDED, UNDOING};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::time::timeout;
 
+use self::cutover::Cutover;
 pub(crate) use self::cutover::note_restore;
-use self::cutover::{Cutover, Stage};
 use self::pass::{Findings, Pass};
 use self::pipeline::{RateFlags, RateLimit};
 use self::source::{Source, SourceFlags};
@@ -83,7 +83,7 @@ struct Policy {
     delete: bool,
     // Off by default, so that a last import which is run again undoes no synced write. Turn it on if the cluster has only had a
     // rehearsal's writes, or to add another source. See journal/1240-the-cutover-is-recorded.md.
-    /// Change a cluster that is in use: it has keys that no import wrote, or has had writes since the last import
+    /// Change a cluster that is in use: another client than an import has written to it, or may have
     #[arg(long)]
     undo_later_writes: bool,
 }
@@ -134,6 +134,7 @@ struct Summary {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    edkv_client::name_connections(if args.policy.undo_later_writes { UNDOING } else { GUARDED });
     args.remote.operate(async |client| {
         let prepared = prepare(&args, &client).await;
         let source = prepared.map_err(|error| Failure::new(Exit::Failed, &format!("{error:#}"), "Nothing changed."))?;
@@ -178,39 +179,24 @@ async fn clock_offset_ms(client: &Client, time_limit: Duration) -> Result<i64> {
 async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &Args) -> Result<Summary> {
     let is_last = policy.replace && policy.delete;
     let mut cutover = Cutover::read(&target.client, remote.timeout).await?;
-    // The cluster stays in use while any of its own writes is left.
-    let undoes_every_write = policy.undo_later_writes && is_last && policy.pattern() == b"*";
-    let was_finished = matches!(cutover.stage(), Stage::Finished(_));
     // The application may start at any moment now, so a run that has nothing to bring must write nothing.
-    let was_copied = !is_last && matches!(cutover.stage(), Stage::Copied(_) | Stage::Added(_));
-    if (was_finished || was_copied) && !policy.undo_later_writes {
+    if cutover.was_finished() && !policy.undo_later_writes {
         let summary = run_passes(source, target, policy, true).await?;
-        if summary.skipped.is_empty() || (!cutover.takes_more_keys(target).await? && cutover.is_in_use(target).await?) {
+        if summary.skipped.is_empty() || cutover.is_in_use(target).await? {
             return Ok(summary);
         }
     }
-    if !undoes_every_write && cutover.is_in_use(target).await? {
-        let takes_more = cutover.takes_more_keys(target).await?;
-        let may_write = policy.undo_later_writes || (takes_more && !policy.replace && !policy.delete);
-        // So that the run can be repeated if it is interrupted.
-        if takes_more && may_write {
-            cutover.record(Stage::Unknown).await?;
-        }
-        let summary = run_passes(source, target, policy, !may_write).await?;
-        if takes_more && summary.is_whole() {
-            cutover.record(Stage::Added(fingerprint::of(target).await?)).await?;
-        }
-        return Ok(summary);
-    }
-    // Otherwise an import that was interrupted could not be run again.
-    if !was_finished {
-        cutover.record(Stage::Begun).await?;
+    // The cluster stays in use while any of its own writes is left.
+    if policy.undo_later_writes && is_last && policy.pattern() == b"*" {
+        cutover.forget_use().await?;
+    } else if cutover.is_in_use(target).await? {
+        return run_passes(source, target, policy, !policy.undo_later_writes).await;
+    } else {
+        cutover.guard(target).await?;
     }
     let summary = run_passes(source, target, policy, false).await?;
-    if was_finished || (is_last && summary.is_whole()) {
-        cutover.record(Stage::Finished(cutover.digest().await?)).await?;
-    } else if summary.is_whole() {
-        cutover.record(Stage::Copied(fingerprint::of(target).await?)).await?;
+    if cutover.was_finished() || (is_last && summary.is_whole()) {
+        cutover.finish().await?;
     }
     Ok(summary)
 }
@@ -317,8 +303,9 @@ impl Summary {
         }
         if is_in_use && !skipped.is_empty() {
             advice += &format!(
-                "\nerror: edkv has been used for more than imports, so nothing was changed. Standard output names \
-                 the {} keys that would change. To give up edkv's own writes to them, add --undo-later-writes.",
+                "\nerror: edkv has been used for more than imports, or not every node can show otherwise, so nothing \
+                 was changed. Standard output names the {} keys that would change. To give up edkv's own writes to \
+                 them, add --undo-later-writes.",
                 skipped.len()
             );
         } else if !skipped.is_empty() {

@@ -172,6 +172,9 @@ impl Pass<'_> {
     }
 
     async fn delete_temporary_keys(&self, shard: u32) -> Result<(), Fault> {
+        if self.is_in_use {
+            return Ok(());
+        }
         self.for_each_step(shard, TEMPORARY_KEYS, async |keys| self.target.delete(&keys).await).await
     }
 

@@ -2,13 +2,13 @@
 
 use std::process::Stdio;
 
-use anyhow::Result;
-use edkv_lab::{Cluster, wait_until};
+use anyhow::{Context, Result};
+use edkv_lab::{Cluster, Options, wait_for, wait_until};
 use edkv_wire::resp::Reply;
 
 use crate::backup_evidence::{restore, with_records};
 use crate::backups::edkv;
-use crate::support::{Process, Router, address, single, start};
+use crate::support::{Process, Router, address, is_refusal, receipt, single, small, start};
 
 #[test]
 fn the_last_import_undoes_no_write_in_a_restored_cluster() {
@@ -53,8 +53,8 @@ fn a_plain_import_brings_no_deleted_key_back_to_a_cluster_that_had_a_key_of_its_
     let ((source, _), cluster) = (with_records(single())?, start(single())?);
     let (mut router, from) = (Router::new(&cluster), format!("--from={}", address(&source, "a0")));
     router.call(&["SET", "trial", "1"])?;
-    edkv(&cluster, &["import", "--match=record:0", &from], "", 0)?;
-    edkv(&cluster, &["import", &from], "", 0)?;
+    edkv(&cluster, &["import", "--undo-later-writes", "--match=record:0", &from], "", 0)?;
+    edkv(&cluster, &["import", "--undo-later-writes", &from], "", 0)?;
     assert_eq!(router.call(&["DEL", "record:1"])?, Reply::Int(1));
     assert!(edkv(&cluster, &["import", &from], "", 1)?.contains("record:1"));
     assert_eq!(router.call(&["GET", "record:1"])?, Reply::Nil);
@@ -62,13 +62,12 @@ fn a_plain_import_brings_no_deleted_key_back_to_a_cluster_that_had_a_key_of_its_
 }
 
 #[test]
-#[should_panic(expected = "known issue: the deleted key is back")]
 fn a_plain_import_brings_no_deleted_key_back_to_a_cluster_with_no_record() {
     let ((source, _), (cluster, _)) = (with_records(single()).unwrap(), with_records(single()).unwrap());
     let mut router = Router::new(&cluster);
     router.call(&["DEL", "record:0"]).unwrap();
     cluster.tool(&["import", "--from", &address(&source, "a0")]).unwrap().output().unwrap();
-    assert_eq!(router.call(&["GET", "record:0"]).unwrap(), Reply::Nil, "known issue: the deleted key is back");
+    assert_eq!(router.call(&["GET", "record:0"]).unwrap(), Reply::Nil, "the deleted key is back");
 }
 
 #[test]
@@ -77,7 +76,10 @@ fn a_write_after_a_plain_import_counts_as_use_and_an_expiry_or_an_election_does_
     let (mut router, from) = (Router::new(&cluster), format!("--from={}", address(&source, "a0")));
     Router::new(&source).call(&["SET", "brief", "1", "EX", "1000"])?;
     edkv(&cluster, &["import", &from], "", 0)?;
-    router.call(&["PEXPIRE", "brief", "1"])?;
+    // Under an import's name, so that only the expiry can count.
+    let mut hastener = cluster.node("a0").connect()?;
+    hastener.call(&["CLIENT", "SETNAME", edkv_wire::import::GUARDED])?;
+    assert_eq!(hastener.call(&["PEXPIRE", "brief", "1"])?, Reply::Int(1));
     cluster.node("a0").restart().and_then(|()| cluster.wait_ready())?;
     edkv(&cluster, &["import", "--replace", &from], "", 0)?;
 
@@ -101,11 +103,11 @@ fn start_slow_import(cluster: &Cluster, command: &[&str]) -> Result<Process> {
 
 #[test]
 fn a_plain_import_brings_no_deleted_key_back_after_a_needless_one_was_killed() -> Result<()> {
-    for first_command in [["GET", "trial"], ["INCR", "trial"]] {
+    for (first_command, flags) in [(["GET", "trial"], &[][..]), (["INCR", "trial"], &["--undo-later-writes"])] {
         let ((source, _), cluster) = (with_records(single())?, start(single())?);
         let (mut router, plain) = (Router::new(&cluster), ["import", "--from", &address(&source, "a0")]);
         router.call(&first_command)?;
-        edkv(&cluster, &plain, "", 0)?;
+        edkv(&cluster, &[&plain, flags].concat(), "", 0)?;
         drop(start_slow_import(&cluster, &plain)?);
         assert_eq!(router.call(&["DEL", "record:1"])?, Reply::Int(1));
         assert!(edkv(&cluster, &plain, "", 1)?.contains("record:1"));
@@ -138,7 +140,47 @@ fn a_repeated_last_import_undoes_no_write_whether_it_is_killed_or_runs_across_th
 }
 
 #[test]
-#[should_panic(expected = "known issue: the import undoes a synced write")]
 fn an_import_undoes_no_write_of_an_application_that_starts_before_it_has_finished() {
-    assert!(outlasts_a_last_import(false, true).unwrap(), "known issue: the import undoes a synced write");
+    assert!(outlasts_a_last_import(false, true).unwrap(), "the import undoes a synced write");
+}
+
+#[test]
+fn a_running_import_undoes_no_write_of_an_application_that_starts_meanwhile() -> Result<()> {
+    assert!(outlasts_a_last_import(false, false)?);
+    Ok(())
+}
+
+#[test]
+fn a_write_to_a_key_that_expires_counts_as_use_although_its_node_crashes_at_once() -> Result<()> {
+    let ((source, _), cluster) = (with_records(single())?, start(single())?);
+    let from = format!("--from={}", address(&source, "a0"));
+    edkv(&cluster, &["import", &from], "", 0)?;
+    Router::new(&cluster).call(&["ED.SET", "fare", "paid", "EX", "1000", "DURABLE"])?;
+    cluster.node("a0").kill();
+    cluster.node("a0").restart().and_then(|()| cluster.wait_ready())?;
+    assert!(edkv(&cluster, &["import", "--replace", "--delete", &from], "", 1)?.contains("fare"));
+    assert_ne!(Router::new(&cluster).call(&["GET", "fare"])?, Reply::Nil);
+    Ok(())
+}
+
+/// The connections stand for an import that began before the write.
+#[test]
+#[should_panic(expected = "known issue: the import may delete the write")]
+fn a_running_import_undoes_no_write_that_only_an_earlier_leader_took() {
+    let is_deleted = || -> Result<bool> {
+        let (source, cluster) = (start(single())?, start(Options { shards: 1, ..small() })?);
+        edkv(&cluster, &["import", "--from", &address(&source, "a0")], "", 0)?;
+        let writer = wait_for("a leader to take the write", || {
+            let leader = cluster.leader(0).context("there is none")?;
+            receipt(&leader.connect()?.call(&["ED.SET", "fare", "paid", "DURABLE"])?).map(|_| leader)
+        })?;
+        writer.stop()?;
+        wait_for("the next leader to answer", || {
+            let mut import = cluster.leader(0).context("there is none")?.connect()?;
+            import.call(&["CLIENT", "SETNAME", edkv_wire::import::GUARDED])?;
+            let reply = Some(import.call(&["DEL", "fare"])?).filter(|it| !is_refusal(it)).context("it waits")?;
+            Ok(reply == Reply::Int(1))
+        })
+    };
+    assert!(!is_deleted().unwrap(), "known issue: the import may delete the write");
 }

@@ -10,7 +10,7 @@ use edkv_wire::slot;
 
 use super::redis::{REDIS, Redis, Server, VALKEY};
 use super::{Import, key_count};
-use crate::support::{Router, bulk, losing, ok, ready_to_lose, single, small, start};
+use crate::support::{Router, bulk, is_refusal, losing, ok, ready_to_lose, single, small, start};
 
 fn keys_on(cluster: &Cluster, node: &str, pattern: &str) -> Result<usize> {
     Ok(cluster.node(node).connect()?.call(&["KEYS", pattern, "LOCAL"])?.as_array().context("KEYS was refused")?.len())
@@ -63,9 +63,17 @@ fn fits_after_filling(prefix: &str, flags: &[&str]) -> Result<bool> {
     let cluster = start(Options { shards: 1, max_memory: Some(128 << 20), ..single() })?;
     let (redis, value) = (Redis::single(&cluster, REDIS, &[])?, "x".repeat(100_000));
     (0..50).try_for_each(|n| redis.call(&["SET", &n.to_string(), &value]).map(drop))?;
-    let mut router = Router::new(&cluster);
+    // The keys are written as by an import that was then killed.
+    Import::start(&cluster, &redis, &["--match=nothing"])?.expect(0)?;
+    let mut importer = cluster.node("a0").connect()?;
+    importer.call(&["CLIENT", "SETNAME", edkv_wire::import::GUARDED])?;
     for n in 0.. {
-        if router.call(&["SET", &format!("{prefix}{n}"), &value])? != ok() {
+        let set = || {
+            Some(importer.call(&["SET", &format!("{prefix}{n}"), &value])?)
+                .filter(|it| !is_refusal(it))
+                .context("it is refused")
+        };
+        if edkv_lab::wait_for("an answer", set)? != ok() {
             break;
         }
     }
@@ -113,8 +121,10 @@ fn an_import_beside_other_writers_outlasts_a_failure_of_each_node() -> Result<()
     let redis = Redis::cluster(&cluster, VALKEY, &[])?;
     redis.populate(3000)?;
     redis.grow("ZADD", "large zset", 100_000)?;
-    let (mut import, is_over) =
-        (Import::start(&cluster, &redis, &["--keys-per-second", "3000"])?, AtomicBool::new(false));
+    let (mut import, is_over) = (
+        Import::start(&cluster, &redis, &["--keys-per-second", "3000", "--undo-later-writes"])?,
+        AtomicBool::new(false),
+    );
     let confirmed = thread::scope(|scope| {
         let writer = scope.spawn(|| {
             let (mut router, mut confirmed) = (Router::new(&cluster), Vec::new());

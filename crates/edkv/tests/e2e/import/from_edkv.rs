@@ -102,7 +102,7 @@ fn a_cluster_is_copied_exactly_with_the_expiries_of_its_members() -> Result<()> 
     assert!(matches!(times.as_array(), Some([Reply::Int(-1), Reply::Int(-2), Reply::Int(1_000_000_000_000..)])));
 
     new.call(&["ED.ZADD", "drivers", "PX", "7000000", "2", "0"])?;
-    import(&cluster, &address(&source, "b0"), &[])?.expect(1)?.names(&[("0\t\"drivers", "another value or expiry")]);
+    import(&cluster, &address(&source, "b0"), &[])?.expect(1)?.names(&[("0\t\"drivers", "would be overwritten")]);
     Ok(())
 }
 

@@ -331,7 +331,7 @@ fn a_sorted_set_whose_members_expire_only_in_edkv_is_not_verified() -> Result<()
     redis.call(&["ZADD", "drivers", "1", "ann", "2", "bob"])?;
     router.call(&["ZADD", "drivers", "1", "ann"])?;
     router.call(&["ED.ZADD", "drivers", "PX", "6000000", "DURABLE", "2", "bob"])?;
-    Import::start(&cluster, &redis, &[])?.expect(1)?.names(&[("", "another value or expiry")]);
+    Import::start(&cluster, &redis, &["--undo-later-writes"])?.expect(1)?.names(&[("", "another value or expiry")]);
     Import::start(&cluster, &redis, &["--replace", "--undo-later-writes"])?.expect(0)?;
     for key in ["drivers", "missing"] {
         assert_eq!(router.call(&["ED.ZEXPIRES", key])?, Reply::Int(0));

@@ -1,0 +1,8 @@
+//! What `edkv import` and a node agree on, so that no import undoes the write of another client.
+
+/// The name of an import's connections. A node refuses its writes once the node's record is [`USED`].
+pub const GUARDED: &str = "edkv-import";
+/// The same, for an import that the operator has told to undo the writes of others. No node refuses it.
+pub const UNDOING: &str = "edkv-import-undoing";
+/// A node sets this bit in the second number of its `ED.IMPORTED` record, before it lets any other client write.
+pub const USED: u64 = 1 << 40;
