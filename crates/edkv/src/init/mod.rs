@@ -97,7 +97,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             backup.check_whole(from)?;
         }
         if !args.allow_missing_users {
-            backup.check_has_users(from)?;
+            backup.check_has_users(from, credentials.password.is_some())?;
         }
     }
     let rule = backup.as_ref().and_then(|backup| backup.rule.as_ref());
