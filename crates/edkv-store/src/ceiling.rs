@@ -33,6 +33,8 @@ pub(crate) struct Ceiling {
     floor: u64,
     /// Whether no earlier leader had given an id when this one gave its first.
     is_first: bool,
+    /// Whether any keys came from a snapshot. That may be a backup's, whose cluster went on to give ids.
+    pub(crate) is_loaded: bool,
     /// The highest ceiling that this leader has logged, committed or not.
     own: Option<u64>,
     /// From the first of the ids that this leader has lately given, until it stops renewing the ceiling.
@@ -75,7 +77,7 @@ impl Ceiling {
     fn time_for_ids(&mut self, now_ms: u64) -> Option<u64> {
         // A restore or a recovery may have lost the ceilings of later leaders, so the band also rises with the clock.
         if self.in_use.is_none() {
-            (self.is_first, self.floor) = (self.floor == 0, self.floor.max(now_ms));
+            (self.is_first, self.floor) = (self.floor == 0 && !self.is_loaded, self.floor.max(now_ms));
         }
         let since = self.in_use.filter(|&(_, until)| now_ms <= until).map_or(now_ms, |(since, _)| since.min(now_ms));
         self.in_use = Some((since, now_ms.saturating_add(IN_USE_MS)));
@@ -120,7 +122,7 @@ impl Ceiling {
 
     pub(crate) fn step_down(&mut self) {
         let floor = self.committed.map_or(0, |ceiling| ceiling.saturating_add(1));
-        *self = Self { committed: self.committed, floor, ..Self::default() };
+        *self = Self { committed: self.committed, floor, is_loaded: self.is_loaded, ..Self::default() };
     }
 
     /// The change that a snapshot holds.

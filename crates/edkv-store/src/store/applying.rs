@@ -125,6 +125,7 @@ impl Store {
                 of_keys.push(decoded);
             }
         }
+        self.ceiling.is_loaded |= !of_keys.is_empty();
         load(table, of_keys);
         Ok(())
     }

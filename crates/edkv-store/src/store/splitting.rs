@@ -25,6 +25,7 @@ impl Store {
         (child.splits, child.version) = (self.splits.clone(), self.version);
         child.splits.turn_to_child();
         child.feed = self.feed.clone();
+        child.ceiling.is_loaded = self.ceiling.is_loaded;
         self.ceiling.snapshot().inspect(|ceiling| child.ceiling.commit(ceiling));
         self.watched_slots.committed().with_change(|change| child.watched_slots.apply(&change));
         self.durable_rule().with_change(|change| child.durable_keys.apply(&change));

@@ -29,6 +29,8 @@ const PAUSE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_m
 const REPORT_EVERY: Duration = Duration::from_secs(5);
 /// Once every shard serves, how much longer to wait for every node to be ready and every leader to be in its home zone.
 const READY_GRACE: Duration = Duration::from_secs(5);
+/// A lost stream id may have been this far ahead of the clocks, and a new history's ids must be higher.
+pub(crate) const STREAM_IDS_AHEAD: Duration = Duration::from_millis(edkv_store::MAX_ID_AHEAD_MS);
 /// The most nodes that one message names.
 const MAX_NAMED: usize = 8;
 /// The errors of a login that the restored users do not allow.
@@ -245,6 +247,9 @@ async fn create(nodes: &mut Nodes, backup: Option<&Backup>, resharder: Resharder
         && !keys::send_all(backup, &resharder, nodes)?
     {
         return Ok(BTreeMap::new());
+    }
+    if backup.is_some() {
+        sleep(STREAM_IDS_AHEAD).await;
     }
     nodes.send(resharder.finish()).await
 }

@@ -25,6 +25,7 @@ use tokio::task::JoinSet;
 use super::sources::{self, Files};
 use super::wording::{explain, name_the_id, report, warning};
 use crate::cluster_status::{ClusterStatus, MAX_ASKING, NODE_TIMEOUT};
+use crate::init::STREAM_IDS_AHEAD;
 use crate::node::placement;
 use crate::remote::clusters::Clusters;
 use crate::remote::{Exit, Failure, Remote};
@@ -33,8 +34,6 @@ use crate::text::{group_names, shard_range};
 /// How many leases a group that was not recovered has to show a leader, and (below) how often the nodes are asked.
 const LEASES_TO_ELECT: u32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A lost stream id may have been this far ahead of the clocks, and a new history's ids must be higher.
-const STREAM_IDS_AHEAD: Duration = Duration::from_millis(edkv_store::MAX_ID_AHEAD_MS);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -217,3 +217,14 @@ fn one_file_of_a_cluster_with_other_slots_recovers_no_shard() -> Result<()> {
     assert!(printed.contains("only part of another cluster's backup"), "{printed}");
     Ok(())
 }
+
+#[test]
+fn a_restore_outlasts_the_time_by_which_a_lost_stream_id_can_be_ahead() -> Result<()> {
+    let ((old, _), new) = (with_records(single())?, Cluster::start_uninitialized(single())?);
+    edkv(&old, &["backup", &new.dir().join("saved").display().to_string()], "", 0)?;
+    let began = std::time::Instant::now();
+    let _init = Process(new.init_command().arg("--from=saved").current_dir(new.dir()).stdout(Stdio::null()).spawn()?);
+    wait_for("the cluster to be made", || new.node("a0").placement())?;
+    assert!(began.elapsed().as_millis() > edkv_store::MAX_ID_AHEAD_MS.into());
+    Ok(())
+}

@@ -67,6 +67,23 @@ fn no_id_is_given_again_by_a_shard_that_has_gone_back_to_a_backup() {
     assert!(next[0] > lost[29], "{next:?} after {lost:?}");
 }
 
+#[test]
+fn no_restore_gives_the_id_after_the_highest_sequence_number_again() {
+    let mut old = Leader::new();
+    old.run("XADD jobs 9000000000000-18446744073709551615 f v");
+    old.commit_all();
+    let mut restored = Leader::new();
+    restored.store = reload(old.store.snapshot().keys_only(), 3);
+    restored.context.now_ms += 5000;
+    let [lost, next] = [old, restored].map(|mut leader| {
+        assert_eq!(add(&mut leader), None);
+        leader.expire_all();
+        leader.commit_all();
+        add(&mut leader).unwrap()
+    });
+    assert!(next > lost, "{next:?} after {lost:?}");
+}
+
 /// Commits `first`, and then adds entries through failovers. Runs `after_commits` now and then.
 fn check_that_ids_rise(first: &str, after_commits: &str) {
     let (mut leader, mut follower, random) = (Leader::new(), Store::new(2), &mut Rng::with_seed(1));
