@@ -24,6 +24,8 @@ x-node: &node
   ulimits:
     core: 0
   environment:
+    # Not on the data's volume: the node remembers here that it has had one.
+    EDKV_STATE_DIR: /var/lib/edkv-machine
     EDKV_PASSWORD_FILE: /run/secrets/password
     EDKV_ADMIN_PASSWORD_FILE: /run/secrets/admin-password
     EDKV_TLS_CERT: /run/secrets/node.pem
@@ -39,7 +41,7 @@ services:
   a0:
     <<: *node
     command: [serve, --cluster=/etc/edkv/cluster.toml, --node=a0, --data=/var/lib/edkv/data, --runtime-dir=/dev/shm/edkv]
-    volumes: ["a0:/var/lib/edkv"]
+    volumes: ["a0:/var/lib/edkv", "a0-machine:/var/lib/edkv-machine"]
     secrets:
       - password
       - admin-password
@@ -49,7 +51,7 @@ services:
   b0:
     <<: *node
     command: [serve, --cluster=/etc/edkv/cluster.toml, --node=b0, --data=/var/lib/edkv/data, --runtime-dir=/dev/shm/edkv]
-    volumes: ["b0:/var/lib/edkv"]
+    volumes: ["b0:/var/lib/edkv", "b0-machine:/var/lib/edkv-machine"]
     secrets:
       - password
       - admin-password
@@ -59,7 +61,7 @@ services:
   c0:
     <<: *node
     command: [serve, --cluster=/etc/edkv/cluster.toml, --node=c0, --data=/var/lib/edkv/data, --runtime-dir=/dev/shm/edkv]
-    volumes: ["c0:/var/lib/edkv"]
+    volumes: ["c0:/var/lib/edkv", "c0-machine:/var/lib/edkv-machine"]
     secrets:
       - password
       - admin-password
@@ -97,3 +99,6 @@ volumes:
   a0:
   b0:
   c0:
+  a0-machine:
+  b0-machine:
+  c0-machine:

@@ -41,6 +41,7 @@ spec:
             - --cluster=/etc/edkv/cluster.toml
             - --node=$(POD)
             - --data=/var/lib/edkv/data
+            - --state-dir=/var/lib/edkv-machine
             - --runtime-dir=/run/edkv/marker
             - --listen-client=0.0.0.0:7000
             - --listen-peer=0.0.0.0:7100
@@ -89,6 +90,7 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /var/lib/edkv }
+            - { name: machine, mountPath: /var/lib/edkv-machine }
             - { name: runtime, mountPath: /run/edkv }
             - { name: cluster-file, mountPath: /etc/edkv, readOnly: true }
             - { name: secrets, mountPath: /etc/secrets, readOnly: true }
@@ -111,3 +113,10 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: { storage: 40Gi }
+    # The node remembers here that it has had a volume of data.
+    - metadata:
+        name: machine
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: { storage: 1Gi }

@@ -22,8 +22,8 @@ def compose():
         for secret in service["secrets"]:
             source, target = (secret, secret) if isinstance(secret, str) else (secret["source"], secret["target"])
             files[f"/run/secrets/{target}"] = Path(project["secrets"][source]["file"]).name
-        volume = next((volume.split(":")[1] for volume in service.get("volumes", [])), None)
-        return dict(name=name, args=service["command"], env=service["environment"], files=files, volume=volume)
+        volumes = [volume.split(":")[1] for volume in service.get("volumes", [])]
+        return dict(name=name, args=service["command"], env=service["environment"], files=files, volumes=volumes)
 
     containers = [container(*item) for item in project["services"].items()]
     return (DEPLOY / project["configs"]["cluster"]["file"]).read_text(), "", containers
@@ -51,10 +51,10 @@ def kubernetes():
             keys += config["data"] if volume.get("configMap") == {"name": config["metadata"]["name"]} else []
             files |= {f"{mounts[volume['name']]}/{key}": key for key in keys}
         claims = workload["spec"].get("volumeClaimTemplates", [])
-        volume = next((mounts[claim["metadata"]["name"]] for claim in claims), None)
+        volumes = [mounts[claim["metadata"]["name"]] for claim in claims]
         env = {it["name"]: it.get("value", name).replace("$(POD)", name) for it in spec["env"]}
         args = [arg.replace("$(POD)", name) for arg in spec["args"]]
-        return dict(name=name, args=args, env=env, files=files, volume=volume)
+        return dict(name=name, args=args, env=env, files=files, volumes=volumes)
 
     containers = [container(it["metadata"]["name"] + "-0", it) for it in objects if it["kind"] == "StatefulSet"]
     containers += [container("init", it) for it in objects if it["kind"] == "Job"]

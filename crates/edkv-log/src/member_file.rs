@@ -2,7 +2,7 @@
 //!
 //! A directory whose volume is not mounted looks like one that was never used, and an earlier cluster's disk looks as good
 //! as the present one's. So a node that belongs to a cluster leaves a file outside its data directory. One copy is beside
-//! the [freshness marker](crate::FreshnessMarker), and the other outlasts a reboot. The node can do without either.
+//! the [freshness marker](crate::FreshnessMarker), and the other outlasts a reboot.
 //!
 //! The file also holds lines that the node must not forget if its disk is lost, or replaced by an old copy.
 

@@ -141,7 +141,8 @@ fn serve(args: Args, allocator: edkv_allocator::Allocator) -> Result<()> {
     if let Some(Err(error)) = watchdog.is_some().then(crate::memory_holder::start) {
         tracing::warn!("no memory holder, so a crash here would be reported only once the memory is freed: {error}");
     }
-    let neighbour = std::path::absolute(args.cluster.as_ref().unwrap_or(&args.data))?;
+    // A pipe is in no directory that lasts.
+    let neighbour = std::path::absolute(args.cluster.as_ref().filter(|path| path.is_file()).unwrap_or(&args.data))?;
     let origin = match args.cluster {
         Some(path) => Origin::File(crate::pipes::load("cluster", &path, |it| Ok(ClusterFile::load(it)?.into()))?),
         None => Origin::Join(args.join),

@@ -31,6 +31,12 @@ pub enum Error {
     /// An empty node with a certificate has been given no node to believe.
     #[error("with peer certificates, --join must name the nodes to believe: pass --join ID=HOST:PORT,ID=HOST:PORT")]
     UnnamedSeeds,
+    /// The machine could not remember its cluster through a reboot.
+    #[error(
+        "cannot keep the member file in {0}: {1}. After a reboot, an unmounted volume would pass for a new node's. Name \
+         a writable directory on another volume with --state-dir or EDKV_STATE_DIR, or put the `id` line in the cluster file"
+    )]
+    StateDir(PathBuf, io::Error),
     /// The VMClock device cannot be watched.
     #[error("cannot use --vmclock {0}: {1}")]
     VmClock(PathBuf, io::Error),

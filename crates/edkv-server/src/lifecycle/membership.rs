@@ -1,10 +1,13 @@
 //! The id that a machine remembers in its [`MemberFile`], and asks of each disk that it is started on.
 
+use std::io;
+
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::load_placement;
 use edkv_log::{Disk, MemberFile};
+use rustix::fs::Access;
 
-use super::Options;
+use super::{Error, Options};
 
 /// The id that the node's cluster must have. That is the cluster file's, unless the disk's `placement` has that one, and
 /// lacks the one that the machine remembers.
@@ -13,17 +16,24 @@ pub(super) fn required_id(options: &Options, file: &MemberFile, placement: &Plac
     named.into_iter().chain(remembered(file)).find(|id| !placement.ids.contains(id)).or(named)
 }
 
+/// Fails if an empty node could not remember the cluster that it is about to get, and its cluster file names none.
+pub(super) fn check_can_remember(options: &Options) -> Result<(), Error> {
+    unless_named(options, rustix::fs::access(options.state_dir.join("."), Access::WRITE_OK).map_err(Into::into))
+}
+
 /// Remembers the cluster of the disk's `placement`, unless the node must wait for another.
-pub(super) fn note_at_start(options: &Options, file: &MemberFile, placement: &Placement) {
-    if required_id(options, file, placement).is_none_or(|id| placement.ids.contains(&id))
-        && let Err(error) = file.note_cluster(&id_in_force(placement).to_string())
-        && options.required_id().is_none()
-    {
-        tracing::warn!(
-            "cannot keep the member file in {}: {error}. After a reboot, an unmounted volume would pass for a new node's; \
-             pass --state-dir, or put the `id` line in the cluster file",
-            options.state_dir.display()
-        );
+pub(super) fn note_at_start(options: &Options, file: &MemberFile, placement: &Placement) -> Result<(), Error> {
+    if required_id(options, file, placement).is_some_and(|id| !placement.ids.contains(&id)) {
+        return Ok(());
+    }
+    unless_named(options, file.note_cluster(&id_in_force(placement).to_string()))
+}
+
+/// An `id` in the cluster file outlasts a reboot as well as the member file does.
+fn unless_named(options: &Options, kept: io::Result<()>) -> Result<(), Error> {
+    match kept {
+        Err(error) if options.required_id().is_none() => Err(Error::StateDir(options.state_dir.clone(), error)),
+        _ => Ok(()),
     }
 }
 

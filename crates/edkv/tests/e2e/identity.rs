@@ -213,6 +213,26 @@ fn an_init_makes_no_cluster_on_rebooted_nodes_whose_volumes_are_not_mounted() {
 }
 
 #[test]
+fn a_node_that_could_not_remember_its_cluster_starts_only_if_its_file_names_the_id() -> Result<()> {
+    let cluster = start(single())?;
+    let (a0, id) = (cluster.node("a0"), cluster.current_placement()?.cluster_id);
+    let start_forgetful =
+        || a0.start_stand_in(a0.serve_command()?.env("EDKV_STATE_DIR", cluster.dir().join("missing")));
+    let check_refused = |count| {
+        start_forgetful()?;
+        ensure!(!a0.wait_for_exit()?.success() && a0.log().matches("cannot keep the member file").count() == count);
+        Ok(())
+    };
+    a0.stop().and_then(|()| check_refused(1))?;
+    fs::rename(a0.data_dir(), elsewhere(a0))?;
+    check_refused(2)?;
+
+    fs::rename(elsewhere(a0), a0.data_dir())?;
+    fs::write(cluster.file_path(), format!("id = \"{id}\"\n{}", cluster.file().to_toml()))?;
+    start_forgetful().and_then(|()| cluster.wait_ready())
+}
+
+#[test]
 fn unmounted_volumes_that_a_shard_cannot_do_without_stay_usable_though_most_nodes_are_up() -> Result<()> {
     for (replicas, unmounted) in [(3, 2), (1, 1)] {
         let cluster = start(Options { replicas, nodes_per_zone: 2, ..small() })?;

@@ -115,6 +115,7 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
             return Err(Error::UnnamedSeeds);
         }
         check_writable(&options.data).map_err(unusable)?;
+        membership::check_can_remember(options)?;
         listeners.bind(options, options.origin.file().and_then(|file| file.node(&options.node))).await?;
         let (options, directories, newcomer) = (options.clone(), Directories::of(options), newcomer.into());
         let (heard, addresses, dialled, sealed, replying) = Default::default();
@@ -124,7 +125,7 @@ pub(crate) async fn find_cluster(options: &Options, listeners: &mut Listeners) -
     let placement = directories.disk(false).and_then(|disk| bootstrap::load_placement(&*disk)).map_err(unusable)?;
     let placement =
         placement.ok_or_else(|| unusable(io::Error::other("it was emptied while the node was starting")))?;
-    membership::note_at_start(options, &directories.member_file, &placement);
+    membership::note_at_start(options, &directories.member_file, &placement)?;
     Ok(placement)
 }
 

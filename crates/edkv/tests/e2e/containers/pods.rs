@@ -81,7 +81,8 @@ struct Container {
     args: Vec<String>,
     env: BTreeMap<String, String>,
     files: BTreeMap<String, String>,
-    volume: Option<String>,
+    /// Where the data's volume is mounted, and then the member file's.
+    volumes: Vec<String>,
 }
 
 pub(super) struct Pod {
@@ -238,7 +239,8 @@ impl Deployment {
     }
 
     fn spawn(&self, container: &Container, ip: &str, cgroup: Option<&PathBuf>, root: TempDir) -> Result<Pod> {
-        let volume = container.volume.iter().map(|path| (path, &container.name));
+        let names = [container.name.clone(), format!("{}-machine", container.name)];
+        let volume = container.volumes.iter().zip(&names);
         for (path, source) in container.files.iter().chain(volume.clone()) {
             let path = PathBuf::from(under(root.path(), path));
             fs::create_dir_all(path.parent().context("it is absolute")?)?;
