@@ -140,6 +140,15 @@ impl Caller {
         self.audit_detail = detail.to_string();
     }
 
+    /// Fails unless the user's patterns cover every key. `admin` may count the keys, although it may read none.
+    pub(super) fn check_may_count_keys(&self) -> Result<(), ErrorReply> {
+        let grant = self.client.permissions.grant();
+        if grant.user().selectors().iter().any(|it| it.allows_all_keys(edkv_session::KeyAccess::Read)) {
+            return Ok(());
+        }
+        Err(ErrorReply::Other("NOPERM this reply counts all keys, so it needs the pattern `*`".into()))
+    }
+
     /// The client, for the logs. A login that came before its user has changed its name since.
     fn who(&self) -> Who {
         let grant = self.client.permissions.grant();

@@ -62,6 +62,14 @@ fn info(call: &mut Call, args: Args) -> Result {
     let (counts, mut fields) = (call.node.metrics.traffic.totals(), Fields(String::new()));
     for (title, is_default, write) in SECTIONS {
         if wants_all || (wants_default && is_default) || names(title) {
+            if title == "Keyspace"
+                && let Err(forbidden) = call.caller.check_may_count_keys()
+            {
+                if names(title) {
+                    return Err(forbidden.into());
+                }
+                continue;
+            }
             let gap = if fields.0.is_empty() { "" } else { "\r\n" };
             fields.0.extend([gap, "# ", title, "\r\n"]);
             write(call, &counts, &mut fields);

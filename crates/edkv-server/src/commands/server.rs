@@ -57,6 +57,7 @@ fn confirm_clock(call: &mut Call, _: Args) -> Result {
 /// `ED.STATUS`
 fn status(call: &mut Call, _: Args) -> Result {
     super::check_loaded(call)?;
+    call.caller.check_may_count_keys()?;
     let status = serde_json::to_string(&call.node.reporter.status()).expect("a status is plain data");
     call.out().bulk(status);
     Ok(())

@@ -251,3 +251,15 @@ fn a_wait_that_failed_in_silence_leaves_nothing_to_the_next_command() -> Result<
     assert_eq!(shown(&eve.receive()?), "[jobs first]");
     Ok(())
 }
+
+#[test]
+fn info_counts_only_the_keys_that_the_user_may_read() -> Result<()> {
+    let (_cluster, mut admin, mut eve) = with_eve("+@all ~own")?;
+    say(&mut admin, "ED.SET fare 1 DURABLE")?;
+    let info = say(&mut eve, "INFO everything")?;
+    assert!(info.contains("cluster_enabled") && !info.contains("Keyspace"), "{info}");
+    expect(&mut eve, "INFO keyspace", "NOPERM");
+    expect(&mut eve, "ED.STATUS", "NOPERM");
+    assert!(say(&mut admin, "INFO")?.contains("Keyspace"));
+    Ok(())
+}
