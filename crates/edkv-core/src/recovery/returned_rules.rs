@@ -3,14 +3,16 @@
 //! That node forgets its placement when it joins, so the meta group makes the changes again first. A user that both
 //! clusters may have changed since they parted is *in doubt*: either entry may hold a revocation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use edkv_acl::{ADMIN, DEFAULT, Entry, UsersChange};
+use edkv_acl::{ADMIN, DEFAULT, Entry, User, UsersChange};
 use edkv_cluster::{AdminOp, Placement, Settings};
 
 use super::rules::united_patterns;
 use crate::rebalance::{Host, submit_admin_op};
+
+const SWITCHED_OFF: &str = "IS SWITCHED OFF, since both clusters may have changed it";
 
 /// What one cluster lacks of another's rules.
 #[derive(Debug, Default)]
@@ -20,8 +22,8 @@ pub(super) struct ReturnedRules {
     users: BTreeMap<String, Option<Entry>>,
     /// The users in doubt that are still on.
     doubted: BTreeMap<String, Entry>,
-    /// The built-in users in doubt. They stay on, since nobody might be left to switch them on again.
-    doubted_built_in: BTreeSet<String>,
+    /// The built-in users in doubt, each with its entry after the other cluster's revocations, if there are any.
+    doubted_built_in: BTreeMap<String, Option<Entry>>,
 }
 
 impl ReturnedRules {
@@ -54,7 +56,12 @@ impl ReturnedRules {
                 (None, theirs) if is_built_in(name) && is_ancestor => {
                     rules.users.insert(name.to_owned(), theirs.cloned());
                 }
-                (None, _) if is_built_in(name) => _ = rules.doubted_built_in.insert(name.to_owned()),
+                (None, Some(theirs)) if is_built_in(name) => {
+                    let mut user = User::unrestricted();
+                    user.is_open = name == DEFAULT;
+                    let ours = Entry { user: user.into(), ..Entry::default() };
+                    rules.doubted_built_in.insert(name.to_owned(), after_revocations(&ours, theirs));
+                }
                 (None, _) => {}
                 (Some(ours), None) if is_built_in(name) || is_later(ours.on_since) => {}
                 (Some(_), None) => _ = rules.users.insert(name.to_owned(), None),
@@ -76,19 +83,23 @@ impl ReturnedRules {
             self.users.insert(name.to_owned(), Some(entry.clone()));
         }
         match entry != with_flag(theirs) && ours.user.is_on && !is_renewed {
-            true if is_built_in(name) => _ = self.doubted_built_in.insert(name.to_owned()),
+            true if is_built_in(name) => {
+                _ = self.doubted_built_in.insert(name.to_owned(), after_revocations(&entry, theirs))
+            }
             true => _ = self.doubted.insert(name.to_owned(), entry),
             false => {}
         }
     }
 
-    /// Also switches off the users in doubt, which takes an operator's consent.
+    /// Also ends the logins in doubt, which takes an operator's consent.
     pub(super) fn with_consent(mut self) -> Self {
         for (name, mut entry) in std::mem::take(&mut self.doubted) {
             Arc::make_mut(&mut entry.user).is_on = false;
             self.users.insert(name, Some(entry));
         }
-        Self { doubted_built_in: BTreeSet::new(), ..self }
+        let revoked = std::mem::take(&mut self.doubted_built_in).into_iter().filter(|(_, entry)| entry.is_some());
+        self.users.extend(revoked);
+        self
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -99,8 +110,12 @@ impl ReturnedRules {
     pub(super) fn in_words(&self) -> impl Iterator<Item = String> {
         let sure = self.users.iter().filter(|(name, _)| !self.doubted.contains_key(*name));
         sure.map(|(name, entry)| (name, if entry.is_some() { "is changed" } else { "is deleted" }))
-            .chain(self.doubted.keys().map(|name| (name, "IS SWITCHED OFF, since both clusters may have changed it")))
-            .chain(self.doubted_built_in.iter().map(|name| (name, "differs, and KEEPS ITS PASSWORDS: check them")))
+            .chain(self.doubted.keys().map(|name| (name, SWITCHED_OFF)))
+            .chain(self.doubted_built_in.iter().map(|(name, entry)| match entry {
+                Some(entry) if !entry.user.is_on => (name, SWITCHED_OFF),
+                Some(_) => (name, "LOSES THE PASSWORDS that the other cluster has revoked"),
+                None => (name, "differs, and KEEPS ITS PASSWORDS: check them"),
+            }))
             .map(|(name, fate)| format!("the user {name} {fate}"))
             .chain(self.durable_keys.iter().map(|patterns| format!("durable_keys = {patterns:?}")))
     }
@@ -116,6 +131,66 @@ impl ReturnedRules {
     }
 }
 
+/// The built-in user `ours` without the logins that `theirs` has ended, if there are any. `admin` always stays on, and a new
+/// password in a node's file logs in, so this locks nobody out for good.
+fn after_revocations(ours: &Entry, theirs: &Entry) -> Option<Entry> {
+    let mut entry = ours.clone();
+    entry.retired.extend(theirs.retired.iter().filter(|hash| !ours.retired.contains(hash)));
+    let (user, rules) = (Arc::make_mut(&mut entry.user), theirs.user.selectors());
+    user.passwords.retain(|hash| !theirs.retired.contains(hash));
+    user.is_open &= theirs.user.is_open;
+    user.is_on &= theirs.user.is_on && (rules == ours.user.selectors() || rules[0].allows_everything());
+    (entry != *ours).then_some(entry)
+}
+
 fn is_built_in(name: &str) -> bool {
     [DEFAULT, ADMIN].contains(&name)
+}
+
+#[cfg(test)]
+mod tests {
+    use edkv_acl::{AnyCommand, PasswordHash};
+    use edkv_cluster::{ClusterFile, ClusterId};
+
+    use super::*;
+
+    fn changed(mut placement: Placement, entries: BTreeMap<String, Option<Entry>>) -> Placement {
+        placement.version += 1;
+        let change = UsersChange { base: placement.users.version, entries };
+        placement.users = placement.users.after(&change, placement.version + 1).unwrap();
+        placement
+    }
+
+    fn with_user(placement: Placement, name: &str, rules: &[&str], retired: &[&str]) -> Placement {
+        let user = User::unrestricted().with(rules, &AnyCommand).unwrap().into();
+        let retired = retired.iter().map(|it| PasswordHash::of(it.as_bytes())).collect();
+        changed(placement, [(name.to_owned(), Some(Entry { user, retired, on_since: 0 }))].into())
+    }
+
+    /// Whether the passwords `leaked` and `kept` of `name` log in, once a node has returned that knew of the `lost` rules.
+    fn logins_after_return(name: &str, lost: &[&str], retired: &[&str]) -> [bool; 2] {
+        let file = "name = 't'\nshards = 1\nreplicas = 1\n[[node]]\nid = 'a'\nzone = 'a'\nclient = 'a:1'\npeer = 'a:2'";
+        let first = Placement::initial(&file.parse::<ClusterFile>().unwrap());
+        let shared = with_user(first, name, &[">leaked", ">kept"], &[]);
+        let own = with_user(shared.refounded(ClusterId(7), 0), "maps", &[">pw"], &[]);
+        let other = with_user(shared, name, lost, retired);
+        let own = changed(own.clone(), ReturnedRules::of(&other, &own).with_consent().users);
+        assert!(ReturnedRules::of(&other, &own).with_consent().is_empty());
+        ["leaked", "kept"].map(|it| own.users.get(name).unwrap().user.accepts(&PasswordHash::of(it.as_bytes())))
+    }
+
+    #[test]
+    fn a_built_in_users_revocation_returns_although_both_clusters_have_changed_users() {
+        for name in [DEFAULT, ADMIN] {
+            assert_eq!(logins_after_return(name, &[">kept"], &["leaked"]), [false, true]);
+        }
+        assert_eq!(logins_after_return(DEFAULT, &[">leaked", ">kept", "off"], &[]), [false, false]);
+    }
+
+    /// `8d601802` lists only a file's password as retired.
+    #[test]
+    #[should_panic(expected = "known issue: the password logs in")]
+    fn a_revocation_that_left_no_trace_returns_although_both_clusters_have_changed_users() {
+        assert!(!logins_after_return(ADMIN, &[">kept"], &[])[0], "known issue: the password logs in");
+    }
 }

@@ -246,6 +246,22 @@ fn a_revocation_returns_with_the_node_that_knew_of_it() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "known issue: no node knows of the revocation")]
+fn a_revocation_outlasts_a_recovery_that_stops_before_the_meta_group_has_a_quorum() {
+    let is_known = || -> Result<bool> {
+        let cluster = recover_without_the_later_rules()?;
+        let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+        let id = format!("--cluster-id={}", a0.placement()?.latest_id());
+        cluster.kill_all();
+        cluster.change_network(|network| network.isolate(&[c0.id(), b0.id()]));
+        start_listening(&[a0, c0])?;
+        edkv(&cluster, &["recover", "--yes", "--timeout=60s", &id], 1)?;
+        Ok(a0.placement()?.users.get("eve").is_none() || c0.placement()?.users.get("eve").is_none())
+    };
+    assert!(is_known().unwrap(), "known issue: no node knows of the revocation");
+}
+
+#[test]
 fn a_node_that_joins_through_its_cluster_file_brings_its_revocations() -> Result<()> {
     let cluster = recover_without_the_later_rules()?;
     let (c0, id) = (cluster.node("c0"), cluster.node("a0").placement()?.cluster_id);
