@@ -1,9 +1,10 @@
 //! Finds this node's entry in the placement at startup, and the addresses that it should have.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use edkv_cluster::Placement;
-use edkv_core::bootstrap::{Answer, is_in_touch, later_placement};
+use edkv_core::bootstrap::{Answer, is_in_touch, later_placement, needed_of};
 
 use super::error::Error;
 use super::options::Options;
@@ -55,6 +56,30 @@ pub(super) async fn find_missed_addresses(
         is_unsure = !is_in_touch(saved, &me.id, &answers);
     }
     Ok(())
+}
+
+/// Returns if most of the other nodes in the cluster file say that this node has been removed. The disk may know none of
+/// them, and then no peer would tell it. Their word only stops this process, and gives the node no placement.
+pub(super) async fn await_word_of_removal(options: &Options, saved: &Placement) {
+    let others = options.listed_nodes().iter().filter(|entry| entry.id != options.node);
+    let named = BTreeSet::from_iter(others.map(|entry| entry.id.clone()));
+    let has_removed = |Answer { node, placement, .. }: &&Answer| {
+        named.contains(node)
+            && placement.includes(saved.cluster_id, saved.version)
+            && placement.has_removed(&options.node)
+    };
+    let mut is_unsure = named.iter().any(|id| saved.has_never_had(id));
+    while is_unsure {
+        tokio::time::sleep(ASK_EVERY).await;
+        let answers = ask_members(options, saved).await;
+        if BTreeSet::from_iter(answers.iter().filter(has_removed).map(|it| &it.node)).len() >= needed_of(&named) {
+            return;
+        }
+        // A member would otherwise ask for as long as it runs, if its first peers are gone.
+        let latest = answers.iter().map(|it| &it.placement).filter(|it| it.node_named(&options.node).is_some());
+        is_unsure = !latest.max_by_key(|it| it.version).is_some_and(|it| is_in_touch(it, &options.node, &answers));
+    }
+    std::future::pending().await
 }
 
 async fn ask_members(options: &Options, placement: &Placement) -> Vec<Answer> {

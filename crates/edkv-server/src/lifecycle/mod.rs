@@ -29,7 +29,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 pub use self::error::Error;
-use self::identity::{find_missed_addresses, identify};
+use self::identity::{await_word_of_removal, find_missed_addresses, identify};
 pub use self::inspect::{Inspection, inspect};
 use self::listeners::Listeners;
 use self::loading::{Loaded, Reception};
@@ -130,6 +130,9 @@ async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
         tokio::spawn(peer::announce_addresses(host));
         Ok(())
     };
+    let removed = async {
+        tokio::select! { () = cluster.removed.notified() => {}, () = await_word_of_removal(&options, &placement) => {} }
+    };
     let told_to_stop = async {
         let stopped = async {
             let cause = tokio::select! {
@@ -144,7 +147,7 @@ async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
                 watchdog.into_iter().for_each(Watchdog::stop);
                 return Err(shutdown::close_as_accused(host, standing));
             }
-            () = cluster.removed.notified() => {
+            () = removed => {
                 tracing::warn!("{}", Error::Removed(me.id.clone()));
                 shutdown::leave(host).await;
                 Ok(())

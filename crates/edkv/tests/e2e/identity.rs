@@ -331,6 +331,37 @@ fn a_node_whose_every_peer_was_replaced_while_it_was_away_says_so_and_recover_te
     router.check(&records)
 }
 
+fn with_an_old_disk_of_c0_and_no_first_node() -> Result<Cluster> {
+    let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+    let c0 = cluster.node("c0");
+    c0.stop().and_then(|()| c0.save_disk()).and_then(|()| c0.start()).and_then(|()| cluster.wait_ready())?;
+    ["c0", "a0", "b0"].into_iter().try_for_each(|old| replace(&cluster, old))?;
+    c0.restore_disk().map(|()| cluster)
+}
+
+#[test]
+fn a_removed_node_exits_although_its_disk_knows_only_other_removed_nodes() -> Result<()> {
+    let cluster = with_an_old_disk_of_c0_and_no_first_node()?;
+    let absent = cluster.node("c0");
+    let mut file = cluster.file().clone();
+    file.nodes = ["a1", "b1", "c0", "c1"].map(|id| cluster.node(id).entry()).into();
+    fs::write(cluster.file_path(), file.to_toml())?;
+    absent.start()?;
+    assert!(absent.wait_for_exit()?.success() && absent.log().matches("has been removed").count() >= 2);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the node runs on")]
+fn a_removed_node_exits_although_it_knows_of_no_present_member() {
+    let exits = || -> Result<bool> {
+        let cluster = with_an_old_disk_of_c0_and_no_first_node()?;
+        start_listening(&[cluster.node("c0")])?;
+        Ok(crate::support::holds_within(3, || Ok(cluster.node("c0").pid().is_none())))
+    };
+    assert!(exits().unwrap(), "known issue: the node runs on");
+}
+
 /// To `c0`, the new members look like two strangers with certificates, until they give its watchword.
 #[test]
 fn a_node_whose_every_peer_was_replaced_while_it_was_away_catches_up_by_itself() -> Result<()> {
