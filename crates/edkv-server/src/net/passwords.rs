@@ -145,3 +145,15 @@ fn hashes(sources: &[Vec<PasswordSource>; 2]) -> Result<OwnPasswords, String> {
     }
     Ok(OwnPasswords { data, admin })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: the label logs in")]
+    fn a_label_with_the_clusters_id_is_no_password() {
+        let lines = ["cluster-7c1e5a90b3d2f644", &"7f".repeat(24)].map(Password::new);
+        assert!(check_has_no_comment(&lines).is_err(), "known issue: the label logs in");
+    }
+}

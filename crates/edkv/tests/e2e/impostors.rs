@@ -367,6 +367,23 @@ async fn await_watchword(mut call: TcpStream) -> Result<String> {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the stranger is asked for its placement")]
+async fn a_node_that_has_missed_a_removal_hears_no_stranger_with_its_old_watchword() {
+    let is_heard = async || -> Result<bool> {
+        let cluster = start(Options { spares_per_zone: 1, ..small() })?;
+        let watchword = timeout(PATIENCE, overheard_watchword(&cluster)).await??;
+        let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+        b0.start().and_then(|()| cluster.wait_ready()).and_then(|()| a0.stop())?;
+        cluster.admin(&AdminOp::Replace { old: "c0".into(), new: cluster.start_spare(c0.zone())?.entry() })?;
+        c0.wait_for_exit()?;
+        cluster.kill_all();
+        a0.start()?;
+        Ok(wait_until("a0 to hear the stranger", || hears_a_stranger(&cluster, 9, &watchword)).is_ok())
+    };
+    assert!(!is_heard().await.unwrap(), "known issue: the stranger is asked for its placement");
+}
+
+#[tokio::test]
 async fn no_disk_holds_the_watchword_that_a_lone_node_believes() -> Result<()> {
     let cluster = start(small())?;
     let watchword = timeout(PATIENCE, overheard_watchword(&cluster)).await??;
