@@ -26,6 +26,13 @@ impl KeyPatterns {
     pub fn as_str(&self) -> &str {
         self.0.as_deref().unwrap_or_default()
     }
+
+    /// These patterns, and then those of `others` that they lack.
+    pub fn with(&self, others: &str) -> Result<Self, String> {
+        let own = || self.as_str().split_whitespace();
+        let all = Vec::from_iter(own().chain(others.split_whitespace().filter(|&other| own().all(|it| it != other))));
+        if all.is_empty() { Ok(Self(None)) } else { all.join(" ").parse() }
+    }
 }
 
 impl FromStr for KeyPatterns {

@@ -102,10 +102,9 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             backup.check_has_users(from, credentials.password.is_some())?;
         }
     }
-    let rule = backup.as_ref().and_then(|backup| backup.rule.as_ref());
-    if let Some(rule) = rule.filter(|rule| file.durable_keys.is_off() && !rule.patterns.is_empty()) {
-        file.durable_keys =
-            rule.patterns.parse().map_err(anyhow::Error::msg).context("bad durable_keys in the backup")?;
+    if let Some(rule) = backup.as_ref().and_then(|backup| backup.rule.as_ref()) {
+        let united = file.durable_keys.with(&rule.patterns).map_err(anyhow::Error::msg);
+        file.durable_keys = united.context("cannot add the backup's durable_keys to those of the cluster file")?;
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(init(&args, &file, backup.as_ref(), credentials));

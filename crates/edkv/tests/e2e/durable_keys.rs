@@ -181,6 +181,17 @@ fn the_rule_outlasts_a_restore_and_a_recovery() -> Result<()> {
     has_the_rule(&cluster)
 }
 
+#[test]
+fn a_restore_keeps_the_patterns_that_were_added_after_the_cluster_file_was_written() -> Result<()> {
+    let cluster = start_with_rule_in_file(Options { shards: 1, ..single() })?;
+    assert_eq!(config(&cluster, "a0", &["set", "durable_keys", "trip:* tip:*", "--timeout=60s"])?.0, Some(0));
+    edkv(&cluster, &["backup", "saved"], 0)?;
+    crate::init::start_empty(&cluster)?;
+    edkv(&cluster, &["init", "--from=saved"], 0)?;
+    assert_eq!(cluster.node("a0").placement()?.settings.durable_keys.as_str(), format!("{RULE} tip:*"));
+    Ok(())
+}
+
 /// The other cluster's rule has the higher version.
 #[test]
 fn a_recovery_from_another_clusters_backup_keeps_this_clusters_rule() -> Result<()> {
