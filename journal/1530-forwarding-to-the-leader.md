@@ -2,6 +2,8 @@
 
 2027-01-09
 
+Transactions were [forwarded later](2020-forwarding-transactions.md).
+
 ## The problem
 
 [Refusals that stand](1190-a-refusal-stands-until-the-library-has-read-it.md) keep a node from reordering a pipeline. They leave the library to follow `MOVED`, and five libraries do that wrongly in the middle of one.

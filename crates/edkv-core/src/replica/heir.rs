@@ -12,6 +12,8 @@ const BYTES_PER_SLOT: usize = 24;
 #[derive(Default)]
 pub struct Heir {
     pub(super) connected_at: Time,
+    /// When the present transaction arrived, if another node has forwarded it.
+    forwarded_at: Option<Time>,
     /// The client has ended every watch that it had before this time.
     pub(super) unwatched_at: Option<Time>,
     /// The same for single slots, where a transaction has ended the watch. A cluster client has a watch for each node, so
@@ -25,6 +27,27 @@ impl Heir {
         Self { connected_at, ..Self::default() }
     }
 
+    /// The next transaction is that of a client which has been connected to another node since `connected_at`.
+    pub fn stand_in(&mut self, connected_at: Time, now: Time) {
+        (self.connected_at, self.forwarded_at) = (connected_at, Some(now));
+    }
+
+    /// Whether [`Self::stand_in`] has been called.
+    pub fn is_stand_in(&self) -> bool {
+        self.forwarded_at.is_some()
+    }
+
+    /// When the client connected.
+    pub fn connected_at(&self) -> Time {
+        self.connected_at
+    }
+
+    /// Another connection's watch may be the client's if it began before this time. A client that is forwarded may have a
+    /// connection of its own to this node.
+    pub(super) fn inherits_before(&self) -> Time {
+        self.forwarded_at.unwrap_or(self.connected_at)
+    }
+
     /// The client has sent `UNWATCH`.
     pub fn note_unwatch(&mut self, now: Time) {
         self.unwatched_at = Some(now);
@@ -32,7 +55,12 @@ impl Heir {
 
     /// A transaction has ended any watch that the client had in `slot` by this time.
     pub fn settle(&mut self, shard: u32, slot: u16, at: Time) {
-        self.settled.insert((shard, slot), at);
+        self.settled.entry((shard, slot)).and_modify(|latest| *latest = at.max(*latest)).or_insert(at);
+    }
+
+    /// When the client last ended any watch that it had in `slot`.
+    pub fn settled_at(&self, shard: u32, slot: u16) -> Option<Time> {
+        self.settled.get(&(shard, slot)).copied().max(self.unwatched_at)
     }
 
     /// The heap memory.

@@ -127,7 +127,7 @@ impl Orphans {
     pub(super) fn repeats_abort(&mut self, heir: &Heir, slot: u16, digest: impl FnOnce() -> u32) -> bool {
         let digest = LazyCell::new(digest);
         let is_repeated = |_: &SlotWatch, abort: &mut Abort| {
-            abort.watched_since < heir.connected_at && heir.unwatched_at.is_none() && abort.digest == *digest
+            abort.watched_since < heir.inherits_before() && heir.unwatched_at.is_none() && abort.digest == *digest
         };
         self.unread.extract_if(in_slot(slot), is_repeated).next().is_some()
     }
@@ -166,11 +166,12 @@ impl Orphans {
         is_unchanged: impl Fn(&Watch) -> bool,
     ) -> Inheritance {
         let may_own = |open: &&OpenWatch| {
-            open.since < heir.connected_at
+            open.since < heir.inherits_before()
+                && !heir.has_settled(shard, slot..=slot, open.since)
                 && open.suspected_at.is_none_or(|at| heir.connected_at < at + ORPHANS_RETURN_WITHIN)
         };
         let mut watches = self.open.range(in_slot(slot)).map(|(_, open)| open).filter(may_own).peekable();
-        if heir.has_settled(shard, slot..=slot, heir.connected_at) || watches.peek().is_none() {
+        if watches.peek().is_none() {
             return Inheritance::None;
         }
         // A client that watches the key again has begun again.
@@ -182,7 +183,7 @@ impl Orphans {
 
     /// Aborts a transaction that is [in doubt](Inheritance::InDoubt). That begins the minute of the watches in question.
     pub(super) fn suspect(&mut self, heir: &mut Heir, shard: u32, slot: u16, now: Time) {
-        for (_, open) in self.open.range_mut(in_slot(slot)).filter(|(_, open)| open.since < heir.connected_at) {
+        for (_, open) in self.open.range_mut(in_slot(slot)).filter(|(_, open)| open.since < heir.inherits_before()) {
             open.suspected_at.get_or_insert(now);
         }
         heir.settle(shard, slot, now);

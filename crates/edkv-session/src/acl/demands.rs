@@ -37,8 +37,8 @@ const ADMIN: &str = "config latency slowlog commandlog monitor lastsave role cli
 /// In `@dangerous`, and not in `@admin`.
 const ONLY_DANGEROUS: &str = "ed.keys flushall flushdb info keys restore sort sort_ro";
 /// What edkv's own clients send in order to route, order and confirm the user's commands. These show no key or value.
-const IMPLIED: &str = "ed.after ed.deadline ed.families ed.fate ed.hold ed.id ed.ids ed.mark ed.nodes ed.resume ed.revoke ed.shards \
-                       ed.slots ed.sync ed.ticket";
+const IMPLIED: &str = "ed.after ed.deadline ed.families ed.fate ed.heir ed.hold ed.id ed.ids ed.mark ed.nodes ed.resume \
+                       ed.revoke ed.shards ed.slots ed.sync ed.ticket";
 /// The subcommands of the commands that have no rows for them.
 const SUBCOMMANDS: [(&str, &str); 5] = [
     ("command", "count docs getkeys getkeysandflags help info list"),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use edkv_wire::ErrorReply;
+use ed_raft::Time;
+use edkv_wire::{ErrorReply, SLOTS};
 
 use crate::dispatch::Dialect;
 use crate::{Args, Call, Command, Flags, Node, Result, bad_input, number};
@@ -11,6 +12,7 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let rows = [
         Command::new("ed.hold", 2, Flags::NONE, hold),
         Command::new("ed.resume", -1, Flags::NONE, resume),
+        Command::new("ed.heir", -3, Flags::NO_MULTI, heir),
         Command::new("asking", 1, Flags::NONE, asking),
         Command::new("echo", 2, Flags::NONE, ping),
         Command::new("ping", -1, Flags::NONE, ping),
@@ -43,6 +45,20 @@ fn resume<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         _ => return Err(bad_input("syntax error: use ED.RESUME [shard [last-slot]]")),
     }
     call.expect_refusals();
+    call.ok()
+}
+
+/// `ED.HEIR slot connected [settled]`: the next transaction is forwarded. The times say when its client connected, and when
+/// that last ended any watch in `slot`. They are on the clock of `ED.DEADLINE`.
+fn heir<N: Node>(call: &mut Call<N>, args: Args) -> Result {
+    let time = |ms| number(ms).map(|ms: u64| Time(ms.saturating_mul(1_000_000)));
+    let slot = u16::try_from(number(args[1])?).ok().filter(|&slot| slot < SLOTS && args.len() <= 4);
+    let slot = slot.ok_or_else(|| bad_input("syntax error: use ED.HEIR slot connected [settled]"))?;
+    let (connected_at, settled_at) = (time(args[2])?, args.get(3).copied().map(time).transpose()?);
+    call.transaction.heir.stand_in(connected_at, call.now.time);
+    if let Some(at) = settled_at {
+        call.transaction.heir.settle(call.node.shard_of(slot), slot, at.min(call.now.time));
+    }
     call.ok()
 }
 

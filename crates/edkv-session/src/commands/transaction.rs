@@ -20,7 +20,7 @@ use super::scripts::{self, Queued};
 use super::withheld::{Answer, conclude, is_pop, note_pop};
 use crate::dispatch::{self, FirstKey, Handler, Keys, route};
 use crate::push::publishing::{is_publish, with_drafts};
-use crate::{Args, BRIEF_HOLD, Call, Caller, Command, Flags, Node, Result, Stop, bad_input};
+use crate::{Args, BRIEF_HOLD, Call, Caller, Command, Flags, Node, Result, Stop, bad_input, forwarding};
 
 /// The most bytes of queued commands and watched keys in one session.
 const MAX_BYTES: usize = 2 * MAX_REQUEST_BYTES;
@@ -82,7 +82,7 @@ pub(crate) struct Transaction {
     /// When `EXEC` first came to a shard that served.
     judged_at: Option<Time>,
     /// This field and the next outlast each transaction.
-    heir: Heir,
+    pub(crate) heir: Heir,
     /// Whether the last transaction was aborted for an orphan. phpredis then sends `DISCARD`. It would read only one byte
     /// of an error, and take the rest for its next reply.
     may_discard: bool,
@@ -123,6 +123,15 @@ impl Transaction {
 
     pub(crate) fn may_write(&self) -> bool {
         self.may_write
+    }
+
+    pub(crate) fn is_watched(&self) -> bool {
+        !self.watches.is_empty() || self.has_dropped_watches
+    }
+
+    /// Whether `EXEC` would do the same on any connection that had queued these commands.
+    pub(crate) fn is_self_contained(&self) -> bool {
+        !self.is_watched() && !self.has_failed && !self.crosses_slots && self.keyless == 0
     }
 
     pub(crate) fn has_failed(&self) -> bool {
@@ -273,7 +282,7 @@ fn enter_to_watch<'a, N: Node>(call: &mut Call<'a, N>, slot: u16) -> Result<N::L
 pub(crate) fn enqueue<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args, key: Option<&FirstKey>) -> Result {
     let action = check_for_queue(call, command, args, key).inspect_err(|_| call.transaction.mark_failed())?;
     call.transaction.queued.push(action, args);
-    call.transaction.may_write |= crate::forwarding::writes(command);
+    call.transaction.may_write |= forwarding::writes(command);
     call.out().queued();
     Ok(())
 }
@@ -324,26 +333,24 @@ fn check_for_queue<N: Node>(
         }
     };
     // As in Redis, `MOVED` is sent while queueing. Other refusals may have ended by `EXEC`. A watched transaction is left
-    // for `EXEC` to abort.
+    // for `EXEC` to abort, and a forwarded one for `EXEC` to route.
     let is_routed =
         (slot == call.transaction.slot && call.transaction.routed_at == Some(call.now.time)) || call.is_on_replica();
     if let Some(slot) = slot.filter(|_| call.transaction.watches.is_empty() && !is_routed) {
         let number = *call.routing.last_shard.insert(call.node.shard_of(slot));
         let serving = call.node.lock(number).map(|shard| shard.serving(call.now));
-        let mut refuse = |refusal| {
+        let redirection = serving.map_or(Some(Refusal::NotLeader(None)), |serving| {
+            serving.err().filter(|refusal| matches!(refusal, Refusal::NotLeader(Some(_))))
+        });
+        if let Some(refusal) = redirection.filter(|_| !forwarding::takes_transaction(call, number)) {
             // The transaction can no longer run. Its `EXEC` will only cache the script.
             if matches!(action, Action::Script) && call.transaction.admit(None, args).is_ok() {
                 call.transaction.queued.push(Action::Script, args);
             }
-            Err(route::refuse(call, slot, refusal))
-        };
-        match serving {
-            None => return refuse(Refusal::NotLeader(None)),
-            Some(Err(refusal @ Refusal::NotLeader(Some(_)))) => return refuse(refusal),
-            Some(_) if call.transaction.slot.is_none_or(|own| own == slot) => {
-                call.transaction.routed_at = Some(call.now.time)
-            }
-            Some(_) => {}
+            return Err(route::refuse(call, slot, refusal));
+        }
+        if call.transaction.slot.is_none_or(|own| own == slot) {
+            call.transaction.routed_at = Some(call.now.time);
         }
     }
     call.transaction.admit(slot, args).map(|()| action)
@@ -367,9 +374,14 @@ fn run_queued<N: Node>(call: &mut Call<N>) -> Result {
         run_steps(call, &steps)
     };
     call.transaction.queued = steps;
-    match outcome {
-        Err(Stop::Suspend(_)) => call.transaction.is_open = true,
-        _ => call.transaction.end(call.node),
+    call.transaction.is_open = match &outcome {
+        Err(Stop::Suspend(_)) => true,
+        // `forwarding::around` ends the transaction, once it has decided whether to forward it.
+        Err(Stop::Error(error)) => matches!(**error, ErrorReply::Moved { .. }) && call.routing.forwarding.is_some(),
+        Ok(()) => false,
+    };
+    if !call.transaction.is_open {
+        call.transaction.end(call.node);
     }
     outcome
 }

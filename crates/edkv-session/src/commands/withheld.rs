@@ -178,7 +178,8 @@ fn ask<N: Node>(call: &mut Call<N>, read: &WithheldRead) -> Result {
         Ok(None) if shard.is_serving(now) => {
             drop(shard);
             route::refuse(call, read.slot, Refusal::WindowFull);
-            Err(call.routing.dialect.not_now("no majority has confirmed what this command read").into())
+            let why = "no majority has confirmed what this command read";
+            Err(call.routing.dialect.not_now(route::refusal_text(read.receipt.shard, why)).into())
         }
         _ if mutant::on("show-what-a-deposed-leader-read") => Ok(()),
         _ => run_again,

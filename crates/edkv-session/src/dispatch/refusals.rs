@@ -1,5 +1,7 @@
 //! The reply to a command that its shard has refused, or that would overtake such a command.
 
+use std::fmt::Display;
+
 use ed_raft::Refusal;
 use edkv_wire::ErrorReply;
 
@@ -47,6 +49,16 @@ pub(super) fn send_back<N: Node>(call: &mut Call<N>, slot: u16) -> ErrorReply {
         call.close_after_reply();
     }
     if redirection.is_moved { ErrorReply::Moved { slot, address } } else { ask(slot, &address) }
+}
+
+/// The words of each `TRYAGAIN` that a script can get. A forwarding node tells those from the script's own errors by their start.
+pub(crate) fn refusal_text(shard: u32, why: impl Display) -> String {
+    format!("shard {shard}: {why}")
+}
+
+pub(crate) fn is_refusal_text(text: &str) -> bool {
+    let shard = text.strip_prefix("shard ").and_then(|rest| rest.split_once(": "));
+    shard.is_some_and(|(number, _)| number.parse::<u32>().is_ok())
 }
 
 pub(crate) fn ask(slot: u16, address: &str) -> ErrorReply {
@@ -105,7 +117,7 @@ fn reply_until_resumed<N: Node>(call: &Call<N>, slot: u16) -> ErrorReply {
     let number = call.node.shard_of(slot);
     let serving = call.node.lock(number).map(|shard| shard.serving(call.now));
     match serving.unwrap_or(Err(Refusal::NotLeader(None))) {
-        Ok(_) => ErrorReply::TryAgain(format!("shard {number}: an earlier command was refused").into()),
+        Ok(_) => ErrorReply::TryAgain(refusal_text(number, "an earlier command was refused").into()),
         Err(refusal) => reply(call, slot, refusal),
     }
 }
@@ -186,7 +198,7 @@ pub(crate) fn reply_without_guess(
     refusal: Refusal,
 ) -> ErrorReply {
     let Refusal::NotLeader(leader) = refusal else {
-        return dialect.not_now(format!("shard {shard}: {refusal}"));
+        return dialect.not_now(refusal_text(shard, refusal));
     };
     match node.address_to_ask(shard, leader) {
         Some(address) => ErrorReply::Moved { slot, address: dialect.spell(address) },

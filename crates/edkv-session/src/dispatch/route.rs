@@ -12,7 +12,9 @@ use edkv_wire::{ErrorReply, Receipt, SlotMap};
 
 use super::batch::Batch;
 use super::library::{Library, USUAL_HOLD};
-pub(crate) use super::refusals::{ask, check_order, redirect, refuse, reply, reply_without_guess};
+pub(crate) use super::refusals::{
+    ask, check_order, is_refusal_text, redirect, refusal_text, refuse, reply, reply_without_guess,
+};
 use super::refusals::{
     check_batch, follows_unseen_refusal, is_routed_by_key, note_missed_deadline, note_refusal, send_back,
 };
@@ -281,7 +283,7 @@ fn refuse_late<N: Node>(call: &mut Call<N>, shard: N::Locked<'_>, slot: u16, why
         Late::GivenUp => refuse(call, slot, Refusal::Settling),
         Late::PastDeadline => {
             note_missed_deadline(call, slot);
-            ErrorReply::TryAgain(format!("shard {number}: the write came after its deadline").into()).into()
+            ErrorReply::TryAgain(refusal_text(number, "the write came after its deadline").into()).into()
         }
     }
 }

@@ -3,6 +3,7 @@
 //! - After `ED.RESUME`, a refusal stands until the line has had every reply, and resumes.
 //! - After `ED.TICKET`, no write lands in a term that began after it was sent.
 //! - `ED.DEADLINE` lets no write land after this node has called it unknown.
+//! - `ED.HEIR` keeps a transaction from committing without a `WATCH` that its client sent on another connection.
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,6 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use ed_raft::{NodeId, Time};
+use edkv_core::replica::Heir;
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Protocol, Stop, Token, Tokens, encode_request};
 
@@ -39,7 +41,9 @@ pub(super) struct Line {
     input: Vec<u8>,
     /// The unanswered requests. `None` stands for one of the line's own.
     sent: VecDeque<Option<Request>>,
-    /// How many tokens the first of those still lacks, once its reply has begun.
+    /// How many commands of the first of those the leader has queued.
+    queued: usize,
+    /// How many tokens that request still lacks, once its reply has begun.
     missing: usize,
     /// A reading of the leader's clock in milliseconds, and a later time on this node's.
     clock: Option<(u64, Time)>,
@@ -56,19 +60,33 @@ pub(super) struct Line {
 pub(super) enum Outcome {
     /// The reply is in its gap.
     Answered,
+    /// The same, and the reply is `EXECABORT`.
+    Aborted,
     NotApplied,
     Unknown,
 }
 
 impl Line {
     pub(super) fn open<N: Node>(call: &mut Call<N>, leader: NodeId) -> Self {
-        let (output, input, sent, missing, clock, has_refusal) = Default::default();
+        let (output, input, sent, queued, missing, clock, has_refusal) = Default::default();
         // The leader could not check a login that this node has not.
         let grant = Some(&call.user.grant).filter(|grant| grant.claim().is_none());
         let pipe = grant.and_then(|grant| call.node.dial_as(leader, grant.name()));
         let (deadline, active_at, led_at) = (Time::ZERO, call.now.time, call.now.time);
-        let mut line =
-            Self { leader, pipe, output, input, sent, missing, clock, deadline, has_refusal, active_at, led_at };
+        let mut line = Self {
+            leader,
+            pipe,
+            output,
+            input,
+            sent,
+            queued,
+            missing,
+            clock,
+            deadline,
+            has_refusal,
+            active_at,
+            led_at,
+        };
         if call.out().protocol() == Protocol::Resp3 {
             line.say(&["HELLO", "3"]);
         }
@@ -109,19 +127,38 @@ impl Line {
         self.output.capacity() + self.input.capacity() + self.sent.capacity() * size_of::<Request>()
     }
 
-    pub(super) fn send(&mut self, request: Request, now: Time) {
+    /// What the leader's clock shows at `time` at least, in milliseconds. `None` if that is before the clock began.
+    fn time_there(&self, time: Time) -> Option<u64> {
+        let (ms, read_at) = self.clock?;
+        Some((Duration::from_millis(ms) + (time - read_at)).checked_sub(read_at - time)?.as_millis() as u64)
+    }
+
+    pub(super) fn send<N: Node>(&mut self, call: &Call<N>, request: Request) {
+        let now = call.now.time;
         if self.sent.is_empty() {
             self.active_at = now;
         }
         if std::mem::take(&mut self.has_refusal) {
             self.say(&["ED.RESUME"]);
         }
-        if let Some((ms, read_at)) = self.clock.filter(|_| now + DEADLINE / 2 > self.deadline) {
+        if let Some(ms) = self.time_there(now + DEADLINE).filter(|_| now + DEADLINE / 2 > self.deadline) {
             self.deadline = now + DEADLINE;
-            self.say(&["ED.DEADLINE", &(ms + (self.deadline - read_at).as_millis() as u64).to_string()]);
+            self.say(&["ED.DEADLINE", &ms.to_string()]);
+        }
+        if request.is_transaction() {
+            self.begin_transaction(&call.transaction.heir, call.node.shard_of(request.slot), request.slot);
         }
         self.output.extend(&request.bytes);
         self.sent.push_back(Some(request));
+    }
+
+    fn begin_transaction(&mut self, heir: &Heir, shard: u32, slot: u16) {
+        let connected = self.time_there(heir.connected_at()).unwrap_or(0).to_string();
+        match heir.settled_at(shard, slot).and_then(|at| self.time_there(at)) {
+            Some(settled) => self.say(&["ED.HEIR", &slot.to_string(), &connected, &settled.to_string()]),
+            None => self.say(&["ED.HEIR", &slot.to_string(), &connected]),
+        }
+        self.say(&["MULTI"]);
     }
 
     pub(super) fn hang_up(&mut self) {
@@ -174,13 +211,27 @@ impl Line {
                 (None, Token::Error(_)) => return None,
                 (None, &Token::Int(ms)) if is_first => self.clock = Some((ms.try_into().ok()?, call.node.now().time)),
                 (None, _) => {}
+                // After an error here, `EXEC` fails too.
+                (Some(request), _) if self.queued < request.queued => {
+                    (self.queued, start) = (self.queued + 1, tokens.position());
+                    continue;
+                }
                 (Some(request), Token::Error(text)) if is_first && request.is_refused_by(&ErrorReply::parse(text)) => {
                     (self.has_refusal, outcome) = (true, Outcome::NotApplied);
                 }
-                (Some(request), _) => call.replies.extend_reply(request.gap, &input[start..tokens.position()]),
+                (Some(request), token) => {
+                    if is_first
+                        && request.is_transaction()
+                        && matches!(token, Token::Error(text) if text.starts_with(b"EXECABORT"))
+                    {
+                        outcome = Outcome::Aborted;
+                    }
+                    call.replies.extend_reply(request.gap, &input[start..tokens.position()]);
+                }
             }
             self.missing = self.missing.saturating_sub(1) + if let Token::Array(len) = token { len } else { 0 };
             if self.missing == 0 {
+                self.queued = 0;
                 ended.extend(self.sent.pop_front().flatten().map(|request| (request, outcome)));
             }
             start = tokens.position();

@@ -4,23 +4,24 @@
 //! shard, and goes on answering for the shard after the lead has left. A tie ends when the connection has long written
 //! nothing there, or at a refusal, which the shard's later commands must share.
 //!
-//! A command that leaves state in its connection is never forwarded: a transaction, a watch, a subscription or a tracked read.
-//! A node that stops or is cut off must redirect too.
+//! A command that leaves state in its connection is never forwarded: a watch, a subscription or a tracked read. A node that stops
+//! or is cut off cannot forward either. Such a command is redirected, unless the library would then repeat an earlier write.
 
 mod line;
 mod queue;
+mod request;
 
 use std::time::Duration;
 
 use ed_raft::Time;
 use edkv_wire::ErrorReply;
-use edkv_wire::resp::encode_request;
 
 pub use self::line::Pipe;
 use self::queue::Queue;
-use crate::commands::{feed, scripts, withheld};
-use crate::dispatch::{Dialect, Handler, route};
-use crate::{Args, BRIEF_HOLD, Call, Command, Node, Result, Stop, Suspended};
+pub(crate) use self::request::{Request, writes};
+use self::request::{blocks, is_plain, slot_of};
+use crate::dispatch::{Handler, route};
+use crate::{Args, BRIEF_HOLD, Call, Command, Flags, Node, Result, Stop, Suspended};
 
 /// How long a tie outlasts its last write. A library learns of the leader only from the `MOVED` that comes afterwards.
 const TIE: Duration = Duration::from_secs(10);
@@ -52,24 +53,6 @@ enum Tie {
     WrittenHere(Time),
     Forwarded(Time),
     Refused,
-}
-
-/// A command on its way to a leader.
-pub(crate) struct Request {
-    bytes: Vec<u8>,
-    command: &'static str,
-    slot: u16,
-    writes: bool,
-    /// The command may wait for data, and no later command may run meanwhile.
-    blocks: bool,
-    /// The client has chosen how long the reply may take, or the reply has a popped job.
-    may_take_long: bool,
-    follows_write: bool,
-    is_script: bool,
-    /// The gap for the reply.
-    gap: u64,
-    /// Since when no leader has taken the command.
-    held_since: Time,
 }
 
 impl Forwarding {
@@ -116,49 +99,104 @@ pub(crate) fn around<N: Node>(
         return Ok(());
     }
     let (refusals, is_in_multi) = (call.routing.batch.refusals(), call.transaction.is_open());
+    let (is_exec, is_watched) = (is_in_multi && command.name == "exec", call.transaction.is_watched());
+    let writes = match is_in_multi {
+        true => is_exec && call.transaction.may_write() && call.transaction.has_keys(),
+        // A script without keys may use no shard.
+        false => {
+            writes(command)
+                && (!matches!(command.handler, Handler::Script(_)) || slot_of(call, command, args).is_some())
+        }
+    };
     if matches!(command.name, "ed.sync" | "ed.fate") {
         state(call).running_wait = Request::if_tied(call, command, args).map(Box::new);
     }
     let result = run(call);
     state(call).running_wait = None;
-    let Some(shard) = call.routing.last_shard else { return result };
-    let is_script = matches!(command.handler, Handler::Script(_));
-    match result {
-        Ok(()) if is_in_multi => Ok(()),
-        // A script without keys may have used no shard.
-        Ok(()) if writes(command) && (!is_script || slot_of(call, command, args).is_some()) => {
-            *state(call).tie(shard) = Tie::WrittenHere(now);
-            state(call).note_write(shard, now);
+    let result = match (result, call.routing.last_shard) {
+        (Ok(()), Some(shard)) if writes => {
+            // A watched transaction gets nil in place of a refusal, so its success does not show that the refusal has ended.
+            if !(is_exec && is_watched && matches!(state(call).tie(shard), Tie::Refused)) {
+                *state(call).tie(shard) = Tie::WrittenHere(now);
+                state(call).note_write(shard, now);
+            }
             Ok(())
         }
-        Err(Stop::Error(error)) => {
-            call.streak.end();
-            if let ErrorReply::Moved { slot, address } = &*error
-                && is_in_multi
-                && call.routing.library.stops_at_a_moved_transaction()
-                && is_led_elsewhere(call, shard)
-            {
-                return Err(route::ask(*slot, address).into());
-            }
-            if call.routing.batch.refusals() > refusals {
-                if matches!(*error, ErrorReply::Moved { .. })
-                    // In a handover, a replica names its successor before that leads.
-                    && (call.node.lock(shard).is_some() || is_led_elsewhere(call, shard))
-                    && let Some(mut request) = Request::if_tied(call, command, args)
-                {
-                    request.held_since = call.routing.batch.began().unwrap_or(now);
-                    call.routing.batch.forget_refusals_after(refusals);
-                    call.drop_progress();
-                    forward(call, request);
-                    return Ok(());
-                }
-                untie(call, shard);
-            }
-            let follows_write = follows_write_to(call, shard) && !is_in_multi;
-            Err(call.routing.library.unless_it_repeats(*error, follows_write).into())
-        }
-        other => other,
+        (Err(Stop::Error(error)), Some(shard)) => forward_or_fail(call, (command, args), shard, refusals, *error),
+        (other, _) => other,
+    };
+    if is_exec && call.transaction.is_open() && matches!(result, Err(Stop::Error(_))) {
+        call.transaction.end(call.node);
     }
+    result
+}
+
+/// Ends a command that has got `error` here. Its batch had this many `refusals` before.
+fn forward_or_fail<N: Node>(
+    call: &mut Call<N>,
+    (command, args): (&Command<N>, Args),
+    shard: u32,
+    refusals: usize,
+    error: ErrorReply,
+) -> Result {
+    call.streak.end();
+    if call.routing.batch.refusals() > refusals {
+        if matches!(error, ErrorReply::Moved { .. })
+            // In a handover, a replica names its successor before that leads.
+            && (call.node.lock(shard).is_some() || is_led_elsewhere(call, shard))
+            && let Some(mut request) = Request::if_tied(call, command, args)
+        {
+            let served_at = if let Tie::WrittenHere(at) = *state(call).tie(shard) { at } else { Time::ZERO };
+            request.held_since = call.routing.batch.began().unwrap_or(call.now.time).max(served_at);
+            call.routing.batch.forget_refusals_after(refusals);
+            call.drop_progress();
+            forward(call, request);
+            return Ok(());
+        }
+        untie(call, shard);
+    }
+    let follows_write = follows_write_to(call, shard);
+    Err(least_harmful(call, error, follows_write, call.transaction.is_open()).into())
+}
+
+/// What to tell the library of an `error` that forwarding could not spare it.
+fn least_harmful<N: Node>(call: &Call<N>, error: ErrorReply, follows_write: bool, is_transaction: bool) -> ErrorReply {
+    let library = call.routing.library;
+    match error {
+        ErrorReply::Moved { slot, address }
+            if is_transaction
+                && library.stops_at_a_moved_transaction()
+                && is_led_elsewhere(call, call.node.shard_of(slot)) =>
+        {
+            route::ask(slot, &address)
+        }
+        error => library.unless_it_repeats(error, follows_write),
+    }
+}
+
+/// Whether this node still answers for `shard`, to a command that `blocks` or not.
+fn is_tied<N: Node>(call: &mut Call<N>, shard: u32, blocks: bool) -> bool {
+    let (library, now, is_stopping) = (call.routing.library, call.now.time, call.node.is_stopping());
+    let state = state(call);
+    let follows_write = state.pipeline_wrote_at.is_some();
+    match *state.tie(shard) {
+        Tie::Refused => false,
+        Tie::None if !library.is_always_tied() => false,
+        // A pop that waits through this node loses its job if either node fails.
+        _ if blocks => follows_write && library.repeats_pipelines() && state.queue.is_empty(),
+        _ if follows_write || is_stopping => follows_write,
+        Tie::WrittenHere(at) | Tie::Forwarded(at) if !library.is_always_tied() => now - at < TIE,
+        _ => true,
+    }
+}
+
+/// Whether the open transaction has been forwarded, or can be. It is then redirected at its `EXEC`, if at all.
+pub(crate) fn takes_transaction<N: Node>(call: &mut Call<N>, shard: u32) -> bool {
+    call.transaction.heir.is_stand_in()
+        || (call.routing.forwarding.is_some()
+            && is_plain(call)
+            && call.transaction.is_self_contained()
+            && is_tied(call, shard, false))
 }
 
 /// Whether the running command may share its pipeline with a write to `shard`. A pipeline that redis-rs repeats has one slot,
@@ -180,11 +218,17 @@ fn behind_forwarded<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Arg
     {
         return Ok(Some(request));
     }
+    let only_queues = command.name == "multi" || (call.transaction.is_open() && !command.has(Flags::IMMEDIATE));
+    let may_change_settings = match call.transaction.is_open() {
+        true => !only_queues && slot.is_none(),
+        false => matches!(command.name, "auth" | "hello" | "reset" | "readonly" | "readwrite"),
+    };
     let queue = &mut state(call).queue;
-    if matches!(command.name, "auth" | "hello" | "reset" | "readonly" | "readwrite") {
+    if may_change_settings {
         queue.close_lines();
     }
-    if queue.is_empty() || (has_room && !blocks(command, args) && slot.is_some_and(|slot| !queue.covers(slot))) {
+    let is_independent = only_queues || (!blocks(command, args) && slot.is_some_and(|slot| !queue.covers(slot)));
+    if queue.is_empty() || (has_room && is_independent) {
         return Ok(None);
     }
     if state(call).queue.suspended.is_none() {
@@ -216,14 +260,18 @@ fn forward<N: Node>(call: &mut Call<N>, request: Request) {
     if request.writes && !is_stopping {
         state.note_write(shard, now);
     }
+    if request.is_transaction() {
+        call.transaction.end(call.node);
+    }
     forward_into(call, gap, request);
 }
 
 /// Forwards a command whose reply belongs in `gap`.
-pub(crate) fn forward_into<N: Node>(call: &mut Call<N>, gap: u64, request: Request) {
+pub(crate) fn forward_into<N: Node>(call: &mut Call<N>, gap: u64, mut request: Request) {
     let node = call.node;
+    request.gap = gap;
     call.replies.set_awaits_leader(gap, true);
-    state(call).queue.push(node, Request { gap, ..request });
+    state(call).queue.push(node, request);
 }
 
 /// Takes the leaders' replies, and sends what can be sent. Call this after requests have run, or the session was woken.
@@ -234,88 +282,4 @@ pub(crate) fn poll<N: Node>(call: &mut Call<N>) {
         queue.poll(call);
         state(call).queue = queue;
     }
-}
-
-impl Request {
-    /// Whether the leader has not run the request. A script may write, and then return a `TRYAGAIN` of its own.
-    fn is_refused_by(&self, error: &ErrorReply) -> bool {
-        match error {
-            ErrorReply::TryAgain(why) if self.is_script => {
-                let shard = why.strip_prefix("shard ").and_then(|rest| rest.split_once(": "));
-                shard.is_some_and(|(number, _)| number.parse::<u32>().is_ok())
-            }
-            _ => error.is_refusal(),
-        }
-    }
-
-    /// `None` unless the running command may be forwarded.
-    fn if_tied<N: Node>(call: &mut Call<N>, command: &Command<N>, args: Args) -> Option<Self> {
-        let (slot, library, now) = (slot_of(call, command, args)?, call.routing.library, call.now.time);
-        let (shard, blocks, is_stopping) = (call.node.shard_of(slot), blocks(command, args), call.node.is_stopping());
-        let state = state(call);
-        let follows_write = state.pipeline_wrote_at.is_some();
-        let is_tied = match *state.tie(shard) {
-            Tie::Refused => false,
-            Tie::None if !library.is_always_tied() => false,
-            // A pop that waits through this node loses its job if either node fails.
-            _ if blocks => follows_write && library.repeats_pipelines() && state.queue.is_empty(),
-            _ if follows_write || is_stopping => follows_write,
-            Tie::WrittenHere(at) | Tie::Forwarded(at) if !library.is_always_tied() => now - at < TIE,
-            _ => true,
-        };
-        let may_take_long = blocks || withheld::is_pop(command.name) || matches!(command.handler, Handler::Function(_));
-        is_tied.then(|| Self {
-            bytes: encode(call, command, args),
-            command: command.name,
-            slot,
-            writes: writes(command),
-            blocks,
-            may_take_long,
-            follows_write: follows_write_to(call, shard),
-            is_script: matches!(command.handler, Handler::Script(_)),
-            gap: 0,
-            held_since: now,
-        })
-    }
-}
-
-/// The slot of a command that would do the same on any connection of its user.
-fn slot_of<N: Node>(call: &Call<N>, command: &Command<N>, args: Args) -> Option<u16> {
-    let key = match command.handler {
-        _ if call.routing.dialect != Dialect::Redis || call.is_on_replica() => None,
-        _ if call.transaction.is_open() || call.is_tracking() || call.routing.is_asked_once || call.is_silent() => None,
-        Handler::Data(data) => data.spec.keys(args).next().filter(|_| !feed::is_read_by(data.spec, args)),
-        Handler::Script(_) => return scripts::declared_slot(args).ok()?,
-        _ => matches!(command.name, "ed.mark" | "ed.sync" | "ed.fate" | "spublish").then(|| args[1]),
-    };
-    key.map(edkv_wire::slot)
-}
-
-pub(crate) fn writes<N: Node>(command: &Command<N>) -> bool {
-    match command.handler {
-        Handler::Data(data) => data.spec.writes,
-        Handler::Script(form) => !form.read_only,
-        _ => command.name == "spublish",
-    }
-}
-
-fn blocks<N: Node>(command: &Command<N>, args: Args) -> bool {
-    matches!(command.handler, Handler::Data(data) if data.spec.blocks)
-        && (!command.name.starts_with("xread") || args.iter().any(|arg| arg.eq_ignore_ascii_case(b"block")))
-}
-
-/// The library takes a script for cached where it has sent it. So this node caches the script, and the leader gets its source.
-fn encode<N: Node>(call: &Call<N>, command: &Command<N>, args: Args) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    if let Handler::Script(form) = command.handler {
-        if !form.by_digest {
-            scripts::cache(call, args[1]);
-        } else if let Some(source) = call.node.scripts().source(args[1]) {
-            let name: &[u8] = if form.read_only { b"EVAL_RO" } else { b"EVAL" };
-            encode_request(&mut bytes, &[&[name, &source], &args[2..]].concat());
-            return bytes;
-        }
-    }
-    encode_request(&mut bytes, args);
-    bytes
 }

@@ -10,7 +10,7 @@ use ed_raft::{NodeId, Time};
 use edkv_wire::ErrorReply;
 
 use super::line::{Line, Outcome};
-use super::{Request, untie};
+use super::{Request, least_harmful, untie};
 use crate::dispatch::library::USUAL_HOLD;
 use crate::dispatch::route;
 use crate::session::Ticket;
@@ -52,6 +52,8 @@ struct Lane {
     /// Those of them that are on a line, and (below) its leader.
     sent: usize,
     leader: Option<NodeId>,
+    /// When a leader last answered one. Until then, the later ones were only waiting their turn, and were not held.
+    answered_at: Time,
 }
 
 impl Queue {
@@ -104,6 +106,7 @@ impl Queue {
                 unanswered: 0,
                 sent: 0,
                 leader: None,
+                answered_at: Time::ZERO,
             });
         }
         self.lane(request.slot).unanswered += 1;
@@ -145,7 +148,14 @@ impl Queue {
         for (mut request, outcome) in self.lines[at].receive(call, cx) {
             self.lane(request.slot).sent -= 1;
             match outcome {
-                Outcome::Answered => self.finish(call, &request, None),
+                Outcome::Answered | Outcome::Aborted => {
+                    if matches!(outcome, Outcome::Aborted) {
+                        let (shard, now) = (call.node.shard_of(request.slot), call.node.now().time);
+                        call.transaction.heir.settle(shard, request.slot, now);
+                    }
+                    self.lane(request.slot).answered_at = now;
+                    self.finish(call, &request, None);
+                }
                 Outcome::Unknown => {
                     let words = "the command was forwarded to the shard's leader, which gave no answer";
                     let error = if request.writes { ErrorReply::Unknown } else { ErrorReply::Timeout };
@@ -187,6 +197,7 @@ impl Queue {
         if !is_first && lane.leader != leader {
             return false;
         }
+        let held_since = held_since.max(lane.answered_at);
         let is_out_of_reach = match leader {
             _ if self.is_given_up || (is_first && now - held_since >= USUAL_HOLD) => true,
             // A guess means that this node is cut off.
@@ -197,7 +208,7 @@ impl Queue {
                     self.lines.len() - 1
                 });
                 if self.lines[at].takes_requests() {
-                    self.lines[at].send(self.unsent.remove(&gap).expect("it is the first"), now);
+                    self.lines[at].send(call, self.unsent.remove(&gap).expect("it is the first"));
                     let lane = self.lane(slot);
                     (lane.leader, lane.sent) = (Some(leader), lane.sent + 1);
                     return true;
@@ -217,11 +228,16 @@ impl Queue {
         for (_, request) in Vec::from_iter(self.unsent.extract_if(.., |_, request| slots.contains(&request.slot))) {
             untie(call, call.node.shard_of(request.slot));
             let error = route::redirect(call, request.slot);
-            self.finish(call, &request, Some(call.routing.library.unless_it_repeats(error, request.follows_write)));
+            let error = least_harmful(call, error, request.follows_write, request.is_transaction());
+            self.finish(call, &request, Some(error));
         }
     }
 
     fn finish<N: Node>(&mut self, call: &mut Call<N>, request: &Request, error: Option<ErrorReply>) {
+        // A command that has waited for this request was not being held.
+        if request.blocks || (error.is_none() && self.suspended.is_some()) {
+            call.routing.batch.restart_clock(call.now.time);
+        }
         if let Some(error) = error {
             call.caller.count_late_error(request.command, &error);
             let reply = call.replies.reply_in(request.gap);
@@ -230,10 +246,7 @@ impl Queue {
         }
         call.replies.set_awaits_leader(request.gap, false);
         call.replies.close_gaps();
-        if request.blocks {
-            self.is_blocked = false;
-            call.routing.batch.restart_clock(call.now.time);
-        }
+        self.is_blocked &= !request.blocks;
         self.lane(request.slot).unanswered -= 1;
         self.lanes.retain(|lane| lane.unanswered > 0);
         self.bytes -= request.bytes.len();

@@ -35,7 +35,7 @@ fn forwarded(options: Options) -> Result<(Cluster, Connection)> {
     Ok((cluster, library))
 }
 
-fn error_text(reply: Reply) -> String {
+pub(super) fn error_text(reply: Reply) -> String {
     if let Reply::Error(error) = reply { error.to_string() } else { format!("{reply:?}") }
 }
 
@@ -193,6 +193,31 @@ fn a_forwarded_script_runs_once_although_its_own_error_has_the_code_of_a_refusal
         assert_eq!(error_text(library.call(&["EVAL", script, "1", error])?), error);
         assert_eq!(library.call(&["GET", error])?, bulk("1"));
     }
+    Ok(())
+}
+
+#[test]
+fn a_forwarded_script_never_gets_the_leader_s_tryagain() -> Result<()> {
+    let (cluster, mut library) = forwarded(Options { shards: 1, ..losing() })?;
+    let rules = ["ACL", "SETUSER", "billing", "on", ">secret", "~*", "+@all", "durable"];
+    assert_eq!([library.call(&rules)?, library.call(&["AUTH", "billing", "secret"])?], [ok(), ok()]);
+    assert_eq!(library.call(&["GET", "trip"])?, bulk("booked"));
+    ["a0", "c0"].into_iter().try_for_each(|id| cluster.node(id).set_flushes(Flushes::Hung))?;
+    assert_eq!(cluster.node("b0").connect()?.call(&["SET", "trip", "paid"])?, ok());
+    let reply = library.call(&["EVAL", "return redis.call('GET', KEYS[1])", "1", "trip"])?;
+    assert!(is_refusal(&reply) && !matches!(reply, Reply::Error(ErrorReply::TryAgain(_))), "{reply:?}");
+    Ok(())
+}
+
+/// The unread replies delay the write at the leader until its deadline has passed, so it must be sent again.
+#[test]
+fn a_forwarded_pipeline_may_take_longer_than_a_hold() -> Result<()> {
+    let (_cluster, mut library) = forwarded(Options { shards: 1, ..losing() })?;
+    assert_eq!(library.call(&["SET", "large", &"x".repeat(1 << 20)])?, ok());
+    library.send_raw(format!("{}INCR trips\r\n", "GET large\r\n".repeat(150)).as_bytes())?;
+    thread::sleep(Duration::from_secs(6));
+    (0..150).try_for_each(|_| library.receive().map(drop))?;
+    assert_eq!(library.receive()?, Reply::Int(1));
     Ok(())
 }
 

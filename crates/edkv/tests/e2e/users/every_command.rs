@@ -230,7 +230,7 @@ fn every_blocked_command_ends_once_its_key_is_forbidden() -> Result<()> {
 fn a_command_is_queued_only_if_it_is_well_formed_and_can_run_in_its_place() -> Result<()> {
     const NEVER_QUEUED: &str = "acl|deluser acl|setuser client|reply cluster|countkeysinslot cluster|getkeysinslot \
         cluster|slot-stats command|getkeysandflags command|help dbsize ed.after ed.backup ed.confirmclock ed.dbsize ed.deadline ed.families ed.fate \
-        ed.feed ed.follow ed.imported ed.init ed.keys ed.place ed.recover ed.revoke ed.scan ed.slots ed.sync ed.ticket \
+        ed.feed ed.follow ed.heir ed.imported ed.init ed.keys ed.place ed.recover ed.revoke ed.scan ed.slots ed.sync ed.ticket \
         flushall flushdb keys monitor multi randomkey scan watch";
     let (_cluster, mut admin, _) = with_eve("+ping")?;
     let names = say(&mut admin, "ACL CAT fast")? + &say(&mut admin, "ACL CAT slow")?;
