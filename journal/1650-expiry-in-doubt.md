@@ -2,6 +2,8 @@
 
 2027-01-09
 
+Superseded in part: [skipped deadlines](bugs/2001-a-key-was-shown-past-a-skipped-deadline.md), [new lifetimes](bugs/2002-a-lifetime-began-in-doubt.md) and [small steps](bugs/2003-a-small-step-was-believed-at-once.md).
+
 ## The problem
 
 [An earlier page](bugs/164-when-no-majority-of-clocks-is-right.md) shows that the nodes cannot tell a wrong jump of their clocks from a correction. It concluded that they must guess. They can refuse.

@@ -206,8 +206,8 @@ impl Shard {
         let window_before =
             (memory_room < usize::MAX && self.gate(now.time).keeps_too_much_alive()).then(|| self.usage().window);
         let (reply_start, memory_before) = (out.len(), if room > 0 { self.store.memory() } else { 0 });
-        let doubtful_from =
-            (context.uncertainty_ms > TOLERATED_DOUBT_MS).then(|| self.clock.doubtful_from_ms(&self.replica, now));
+        let doubt_for_lifetimes =
+            (context.uncertainty_ms > TOLERATED_DOUBT_MS).then(|| self.clock.doubt_for_lifetimes_ms());
         let outcome = self.store.execute_hashed(
             &context,
             key,
@@ -215,7 +215,7 @@ impl Shard {
             #[inline(always)]
             |transaction, out| {
                 transaction.limit_version(version);
-                doubtful_from.inspect(|&ms| transaction.doubt_deadlines(ms));
+                doubt_for_lifetimes.inspect(|&ms| transaction.doubt_deadlines(ms));
                 window_before.inspect(|_| transaction.count_shared_nodes());
                 commands(transaction, out);
             },

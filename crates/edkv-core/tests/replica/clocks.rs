@@ -23,11 +23,17 @@ impl Group {
         String::from_utf8_lossy(&out.as_bytes()[1..]).trim_end().to_owned()
     }
 
+    /// How many keys `node` has kept, while it refuses to say whether `key` has expired.
+    pub(crate) fn kept_in_doubt(&mut self, node: u32) -> usize {
+        assert_eq!(self.call(node, "EXISTS key"), EXPIRY_IN_DOUBT);
+        self.shards[node as usize].store().len()
+    }
+
     pub(crate) fn pass(&mut self, time: Duration) {
         (0..time.as_millis()).for_each(|_| self.tick());
     }
 
-    fn set_lease(&mut self, ms: u64) {
+    pub(crate) fn set_lease(&mut self, ms: u64) {
         let config = ed_raft::Config { lease: Duration::from_millis(ms), ..self.shards[0].replica().config().clone() };
         self.shards.iter_mut().for_each(|shard| shard.configure(config.clone()));
         self.pass(Duration::from_millis(200));
@@ -329,7 +335,8 @@ fn a_leader_that_knows_only_two_clocks_which_differ_expires_nothing_early() {
         group.skews.insert(node, skew);
         group.wait();
         let time = group.shards[1].wall_time(group.clocks_of(1));
-        assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms) && time.earliest_ms < time.latest_ms);
+        assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms));
+        assert!(time.latest_ms - time.earliest_ms <= SLACK_MS);
         group.call(1, "MSET during 1 doomed 1");
         group.call(1, "EXPIRE during 3600");
         group.call(1, "EXPIRE doomed 0");
@@ -358,16 +365,20 @@ fn drift_since_a_follower_was_last_heard_expires_nothing_early() {
 }
 
 #[test]
-fn a_small_step_forward_is_believed_once_every_voter_has_made_it() {
+fn a_small_step_forward_is_taken_up_slowly_once_every_voter_has_made_it() {
     for order in [[0, 1, 2], [1, 2, 0], [2, 0, 1]] {
         let mut group = Group::new();
         group.call(0, "SET key 1 EX 6");
         for node in order {
-            assert_eq!(group.call(0, "EXISTS key"), "1", "{order:?}, before node {node}");
+            assert_eq!(group.shards[0].store().len(), 1, "{order:?}, before node {node}");
             group.skews.insert(node, 8000);
             group.pass(Duration::from_millis(500));
         }
+        group.pass(Duration::from_secs(4));
+        assert_eq!(group.kept_in_doubt(0), 1);
+        group.pass(Duration::from_secs(1));
         assert!(group.shards[0].store().is_empty());
+        group.pass(Duration::from_secs(8 * 16));
 
         // The steps are confirmed for good, so they no longer need every voter.
         let leader = group.fail_over();
@@ -388,9 +399,9 @@ fn a_step_forward_is_not_believed_by_the_next_leader_or_while_a_voter_is_down() 
         let leader = group.fail_over();
         group.skews.extend([(1, TWO_HOURS), (2, TWO_HOURS)]);
         group.wait();
-        assert_eq!(group.call(leader, "EXISTS key brief"), "2");
+        assert_eq!(group.kept_in_doubt(leader), 2);
         (0..2).for_each(|_| group.wait());
-        assert_eq!([group.call(leader, "EXISTS key"), group.call(leader, "EXISTS brief")], ["1", "0"]);
+        assert_eq!((group.kept_in_doubt(leader), &*group.call(leader, "EXISTS brief")), (1, "0"));
     }
 }
 
@@ -405,9 +416,9 @@ fn one_restart_confirms_no_step() {
         group.wait();
         group.start(2, None);
         group.wait();
-        assert_eq!(group.call(0, "EXISTS key brief"), "2");
+        assert_eq!(group.kept_in_doubt(0), 2);
         (0..2).for_each(|_| group.wait());
-        assert_eq!([group.call(0, "EXISTS key"), group.call(0, "EXISTS brief")], ["1", "0"]);
+        assert_eq!((group.kept_in_doubt(0), &*group.call(0, "EXISTS brief")), (1, "0"));
     }
 }
 
@@ -424,7 +435,7 @@ fn new_replicas_on_running_nodes_confirm_no_step() {
         (0..2).for_each(|_| group.wait());
         assert!(group.shards[node].replica().is_verified());
     }
-    assert_eq!(group.call(0, "EXISTS key"), "1");
+    assert_eq!(group.kept_in_doubt(0), 1);
 }
 
 /// A longer lease gives the silent clocks their votes back, and the leader then waits for them to report again.
@@ -735,7 +746,7 @@ fn clocks_that_boot_wrong_one_after_the_other_expire_nothing_early() {
         group.start(node, None);
         group.wait();
     }
-    assert_eq!(group.call(0, "EXISTS key"), "1");
+    assert_eq!(group.kept_in_doubt(0), 1);
 }
 
 /// The group is in just the state that it would have after a power cut of two hours, with one clock that is behind.
@@ -751,10 +762,10 @@ fn clocks_that_boot_wrong_together_expire_nothing_early() {
     group.start(0, Some(&disk));
     [1, 2].into_iter().for_each(|node| group.start(node, Some(&first_log(HistoryId(0), &[0, 1, 2]))));
     (0..3).for_each(|_| group.wait());
-    assert_eq!(group.call(0, "EXISTS key"), "1", "known issue: the wrong clocks erase the key");
+    assert_eq!(group.shards[0].store().len(), 1, "known issue: the wrong clocks erase the key");
 }
 
-/// Of two clocks, either may be right, and the last time on which three agreed is long ago.
+/// The last time on which three clocks agreed is long ago.
 #[test]
 fn a_wrong_clock_delays_no_expiry_after_a_replica_has_been_down_for_a_minute() {
     let mut group = Group::new();
@@ -763,5 +774,5 @@ fn a_wrong_clock_delays_no_expiry_after_a_replica_has_been_down_for_a_minute() {
     group.pass(Duration::from_secs(60));
     group.call(0, "SET key 1 EX 3");
     group.pass(Duration::from_secs(4));
-    assert_eq!(group.call(0, "EXISTS key"), EXPIRY_IN_DOUBT, "the key outlives its deadline");
+    assert_eq!(group.call(0, "EXISTS key"), "0", "the key outlives its deadline");
 }

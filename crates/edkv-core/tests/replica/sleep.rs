@@ -121,7 +121,7 @@ fn two_clocks_that_step_during_a_long_sleep_are_not_believed() {
         group.pass(LONG);
         group.skews.extend(steppers.map(|node| (node, 6000)));
         group.wait();
-        assert_eq!(group.call(0, "EXISTS key"), "1");
+        assert_eq!(group.kept_in_doubt(0), 1);
     }
 }
 

@@ -66,7 +66,11 @@ impl TimeFormat {
     #[inline]
     fn deadline(self, time: i64, call: &Call) -> Result<i64> {
         // Count a lifetime of zero or less from the earliest possible time, so that the key expires at once.
-        let origin = if time > 0 { self.origin(call) } else { self.origin(call).min(call.transaction.now_ms()) };
+        let origin = match (self.from_now, time > 0) {
+            (false, _) => 0,
+            (true, true) => call.transaction.start_of_lifetime()?,
+            (true, false) => call.transaction.now_ms(),
+        };
         let deadline = time.checked_mul(self.unit_ms).and_then(|ms| ms.checked_add_unsigned(origin));
         deadline.ok_or_else(|| invalid_time(call))
     }

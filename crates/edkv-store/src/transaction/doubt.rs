@@ -8,16 +8,22 @@ use super::limits::Abort;
 pub const TOLERATED_DOUBT_MS: u64 = 500;
 
 /// The error for a command whose reply depends on which of the shard's clocks is right.
-pub const EXPIRY_IN_DOUBT: &str = "ERR the nodes' wall clocks leave it in doubt whether this has expired; nothing was \
+pub const EXPIRY_IN_DOUBT: &str = "ERR the nodes' wall clocks leave it in doubt when this expires; nothing was \
     changed. `edkv status` names the clocks to correct or confirm";
 
 impl Transaction<'_> {
-    /// Refuses to guess about any deadline from `from_ms` on. The later clock has jumped over the earlier ones, so they go by
-    /// elapsed time. Call this before the first command.
+    /// Refuses to guess about the deadlines between the two times, and about new lifetimes if the times are over
+    /// `for_lifetimes_ms` apart. Call this before the first command.
     #[cold]
-    pub fn doubt_deadlines(&mut self, from_ms: u64) {
-        self.doubtful =
-            from_ms.max(self.now_ms())..self.latest_ms().saturating_sub(TOLERATED_DOUBT_MS).max(self.now_ms());
+    pub fn doubt_deadlines(&mut self, for_lifetimes_ms: u64) {
+        self.doubtful = self.now_ms()..self.latest_ms().saturating_sub(TOLERATED_DOUBT_MS).max(self.now_ms());
+        self.doubts_lifetimes = self.latest_ms() - self.now_ms() > for_lifetimes_ms;
+    }
+
+    /// The time from which a new lifetime counts.
+    #[inline]
+    pub(crate) fn start_of_lifetime(&self) -> Result<u64, Abort> {
+        if self.doubts_lifetimes { Err(Abort::ExpiryInDoubt) } else { Ok(self.latest_ms()) }
     }
 
     /// No reply may show what has an earlier deadline than this.

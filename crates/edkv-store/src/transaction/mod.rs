@@ -157,6 +157,7 @@ pub struct Transaction<'a> {
     has_met_expiry: bool,
     /// The deadlines that are [in doubt](doubt). Never ends before the transaction's time.
     doubtful: std::ops::Range<u64>,
+    doubts_lifetimes: bool,
     /// An argument that has been hashed already.
     hashed: Option<Key<'a>>,
     context: &'a Context,
@@ -214,6 +215,7 @@ impl<'a> Transaction<'a> {
             work_for_rule: Some(Work::LIMIT),
             has_met_expiry: false,
             doubtful: context.now_ms..context.now_ms,
+            doubts_lifetimes: false,
             hashed,
             context,
             reply_start,

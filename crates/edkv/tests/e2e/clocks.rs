@@ -38,6 +38,23 @@ fn assert_an_hour_is_left(cluster: &Cluster, keys: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// Waits until each key's reply to `EXISTS` is the expected one.
+fn wait_for_all(cluster: &Cluster, keys: &[String], is_expected: impl Fn(&Reply) -> bool) -> Result<()> {
+    let mut router = Router::new(cluster);
+    wait_for("the expected replies", || {
+        keys.iter().try_for_each(|key| {
+            let reply = router.call(&["EXISTS", key])?;
+            ensure!(is_expected(&reply), "{key} gives {reply:?}");
+            Ok(())
+        })
+    })
+}
+
+/// Only a key that has not been deleted can be in doubt.
+fn wait_for_doubt(cluster: &Cluster, keys: &[String]) -> Result<()> {
+    wait_for_all(cluster, keys, |reply| format!("{reply:?}").contains("in doubt"))
+}
+
 fn wait_for_skew(node: &Node, seconds: i64) -> Result<()> {
     wait_until("the node to measure its skew", || Ok(node.metric("edkv_clock_skew_seconds")?.round() as i64 == seconds))
 }
@@ -73,11 +90,9 @@ fn a_restart_after_most_clocks_have_stepped_forward_erases_no_key() -> Result<()
     c0.restart()?;
     cluster.wait_ready()?;
     wait_for_skew(a0, -TWO_HOURS)?;
-    let mut router = Router::new(&cluster);
-    for key in &keys {
-        assert_eq!(router.call(&["EXISTS", key])?, Reply::Int(1));
-    }
-    Ok(())
+    wait_for_doubt(&cluster, &keys)?;
+    [b0, c0].into_iter().try_for_each(|node| node.set_clock_offset(0))?;
+    wait_for_all(&cluster, &keys, |reply| *reply == Reply::Int(1))
 }
 
 #[test]
@@ -105,20 +120,11 @@ fn a_jump_of_every_clock_erases_no_key_through_restarts_until_it_is_confirmed() 
         let status = Command::new(EDKV).args(["status", "--addr", &address(&cluster, "c0")]).output()?;
         assert!(String::from_utf8(status.stdout)?.contains("edkv node confirm-clocks"));
 
-        let wait_for_all = |command, count| {
-            let mut router = Router::new(&cluster);
-            wait_for("the doubt to end", || {
-                for key in &keys {
-                    let reply = router.call(&[command, key])?;
-                    ensure!(reply == Reply::Int(count), "{key} gives {reply:?}, and not {count}");
-                }
-                Ok(())
-            })
-        };
-        set_clocks(0).and_then(|()| wait_for_step(0.0)).and_then(|()| wait_for_all("EXISTS", 1))?;
-        set_clocks(TWO_HOURS).and_then(|()| wait_for_all("TTL", 0))?;
+        let wait_for_count = |count| wait_for_all(&cluster, &keys, |reply| *reply == Reply::Int(count));
+        set_clocks(0).and_then(|()| wait_for_step(0.0)).and_then(|()| wait_for_count(1))?;
+        set_clocks(TWO_HOURS).and_then(|()| wait_for_doubt(&cluster, &keys))?;
         edkv(&cluster, &["node", "confirm-clocks"], "", 0)?;
-        wait_for_step(0.0).and_then(|()| wait_for_all("EXISTS", 0))?;
+        wait_for_step(0.0).and_then(|()| wait_for_count(0))?;
     }
     Ok(())
 }

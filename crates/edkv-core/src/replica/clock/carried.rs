@@ -1,11 +1,11 @@
 //! The shard's time as it was last known, carried forward by the monotonic clock.
 //!
 //! A leader that hears two clocks which differ cannot tell from them which is wrong. But a range that once held the true
-//! time still does, if it is widened for drift. So the doubt grows by an eighth of the time for which it lasts, and is not
-//! the wrong clock's whole error at once.
+//! time still does, if it is widened for drift. A clock that is far outside that range is the wrong one. Otherwise the
+//! doubt grows by an eighth of the time for which it lasts, and is not the wrong clock's whole error at once.
 
 use super::WallTime;
-use super::bounds::drift_in;
+use super::bounds::{ClockBounds, drift_in};
 use crate::replica::Now;
 
 /// Each end of the range, with the monotonic time in milliseconds at which that end was known.
@@ -13,26 +13,27 @@ use crate::replica::Now;
 pub(super) struct Carried {
     earliest: (u64, u64),
     latest: (u64, u64),
-    /// Set while the range is in doubt: see [`Self::doubtful_from_ms`].
-    pub(super) doubtful_from_ms: Option<u64>,
+    /// Whether the range was [in doubt](WallTime::is_in_doubt) when it was last known.
+    pub(super) is_in_doubt: bool,
 }
 
 impl Carried {
-    pub(super) const UNKNOWN: Self = Self { earliest: (0, 0), latest: (u64::MAX, 0), doubtful_from_ms: None };
+    pub(super) const UNKNOWN: Self = Self { earliest: (0, 0), latest: (u64::MAX, 0), is_in_doubt: false };
 
     pub(super) fn succeeded_by(self, now: Now, time: WallTime) -> Self {
         Self {
             earliest: (time.earliest_ms, now.monotonic_ms()),
             latest: (time.latest_ms, now.monotonic_ms()),
-            doubtful_from_ms: time.is_in_doubt().then(|| self.doubtful_from_ms(now, time)),
+            is_in_doubt: time.is_in_doubt(),
         }
     }
 
-    /// The earliest deadline that `time` leaves in doubt. If the doubt began with a jump of the later end, that is where the
-    /// end landed: no time has passed for the deadlines that it skipped.
-    pub(super) fn doubtful_from_ms(self, now: Now, time: WallTime) -> u64 {
-        let landing_ms = time.latest_ms.saturating_sub(edkv_store::TOLERATED_DOUBT_MS);
-        self.doubtful_from_ms.unwrap_or(if landing_ms > self.read(now).latest_ms { landing_ms } else { 0 })
+    /// Whether a clock with these `bounds` is so far outside the range that it must be wrong.
+    pub(super) fn rules_out(self, now: Now, bounds: ClockBounds) -> bool {
+        let WallTime { earliest_ms, latest_ms } = self.read(now);
+        let ClockBounds { low, high } = bounds.widened(edkv_store::TOLERATED_DOUBT_MS);
+        let at = |offset| now.monotonic_ms().saturating_add_signed(offset);
+        at(high) < earliest_ms || latest_ms < at(low)
     }
 
     /// The part of `heard` that the carried range allows. If there is none, the clocks that were heard overrule the range.
@@ -53,7 +54,7 @@ impl Carried {
     /// Goes on from `time`. An end that was only carried keeps its origin, or rounding would hide the drift.
     pub(super) fn update(&mut self, now: Now, time: WallTime) {
         let (carried, new) = (self.read(now), self.succeeded_by(now, time));
-        self.doubtful_from_ms = new.doubtful_from_ms;
+        self.is_in_doubt = new.is_in_doubt;
         if time.earliest_ms != carried.earliest_ms {
             self.earliest = new.earliest;
         }

@@ -11,7 +11,7 @@ impl Clock {
     }
 
     pub(in crate::replica) fn is_in_doubt(&self) -> bool {
-        self.carried.doubtful_from_ms.is_some()
+        self.carried.is_in_doubt
     }
 
     pub(in crate::replica) fn confirm(&mut self, replica: &Replica, now: Now) {

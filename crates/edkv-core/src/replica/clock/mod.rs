@@ -6,7 +6,7 @@
 //!
 //! A leader that lacks some voters' reports may be unable to tell which clock is wrong. The leader then keeps a range:
 //! new deadlines count from the later end, and keys expire by the earlier end. The [last known time](carried) narrows it.
-//! A command that meets a deadline within a wide range is refused.
+//! A command that meets a deadline within a wide range is refused, and so is one that would count a lifetime from it.
 //!
 //! A silent voter's clock may have been set since its last report, so it outvotes nobody.
 //!
@@ -142,10 +142,9 @@ impl Clock {
         if self.agreement.holds(now) { own } else { self.weigh_clocks(replica, now) }
     }
 
-    /// See [`Carried::doubtful_from_ms`].
-    #[cold]
-    pub(super) fn doubtful_from_ms(&self, replica: &Replica, now: Now) -> u64 {
-        self.carried.doubtful_from_ms(now, self.wall_time(replica, now))
+    /// The most doubt in which a lifetime may begin. The bounds on other clocks can leave a leader three leases of it.
+    pub(super) fn doubt_for_lifetimes_ms(&self) -> u64 {
+        edkv_store::TOLERATED_DOUBT_MS + 3 * self.longest_lease.as_millis() as u64
     }
 
     fn weigh_clocks(&self, replica: &Replica, now: Now) -> WallTime {
@@ -252,10 +251,11 @@ impl Clock {
         }
     }
 
-    /// Whether a leader knows a majority's time, and waits for no report.
+    /// Whether a leader knows a majority's time, and waits for no report. A step is not taken up in sleep.
     pub(super) fn is_settled(&self) -> bool {
-        let MajorityClock { has_majority, is_held, awaits_reports, .. } = self.majority;
-        has_majority && !is_held && !awaits_reports && !self.is_awaited
+        let MajorityClock { has_majority, is_held, awaits_reports, without_steps, .. } = self.majority;
+        let doubts_a_step = without_steps.is_some() && self.carried.is_in_doubt;
+        has_majority && !is_held && !awaits_reports && !self.is_awaited && !doubts_a_step
     }
 
     /// Recomputes the majority clock. Call this after every change of role, membership or reports.
@@ -372,7 +372,17 @@ impl Clock {
             return if own_is_settled || last.is_held { last } else { last.held(then, now, lease) };
         }
         let settled = heard.clone().filter(is_settled).map(|it| it.bounds);
-        let mut clock = MajorityClock::of(own && own_is_settled, settled, majority);
+        let own_bounds = (own && own_is_settled).then(|| ClockBounds::of_own(reading).lasting(Duration::ZERO, lease));
+        let is_everyone = settled.clone().chain(own_bounds).count() == voters.len();
+        // Only a minority may be wrong. So each clock that is known to be wrong leaves one fewer to outvote.
+        let is_wrong = |it: &ClockBounds| self.carried.rules_out(reading, *it);
+        let wrong = settled.clone().chain(own_bounds).filter(is_wrong).count();
+        let mut clock = if !is_everyone && (1..=voters.len().saturating_sub(majority)).contains(&wrong) {
+            let is_own_right = own_bounds.is_some_and(|it| !is_wrong(&it));
+            MajorityClock::of(is_own_right, settled.filter(|it| !is_wrong(it)), majority - wrong)
+        } else {
+            MajorityClock::of(own_bounds.is_some(), settled, majority)
+        };
         // A long lease outlasts the reports that came with it. Every clock must then agree, so each can only add life.
         let mut own_when_heard = Some(self.own.latest);
         if !clock.has_majority {
@@ -389,9 +399,11 @@ impl Clock {
                 clock.latest.low = clock.latest.low.max(bounds.low);
             }
         }
-        let is_everyone = heard.clone().filter(is_settled).count() + usize::from(own && own_is_settled) == voters.len();
+        let last_step =
+            known.clone().map(|it| it.stepped_at.max(Some(it.first_at))).fold(own_clock.stepped_at, Ord::max);
+        let all_steady_for = last_step.max(self.leading_since).filter(|_| is_everyone).map(|it| now - it);
         let clocks = known.map(SteppedClock::heard).chain([SteppedClock::own(own_clock, reading, lease, own)]);
-        clock.without_steps = without_steps(clocks, majority, is_everyone);
+        clock.without_steps = without_steps(clocks, majority, all_steady_for);
         MajorityClock { at_ms: self.own.latest.monotonic_ms(), good_until, own_when_heard, awaits_reports, ..clock }
     }
 }
