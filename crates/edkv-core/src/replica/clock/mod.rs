@@ -86,10 +86,15 @@ pub(super) struct Clock {
 }
 
 impl Clock {
-    pub(super) fn new(now: Now) -> Self {
+    /// The clock of a `replica` that has just started. One that is not verified may have rebooted.
+    pub(super) fn new(replica: &Replica, now: Now) -> Self {
+        Self::with(if replica.is_verified() { OwnClock::new(now) } else { OwnClock::after_a_boot(now) })
+    }
+
+    fn with(own: OwnClock) -> Self {
         Self {
             agreement: Agreement::NONE,
-            own: OwnClock::new(now),
+            own,
             peers: Peers::default(),
             majority: MajorityClock::OWN,
             carried: Carried::UNKNOWN,
@@ -102,7 +107,7 @@ impl Clock {
 
     /// The clock of a child, whose members are on the same nodes.
     pub(super) fn for_child(&self) -> Self {
-        Self { own: self.own, peers: self.peers.clone(), carried: self.carried, ..Self::new(self.own.latest) }
+        Self { peers: self.peers.clone(), carried: self.carried, ..Self::with(self.own) }
     }
 
     /// See [`OwnClock::inherit_steps`].
