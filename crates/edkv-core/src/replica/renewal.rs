@@ -79,12 +79,10 @@ impl Shard {
         let boot = Boot { seed: rng.u64(..), ..start.boot };
         let config = Config { tie_break: fastrand::Rng::with_seed(start.shard.into()).u32(..), ..start.config };
         let now = now();
-        let replica = Replica::start(start.node, config, stored, boot, now.time);
-        let clock = super::Clock::new(&replica, now);
         let mut shard = Self {
             number: start.shard,
             instance: rng.u64(..),
-            replica,
+            replica: Replica::start(start.node, config, stored, boot, now.time),
             store,
             hash_seed: start.hash_seed,
             leading: None,
@@ -98,7 +96,7 @@ impl Shard {
             trails: Default::default(),
             reports: Default::default(),
             attachments: Default::default(),
-            clock,
+            clock: super::Clock::new(now),
             life: LifeCycle::new(mandate),
             fenced_for,
             cluster_version: Versions::of_build().newest,

@@ -86,15 +86,10 @@ pub(super) struct Clock {
 }
 
 impl Clock {
-    /// The clock of a `replica` that has just started. One that is not verified may have rebooted.
-    pub(super) fn new(replica: &Replica, now: Now) -> Self {
-        Self::with(if replica.is_verified() { OwnClock::new(now) } else { OwnClock::after_a_boot(now) })
-    }
-
-    fn with(own: OwnClock) -> Self {
+    pub(super) fn new(now: Now) -> Self {
         Self {
             agreement: Agreement::NONE,
-            own,
+            own: OwnClock::new(now),
             peers: Peers::default(),
             majority: MajorityClock::OWN,
             carried: Carried::UNKNOWN,
@@ -107,7 +102,7 @@ impl Clock {
 
     /// The clock of a child, whose members are on the same nodes.
     pub(super) fn for_child(&self) -> Self {
-        Self { peers: self.peers.clone(), carried: self.carried, ..Self::with(self.own) }
+        Self { own: self.own, peers: self.peers.clone(), carried: self.carried, ..Self::new(self.own.latest) }
     }
 
     /// See [`OwnClock::inherit_steps`].

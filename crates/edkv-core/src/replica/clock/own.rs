@@ -34,11 +34,6 @@ impl OwnClock {
         Self { unconfirmed_ms, ..Self::new(now) }
     }
 
-    /// The clock of a machine that has booted. That may hide a step of any size, and counts as the smallest.
-    pub(super) fn after_a_boot(now: Now) -> Self {
-        Self::after_steps(now, 1)
-    }
-
     /// How much of the reading `now` is owed to steps that have not been confirmed.
     pub(crate) fn unconfirmed_at(self, now: Now, lease: Duration) -> u64 {
         self.with_step(now, lease).unconfirmed_ms

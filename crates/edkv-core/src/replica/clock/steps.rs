@@ -1,7 +1,7 @@
 //! How far keys may expire while some wall clock has stepped forward.
 //!
 //! A time is *confirmed* if a checked clock has reached it without a step. A new process cannot know of a step before its
-//! start, so clocks that the shard has not checked confirm a time only as a majority, and only if no other clock is behind it.
+//! start, so clocks that the shard has not checked confirm a time only as a majority.
 //!
 //! A step of every clock may come from one bad source, so [an operator](super::confirming) must confirm a large one. A small
 //! one is taken up bit by bit, no faster than the clocks could have drifted unseen.
@@ -63,7 +63,6 @@ pub(super) fn without_steps(
     let clocks: SmallVec<[_; 8]> = clocks.collect();
     let voters = clocks.iter().filter(|it| it.is_voter).map(SteppedClock::before_steps);
     let by_a_majority = MajorityClock::of(false, voters, majority).earliest;
-    let by_a_majority = clocks.iter().map(|it| it.bounds).fold(by_a_majority, ClockBounds::earlier);
     let by_one = clocks.iter().filter(|it| it.is_checked).map(SteppedClock::before_steps);
     let by_all = all_steady_for
         .and_then(|time| clocks.iter().map(|it| it.after_being_steady_for(time)).reduce(ClockBounds::earlier));
