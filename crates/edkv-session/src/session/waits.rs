@@ -125,6 +125,7 @@ fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
     if let (End::Resolved(_) | End::TimedOut, Kind::Sync) = (&end, &waiter.kind) {
         call.caller.count_sync(call.now.time - waiter.began);
     }
+    let is_write = matches!(waiter.kind, Kind::DurableWrite);
     let error = match (end, waiter.kind) {
         (End::Resolved(DurabilityResult::Durable(next)), kind) => match kind {
             Kind::Sync => return call.replies.reply_in(number).receipt(next),
@@ -154,7 +155,7 @@ fn finish<N: Node>(call: &mut Call<N>, number: u64, waiter: Waiter, end: End) {
     call.pushes.outbox.cancel(number);
     let reply = call.replies.reply_in(number);
     reply.clear();
-    reply.error(error);
+    if is_write { reply.error(call.routing.library.as_outage(&error.to_string())) } else { reply.error(error) }
 }
 
 /// The error for a receipt that came with a key of another `shard`.

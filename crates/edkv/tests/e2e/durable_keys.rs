@@ -6,7 +6,8 @@ use std::net::TcpStream;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use edkv_lab::{Cluster, Connection, Node, Options};
+use edkv_lab::{Cluster, Connection, Flushes, Node, Options};
+use edkv_wire::ErrorReply;
 use edkv_wire::resp::Reply;
 
 use crate::init::edkv;
@@ -114,6 +115,16 @@ fn no_reply_tells_of_a_write_that_a_failover_erases() -> Result<()> {
     raw.write_all(b"ED.SYNC trip:1\r\n")?;
     BufReader::new(raw).read_line(&mut line)?;
     assert!(line.contains("Send ED.MARK") && line.contains("durable_keys"), "{line}");
+    Ok(())
+}
+
+/// BullMQ takes any other error in storing a result for the job's own.
+#[test]
+fn ioredis_is_told_that_an_unconfirmed_write_is_an_outage() -> Result<()> {
+    let cluster = start_with_rule(single())?;
+    cluster.node("a0").set_flushes(Flushes::Hung)?;
+    let reply = last_reply(send(cluster.node("a0"), "CLIENT SETINFO LIB-NAME ioredis; SET trip:1 x")?)?;
+    assert!(matches!(&reply, Reply::Error(ErrorReply::Unknown(why)) if why.contains("ECONNREFUSED")), "{reply:?}");
     Ok(())
 }
 
