@@ -10,14 +10,16 @@ import contextlib
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
+from contextvars import ContextVar
+from functools import cached_property
 from queue import Empty
 from typing import Any
 
 import redis
 from celery import states  # type: ignore[import-untyped]
-from celery.backends.redis import RedisBackend, ResultConsumer  # type: ignore[import-untyped]
+from celery.backends.redis import CHORD_PART_RETURN_LUA, RedisBackend, ResultConsumer  # type: ignore[import-untyped]
 from kombu.transport import redis as transport
-from kombu.utils.json import loads
+from kombu.utils.json import dumps, loads
 from redis.backoff import ConstantBackoff, NoBackoff
 from redis.exceptions import AskError, AuthenticationError, ClusterDownError, MovedError, ResponseError
 from redis.retry import Retry
@@ -27,6 +29,8 @@ REPLY_SECONDS = 6  # A node may hold a command for 5 s.
 LEADERLESS_SECONDS = 30  # A caller gets an error once no node has served for this long.
 NO_REPLY = redis.ConnectionError, redis.TimeoutError
 POLL_SECONDS = 0.1  # An idle worker waits on one queue, and looks at its other queues and priorities this often.
+FOR_EVER = Retry(ConstantBackoff(0.1), -1, NO_REPLY)
+IN_CHORD = ContextVar("in_chord", default=False)  # Whether a task's result is being added to its chord.
 
 # Pops from the first of the queues that has a task. KEYS[1] keeps a copy, for a worker that has missed the reply.
 POP_ONCE = """
@@ -42,9 +46,17 @@ for at = 2, #KEYS do
 end
 """
 
+# Pushes a task, unless KEYS[1] shows that an earlier try has.
+PUSH_ONCE = "return redis.call('SET', KEYS[1], 1, 'NX', 'EX', 600) and redis.call('LPUSH', KEYS[2], ARGV[1])"
+
 
 class NotApplied(redis.ConnectionError):
     """The command has changed nothing, so it can be sent again."""
+
+
+class RetryIfHarmless(Retry):
+    def call_with_retry(self, *args: Any, **options: Any) -> Any:
+        return Retry.call_with_retry(FOR_EVER if IN_CHORD.get() else self, *args, **options)
 
 
 class LeaderConnection(redis.Connection):
@@ -56,7 +68,7 @@ class LeaderConnection(redis.Connection):
         for timeout in "socket_timeout", "socket_connect_timeout":
             options[timeout] = options.get(timeout) or REPLY_SECONDS
         super().__init__(**options)
-        self.retry = Retry(ConstantBackoff(0.05), 10, (NotApplied,))
+        self.retry = RetryIfHarmless(ConstantBackoff(0.05), 10, (NotApplied,))
 
     def _connect(self) -> Any:
         deadline = time.monotonic() + LEADERLESS_SECONDS
@@ -105,7 +117,7 @@ class LeaderConnection(redis.Connection):
 
 def insist(step: Callable[..., Any], *args: Any) -> Any:
     """Repeats a `step` that does no harm if it is applied twice, until it has been answered."""
-    return Retry(ConstantBackoff(0.1), -1, NO_REPLY).call_with_retry(lambda: step(*args), lambda _: None)
+    return FOR_EVER.call_with_retry(lambda: step(*args), lambda _: None)
 
 
 class QoS(transport.QoS):
@@ -139,6 +151,23 @@ class Channel(transport.Channel):
     def __init__(self, *args: Any, **options: Any) -> None:
         self.popped_key, self.pops, self.has_popped = f"{PREFIX}popped:{uuid.uuid4()}", 0, True
         super().__init__(*args, **options)
+
+    def _put(self, queue: str, message: Any, **options: Any) -> None:
+        """After a lost reply, Celery would send the task again, and it would run twice."""
+        if options.get("_publish_batch") is not None or queue in (self._expires or ()):
+            super()._put(queue, message, **options)
+            return
+        key = PREFIX + self._q_for_pri(queue, self._get_message_priority(message, reverse=False))
+        pushed_key, deadline = f"{PREFIX}pushed:{uuid.uuid4()}", time.monotonic() + LEADERLESS_SECONDS
+        while True:
+            try:
+                with self.conn_or_acquire() as client:
+                    client.eval(PUSH_ONCE, 2, pushed_key, key, dumps(message))
+                return
+            except NO_REPLY as error:
+                if isinstance(error, AuthenticationError) or time.monotonic() > deadline:
+                    raise
+            time.sleep(0.1)
 
     def _brpop_start(self, timeout: float | None = None) -> None:
         """Waits for a task, and leaves it in its queue. A crash could take the reply to `BRPOP`, and so the task."""
@@ -200,6 +229,20 @@ class Backend(RedisBackend):  # type: ignore[misc]
 
     def _get_pool(self, **options: Any) -> Any:
         return super()._get_pool(**{**options, "connection_class": LeaderConnection})
+
+    def on_chord_part_return(self, *args: Any, **options: Any) -> Any:
+        """Repeats each step until it is answered. Celery would take a broken connection for the chord's failure."""
+        token = IN_CHORD.set(True)
+        try:
+            return super().on_chord_part_return(*args, **options)
+        finally:
+            IN_CHORD.reset(token)
+
+    @cached_property
+    def _chord_part_return_script(self) -> Any:
+        """The last task claims the chord's body. If the script is repeated, that claim must not count as another's."""
+        release = "if redis.call('GET', KEYS[6]) == ARGV[8] then redis.call('DEL', KEYS[6]) end"
+        return self.client.register_script(release + CHORD_PART_RETURN_LUA)
 
 
 def use_edkv(app: Any, seeds: Sequence[str], login: str = "") -> None:

@@ -1,6 +1,7 @@
 // A durable read (read, sync, then act) with ioredis.
 
 import { AsyncLocalStorage } from "node:async_hooks";
+import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster, Command, ReplyError } from "ioredis";
@@ -231,6 +232,23 @@ function forbidWrites(command) {
   command.toWritable = (socket) => choose(socket) && new Command(`${command.name}_ro`, command.args).toWritable(socket);
 }
 
+// Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
+const POP_ONCE = `
+local copy = redis.call('GET', KEYS[1])
+if copy then return (cmsgpack.unpack(copy)) end
+if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
+local popped = redis.pcall(unpack(ARGV))
+if type(popped) == 'string' or (popped and not popped.err and next(popped.set or popped)) then
+  redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
+end
+return popped`;
+
+// A new key in the slot of `key`.
+function copyKeyOf(key) {
+  const [before, after] = /^[^{]*\{[^}]+\}/.test(key) ? ["", ""] : ["{", "}"];
+  return Buffer.concat([before, key, `${after}:popped:${randomUUID()}`].map((part) => Buffer.from(part)));
+}
+
 // Hands each pop within a `durably` to its `Taken`.
 function divertPops(redis) {
   const send = redis.sendCommand;
@@ -249,15 +267,20 @@ function divertPops(redis) {
     forbidWrites(command);
     if (!takes(name)) return send(command);
     if (!POPS.test(name)) return alsoTo(command.callback, Promise.reject(new Error(UNASKED)));
+    const keys = command.getKeys().slice(0, 1);
+    const copy = copyKeyOf(keys[0]);
     async function popWithReceipt() {
-      const keys = command.getKeys().slice(0, 1);
+      // The pop's name chooses the shape of its reply.
+      const pop = new Command(name, args, { replyEncoding });
+      pop.toWritable = (socket) => new Command("eval", [POP_ONCE, 1, copy, name, ...args]).toWritable(socket);
       const mark = Object.assign(new Command("ED.MARK", [...keys, "SHARD"]), { keys });
-      const transaction = popper().multi().sendCommand(new Command(name, args, { replyEncoding })).sendCommand(mark);
+      const transaction = popper().multi().sendCommand(pop).sendCommand(mark);
       const replies = await transaction[replyEncoding ? "exec" : "execBuffer"]().catch((error) => [[error.previousErrors?.[0] ?? error]]);
       if (!replies) throw new Error("Another caller's watch has aborted the pop.");
       return Promise.all(replies.map(([error, value]) => (error ? Promise.reject(error) : value)));
     }
-    return alsoTo(command.callback, taken.pop([name, ...args], popWithReceipt));
+    const dropCopy = (value) => send(new Command("del", [copy])).then(() => value, () => value);
+    return alsoTo(command.callback, taken.pop([name, ...args], popWithReceipt).then(dropCopy));
   };
 }
 
@@ -327,7 +350,7 @@ async function untilAnswered(ask) {
     try {
       return await ask();
     } catch (cause) {
-      if (cause instanceof ReplyError && !MAY_PASS.test(cause.message) && !/^EXECABORT /.test(cause.message)) throw cause;
+      if (cause instanceof ReplyError && !MAY_PASS.test(cause.message) && !/^(EXECABORT|UNKNOWN) /.test(cause.message)) throw cause;
       if (Date.now() > deadline) throw new Unanswered("The shard has not answered for 30 s.", { cause });
     }
   }

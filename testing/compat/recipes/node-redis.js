@@ -1,6 +1,7 @@
 // A durable read (read, sync, then act) with node-redis.
 
 import { AsyncLocalStorage } from "node:async_hooks";
+import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createCluster, ErrorReply, WatchError } from "redis";
@@ -120,6 +121,23 @@ function forbidTaking(args) {
   if (SCRIPTS.test(name)) Object.defineProperty(args, 0, { get, set: (other) => (name = other) });
 }
 
+// Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
+const POP_ONCE = `
+local copy = redis.call('GET', KEYS[1])
+if copy then return (cmsgpack.unpack(copy)) end
+if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
+local popped = redis.pcall(unpack(ARGV))
+if type(popped) == 'string' or (popped and not popped.err and next(popped.set or popped)) then
+  redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
+end
+return popped`;
+
+// A new key in the slot of `key`.
+function copyKeyOf(key) {
+  const [before, after] = /^[^{]*\{[^}]+\}/.test(key) ? ["", ""] : ["{", "}"];
+  return Buffer.concat([before, key, `${after}:popped:${randomUUID()}`].map((part) => Buffer.from(part)));
+}
+
 // Hands each pop within a `durably` to its `Taken`.
 function divertPops(redis) {
   const { _self: core, Multi } = redis;
@@ -142,12 +160,15 @@ function divertPops(redis) {
     const { firstKey: key, redisArgs, preserve } = parser;
     // The call names the function that shapes its reply only to the client that it runs on.
     const shape = makeCall(parser)({ _executeCommand: (...args) => args[3], sendCommand() {} });
-    return taken.pop(redisArgs, () => {
+    const copy = copyKeyOf(key);
+    function popWithReceipt() {
       const transaction = redis.withCommandOptions(options).multi();
-      transaction.addCommand(key, false, Object.assign([...redisArgs], { preserve }), shape);
+      transaction.addCommand(key, false, Object.assign(["EVAL", POP_ONCE, "1", copy, ...redisArgs], { preserve }), shape);
       transaction.addCommand(key, false, ["ED.MARK", key, "SHARD"]);
       return transaction.exec().catch((error) => Promise.reject(error.replies?.[error.errorIndexes[0]] ?? error));
-    });
+    }
+    const dropCopy = (value) => redis.sendCommand(key, false, ["DEL", copy]).then(() => value, () => value);
+    return taken.pop(redisArgs, popWithReceipt).then(dropCopy);
   };
 }
 
@@ -217,7 +238,7 @@ async function untilAnswered(ask) {
     try {
       return await ask();
     } catch (cause) {
-      if (cause instanceof ErrorReply && !MAY_PASS.test(cause.message) && !/^EXECABORT /.test(cause.message)) throw cause;
+      if (cause instanceof ErrorReply && !MAY_PASS.test(cause.message) && !/^(EXECABORT|UNKNOWN) /.test(cause.message)) throw cause;
       if (Date.now() > deadline) throw new Unanswered("The shard has not answered for 30 s.", { cause });
     }
   }

@@ -1,9 +1,12 @@
 """A durable read (read, sync, then act) with redis-py."""
 
+import re
 import ssl
 import time
+import uuid
 from bisect import bisect
 from collections.abc import Callable
+from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from typing import Any
@@ -21,6 +24,18 @@ TAKEN = ContextVar("taken", default=None)  # What the running `durably` has popp
 TIMEOUT_AT = dict.fromkeys(["BLPOP", "BRPOP", "BZPOPMIN", "BZPOPMAX", "BLMOVE", "BRPOPLPUSH"], -1) | {"BLMPOP": 1, "BZMPOP": 1}
 POPS = {"LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "LMPOP", "ZMPOP", "LMOVE", "RPOPLPUSH", "GETDEL", "HGETDEL", *TIMEOUT_AT}
 PIECE_BYTES = 32 << 10  # This much fits in the sockets' buffers.
+
+# Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
+POP_ONCE = """
+local copy = redis.call('GET', KEYS[1])
+if copy then return (cmsgpack.unpack(copy)) end
+if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
+local popped = redis.pcall(unpack(ARGV))
+if type(popped) == 'string' or (popped and not popped.err and next(popped.set or popped)) then
+  redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
+end
+return popped
+"""
 
 
 class TrustingOnly(SSLConnection):
@@ -217,12 +232,17 @@ class Taken:
             raise exceptions.DataError("The outer `durably` may run again, so an inner one must not pop.")
         began, at = time.monotonic(), TIMEOUT_AT.get(args[0].upper())
         deadline = began + ((float(args[at]) or float("inf")) if at else 0)
+        key = self.redis.encoder.encode(self.key)
+        copy = (key if re.match(rb"[^{]*\{[^}]+\}", key) else b"{%s}" % key) + f":popped:{uuid.uuid4()}".encode()
         try:
             while args not in (unused := [command for command, _ in self.pops[self.given :]]):
-                value, receipt = until_answered(lambda: self.pop_with_receipt(args, options))
+                value, receipt = until_answered(lambda: self.pop_with_receipt(copy, args, options))
                 if value not in (None, [], set()):
                     self.pops.append((args, value))
-                    if not until_answered(partial(self.has_survived, receipt)):
+                    if until_answered(partial(self.has_survived, receipt)):
+                        with suppress(exceptions.ResponseError, *NO_REPLY):
+                            self.redis.delete(copy)
+                    else:
                         self.pops.pop()
                 elif time.monotonic() >= deadline:
                     return value
@@ -234,12 +254,14 @@ class Taken:
         self.given += 1
         return self.pops[self.given - 1][1]
 
-    def pop_with_receipt(self, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
+    def pop_with_receipt(self, copy: bytes, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
         """A pop never waits in a transaction."""
         with RedisCluster.pipeline(self.redis, transaction=True) as transaction:
-            transaction.execute_command(*args, **options)
+            transaction.execute_command("EVAL", POP_ONCE, 1, copy, *args)
             transaction.execute_command("ED.MARK", self.key)
-            return transaction.execute()
+            value, receipt = transaction.execute()
+        shape = self.redis.get_redis_connection(self.redis.get_random_node()).response_callbacks.get(args[0])
+        return [shape(value, **{name: it for name, it in options.items() if name != "keys"}) if shape else value, receipt]
 
     def has_survived(self, receipt: str) -> bool:
         try:
@@ -259,7 +281,7 @@ def until_answered(ask: Callable[[], Any]) -> Any:
             return ask()
         except (exceptions.ResponseError, *NO_REPLY) as error:
             is_aborted = isinstance(error, exceptions.ExecAbortError)  # As after another client's lost `WATCH`.
-            if not (isinstance(error, NO_REPLY) or is_aborted or code_of(error) in MAY_PASS):
+            if not (isinstance(error, NO_REPLY) or is_aborted or code_of(error) in {*MAY_PASS, "UNKNOWN"}):
                 raise
             if time.monotonic() > deadline:
                 raise TimeoutError("The shard has not answered for 30 s.") from error

@@ -1,6 +1,7 @@
 //! A durable read (read, sync, then act) with redis-rs (features `cluster-async` and `tokio-rustls-comp`).
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,15 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(50);
 const POPS: &str = "LPOP RPOP SPOP ZPOPMIN ZPOPMAX LMPOP ZMPOP BLPOP BRPOP BZPOPMIN BZPOPMAX BLMPOP BZMPOP \
     LMOVE RPOPLPUSH BLMOVE BRPOPLPUSH GETDEL HGETDEL";
+/// Runs the pop in `ARGV`. The key keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
+const POP_ONCE: &str = "
+local copy = redis.call('GET', KEYS[1])
+if copy then return (cmsgpack.unpack(copy)) end
+local popped = redis.pcall(unpack(ARGV))
+if type(popped) == 'string' or (popped and not popped.err and next(popped)) then
+  redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
+end
+return popped";
 
 /// A connection that sends every pipeline as a transaction. A change of leader can fall in the middle of a plain
 /// pipeline, and redis-rs then sends all of it again, with the writes that were applied.
@@ -255,13 +265,15 @@ impl Taken {
             return Ok(value);
         }
         // A pop never waits in a transaction.
-        let mut transaction = redis::pipe();
-        transaction.atomic().add_command(command.clone()).cmd("ED.MARK").arg(&self.key);
+        let (mut transaction, copy) = (redis::pipe(), copy_key_of(&self.key));
+        transaction.atomic().cmd("EVAL").arg(POP_ONCE).arg(1).arg(&copy).arg(Vec::from_iter(words_of(command)));
+        transaction.cmd("ED.MARK").arg(&self.key);
         let value = loop {
             let (value, receipt): (Value, String) = until_answered(redis, &transaction).await?;
             if value != Value::Nil && value.as_sequence().is_none_or(|elements| !elements.is_empty()) {
                 self.given.push((request.clone(), value.clone()));
                 if has_survived(redis, &self.key, &receipt).await? {
+                    _ = cmd("DEL").arg(&copy).exec_async(redis).await;
                     break value;
                 }
                 self.given.pop();
@@ -273,6 +285,13 @@ impl Taken {
         self.waited += began.elapsed();
         Ok(value)
     }
+}
+
+/// A new key in the slot of `key`.
+fn copy_key_of(key: &str) -> String {
+    let has_tag = key.split_once('{').and_then(|(_, rest)| rest.find('}')) > Some(0);
+    let id = RandomState::new().hash_one(key);
+    if has_tag { format!("{key}:popped:{id:x}") } else { format!("{{{key}}}:popped:{id:x}") }
 }
 
 fn seconds_to_wait(pop: &Cmd) -> f64 {
@@ -306,7 +325,7 @@ async fn has_survived(redis: &mut ClusterConnection, key: &str, receipt: &str) -
 
 /// Fails if another try is futile, with an error that `durably` does not retry. `EXECABORT` can follow a lost `WATCH`.
 async fn pause_after(error: RedisError, began: Instant) -> RedisResult<()> {
-    if !may_pass(&error) && error.code() != Some("EXECABORT") {
+    if !may_pass(&error) && !matches!(error.code(), Some("EXECABORT" | "UNKNOWN")) {
         return Err(error);
     } else if began.elapsed() > PATIENCE {
         return Err((ErrorKind::Client, "the shard has not answered in time", error.to_string()).into());

@@ -46,6 +46,35 @@ const scenarios = {
     assert.equal(await redis.multi().set("seat", "rider:1").exec(), null);
   },
 
+  // The node closes the connection while it withholds the reply. The same pop outside `durably` shows what is right.
+  async lostPops() {
+    await fault("durable todo*");
+    const operator = new Redis(port, host);
+    const [list, set, scores] = [["rpush", "a", "b", "c"], ["sadd", "a"], ["zadd", 0.1, "a", 2, "b", 3, "c"]];
+    const cases = [
+      [ioredis, list, (redis) => redis.blpop("todo", 1)],
+      [ioredis, set, (redis) => redis.spop("todo", 2)],
+      [ioredis, scores, (redis) => redis.zpopmin("todo", 2)],
+      [ioredis, ["hset", "b", "1"], (redis) => redis.call("hgetdel", "todo", "FIELDS", 2, "a", "b")],
+      [nodeRedis, list, (redis) => redis.blPop("todo", 1)],
+      [nodeRedis, set, (redis) => redis.sPopCount("todo", 2)],
+      [nodeRedis, scores, (redis) => redis.zPopMinCount("todo", 2)],
+    ];
+    const transactions = async () => (await operator.info("commandstats")).match(/cmdstat_exec:calls=\d+/)?.[0];
+    for (const [recipe, [add, ...elements], pop] of cases) {
+      const fill = () => operator.del("todo").then(() => operator.call(add, "todo", ...elements));
+      const redis = await recipe.connect(host, port);
+      const expected = await fill().then(() => pop(redis));
+      const before = await fill().then(transactions);
+      await fault("hang a0");
+      const popped = recipe.durably(redis, "todo", () => pop(redis));
+      while ((await transactions()) === before) await sleep(20);
+      await operator.client("KILL", "TYPE", "normal");
+      await fault("flush a0");
+      assert.deepEqual(await popped, expected);
+    }
+  },
+
   async longWait() {
     const [first, second] = await Promise.all([ioredis, nodeRedis].map((recipe) => recipe.connect(host, port)));
     const jobs = Promise.all([

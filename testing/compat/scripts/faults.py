@@ -4,18 +4,23 @@ crates/edkv/tests/e2e/holding/recipes.rs runs this, and brings about each fault 
 """
 
 import contextlib
+import itertools
 import os
 import sys
 import threading
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 from celery import Celery  # type: ignore[import-untyped]
-from redis import ConnectionError, Redis
+from celery.app.task import Context  # type: ignore[import-untyped]
+from celery.canvas import Signature  # type: ignore[import-untyped]
+from redis import Connection, ConnectionError, Redis
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "recipes"))
 from celery_leader import LeaderConnection, use_edkv  # type: ignore[import-not-found]
-from redis_py import connect  # type: ignore[import-not-found]
+from redis_py import connect, durably  # type: ignore[import-not-found]
 
 name, *seeds = sys.argv[1:]
 app = Celery("shop")
@@ -100,6 +105,67 @@ def lost_reply() -> None:
     assert taken == [task.id]
 
 
+@contextlib.contextmanager
+def losing_a_reply(is_lost: Callable[[Any], bool]) -> Iterator[list[Any]]:
+    """Throws away the first reply that `is_lost`, and puts it in the list."""
+    lost: list[Any] = []
+    read = Connection.read_response
+
+    def lose_once(connection: Any, *args: Any, **options: Any) -> Any:
+        reply = read(connection, *args, **options)
+        if lost or not is_lost(reply):
+            return reply
+        lost.append(reply)
+        connection.disconnect()
+        raise ConnectionError("the reply is lost")
+
+    with patch.object(Connection, "read_response", lose_once):
+        yield lost
+
+
+def lost_pops() -> None:
+    """The same pop outside `durably` shows what is right."""
+    host, port = seeds[0].split(":")
+    redis = connect(host, int(port))
+    cases = [
+        (("RPUSH", "todo", "job1", "job2"), lambda: redis.blpop("todo", 1)),
+        (("SADD", "todo", "job1"), lambda: redis.spop("todo", 2)),
+        (("ZADD", "todo", 0.1, "job1", 2, "job2", 3, "job3"), lambda: redis.zpopmin("todo", 2)),
+        (("ZADD", "todo", 0.1, "job1", "inf", "job2"), lambda: redis.bzpopmax("todo", 1)),
+        (("SET", "todo", "job1"), lambda: redis.getdel("todo")),
+    ]
+    for fill, pop in cases:
+        redis.pipeline().execute_command("DEL", "todo").execute_command(*fill).execute()
+        expected = pop()
+        redis.pipeline().execute_command("DEL", "todo").execute_command(*fill).execute()
+        with losing_a_reply(lambda reply: "job" in str(reply)) as lost:
+            assert durably(redis, "todo", pop) == expected and lost
+    assert durably(redis, "todo", lambda: redis.spop("todo", 2)) == redis.spop("todo", 2)
+    assert redis.keys() == []
+
+
+def end_chord(number: int) -> bool:
+    """Ends a chord's last task, and loses the reply with this number. Returns whether there was one."""
+    request = Context(id="fare", group=f"trip{number}", group_index=0, chord=app.signature("total"))
+    app.backend.set_chord_size(request.group, 1)
+    replies = itertools.count()
+    with patch.object(Signature, "delay") as send, losing_a_reply(lambda _: next(replies) == number) as lost:
+        app.backend.on_chord_part_return(request, "SUCCESS", 1250)
+    send.assert_called_once_with([1250])
+    return bool(lost)
+
+
+def chord_replies() -> None:
+    assert len(list(itertools.takewhile(end_chord, itertools.count()))) >= 4
+
+
+def lost_push() -> None:
+    app.send_task("first", ignore_result=True)
+    with losing_a_reply(lambda length: length == 2) as lost:
+        app.send_task("charge", ignore_result=True)
+    assert lost and app.backend.client.llen("{celery}celery") == 2
+
+
 def freeze() -> None:
     earlier = app.send_task("charge")  # Its subscription keeps the caller's subscriber on a0.
     fault("pause a0")
@@ -109,5 +175,6 @@ def freeze() -> None:
     assert not earlier.ready()
 
 
-{scenario.__name__: scenario for scenario in (routing, handovers, partition, lost_watch, lost_reply, freeze)}[name]()
+scenarios = routing, handovers, partition, lost_watch, lost_reply, lost_pops, lost_push, chord_replies, freeze
+{scenario.__name__: scenario for scenario in scenarios}[name]()
 os._exit(0)

@@ -53,6 +53,27 @@ fn redis_rs_keeps_the_job_that_it_pops_after_a_crash_during_its_wait() -> Result
     worker.join().expect("it does not panic")
 }
 
+/// The node closes the connection while it withholds the reply.
+#[test]
+fn the_recipe_for_redis_rs_gets_what_it_has_popped_although_the_reply_is_lost() -> Result<()> {
+    let cluster = start_with_rule(single())?;
+    let (a0, runtime) = (cluster.node("a0"), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "a0"), &id_of(&cluster)?, None, None))?;
+    let mut operator = a0.connect()?;
+    operator.call(&["RPUSH", "{t}todo", "trip:1", "trip:2"])?;
+    a0.set_flushes(Flushes::Hung)?;
+    let worker = thread::spawn(move || {
+        let pop = async |redis: &mut recipe::Connection| redis.rpoplpush("{t}todo", "trip:{t}").await;
+        runtime.block_on(recipe::durably::<String>(&mut redis, "{t}todo", pop))
+    });
+    wait_until("the pop", || Ok(operator.call(&["LLEN", "{t}todo"])? == Reply::Int(1)))?;
+    operator.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+    a0.set_flushes(Flushes::Normal)?;
+    assert_eq!(worker.join().expect("it does not panic")?, "trip:2");
+    assert_eq!(operator.call(&["LLEN", "{t}todo"])?, Reply::Int(1));
+    Ok(())
+}
+
 /// Each program tries a pipeline, a transaction, a script and an inner `durably`. When the pop is refused, it counts the jobs in the same way.
 #[test]
 #[ignore = "cargo xtask compat"]

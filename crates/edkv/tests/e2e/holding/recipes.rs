@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use edkv_lab::{Options, PATIENCE};
+use edkv_lab::{Flushes, Options, PATIENCE};
 use redis::AsyncCommands;
 
 use super::order::settle_lead;
@@ -30,6 +30,8 @@ fn play(interpreter: &str, name: &str, options: Options) -> Result<()> {
             Some(("home", zone)) => settle_lead(&cluster, zone)?,
             Some(("pause", node)) => cluster.node(node).pause(),
             Some(("kill", node)) => cluster.node(node).kill(),
+            Some(("hang", node)) => cluster.node(node).set_flushes(Flushes::Hung)?,
+            Some(("flush", node)) => cluster.node(node).set_flushes(Flushes::Normal)?,
             Some(("isolate", node)) => cluster.change_network(|network| network.isolate(&[node])),
             Some(("durable", keys)) => {
                 crate::redis_tools::run(&mut cluster.tool(&["config", "set", "durable_keys", keys])?)?;
@@ -126,6 +128,30 @@ fn celery_records_a_task_after_another_client_s_watch_was_lost() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn celery_gets_a_task_although_the_reply_to_its_pop_is_lost() -> Result<()> {
     play("python3", "lost_reply", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn celery_runs_a_chord_s_body_once_whichever_reply_is_lost() -> Result<()> {
+    play("python3", "chord_replies", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_redis_py_recipe_gets_what_it_has_popped_although_the_reply_is_lost() -> Result<()> {
+    play("python3", "lost_pops", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_javascript_recipes_get_what_they_have_popped_although_the_reply_is_lost() -> Result<()> {
+    play("node", "lostPops", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn celery_queues_a_task_once_although_the_reply_is_lost() -> Result<()> {
+    play("python3", "lost_push", single())
 }
 
 #[test]
