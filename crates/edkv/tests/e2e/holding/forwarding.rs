@@ -258,6 +258,29 @@ fn a_write_that_was_held_in_vain_gets_a_refusal_that_the_old_recipes_know() {
     assert!(is_known, "known issue: an old recipe takes the write for served");
 }
 
+/// The subscriber's node is much nearer to the leader than to the publisher's node.
+#[test]
+#[should_panic(expected = "known issue: a forwarded message overtakes a plain one")]
+fn a_forwarded_script_s_message_follows_its_connection_s_earlier_one() {
+    let is_in_order = || {
+        let (cluster, mut library) = forwarded(Options { shards: 1, ..losing() })?;
+        let mut subscriber = cluster.node("c0").connect()?;
+        subscriber.call(&["SUBSCRIBE", "news"])?;
+        cluster.change_network(|network| network.set_round_trip("a", "c", Duration::from_millis(600)));
+        for _ in 0..50 {
+            library.call(&["PUBLISH", "news", "first"])?;
+            library.call(&["EVAL", "redis.call('PUBLISH', 'news', 'second')", "1", "trip"])?;
+            for expected in ["first", "second"] {
+                if subscriber.receive()?.as_array().and_then(<[Reply]>::last) != Some(&bulk(expected)) {
+                    return Ok(false);
+                }
+            }
+        }
+        anyhow::Ok(true)
+    };
+    assert!(is_in_order().unwrap(), "known issue: a forwarded message overtakes a plain one");
+}
+
 /// After a crash, valkey-glide sends each command to a random node, until one redirects it.
 #[test]
 fn a_library_that_has_written_nothing_here_is_redirected() -> Result<()> {
