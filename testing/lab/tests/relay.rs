@@ -162,6 +162,21 @@ fn a_greeting_says_whose_cuts_apply() {
 }
 
 #[test]
+fn a_partition_loses_the_bytes_of_a_sender_that_closed_just_before_the_healing() {
+    let relay = Relay::with_round_trip(Duration::ZERO).unwrap();
+    for _ in 0..2000 {
+        let (mut caller, mut target) = connect_by(|target| relay.front(target));
+        caller.write_all(b"ping").unwrap();
+        expect(&mut target, b"ping");
+        relay.change(|network| network.isolate(&[Relay::CALLER]));
+        caller.write_all(b"doomed").unwrap();
+        drop(caller);
+        relay.change(Network::heal);
+        expect_end(&mut target);
+    }
+}
+
+#[test]
 fn a_target_that_is_down_closes_the_caller() {
     let relay = Relay::with_round_trip(Duration::from_millis(2)).unwrap();
     let nobody_listens = "127.0.0.1:1".parse().unwrap();

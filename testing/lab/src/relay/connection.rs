@@ -66,6 +66,14 @@ impl Connection {
         self.pipes.iter_mut().for_each(|pipe| pipe.conditions.is_partitioned |= is_stalled);
     }
 
+    /// Call this before the conditions change, so that a close within a partition counts as that, however late its event is.
+    pub(super) fn note_closes(&mut self, scratch: &mut [u8]) {
+        for (end, pipe) in self.pipes.iter_mut().enumerate().filter(|(_, pipe)| pipe.conditions.is_partitioned) {
+            pipe.receive_all(&self.ends[end], scratch);
+            pipe.deliver(&self.ends[1 - end]);
+        }
+    }
+
     /// Reads what has arrived, and writes what is due. Returns when to call again, unless an event comes first.
     pub(super) fn take_turn(&mut self, scratch: &mut [u8], network: &RwLock<Network>) -> Option<Instant> {
         for end in [CALLER, TARGET] {

@@ -122,6 +122,14 @@ impl Pipe {
         self.chunks.push_back(Chunk { sent: Instant::now(), bytes: Bytes::copy_from_slice(&scratch[..length]) });
     }
 
+    /// Reads all that the pipe has room for, without waiting for an event.
+    pub(super) fn receive_all(&mut self, sender: &TcpStream, scratch: &mut [u8]) {
+        self.note_sender_readable(true);
+        while self.can_receive() {
+            self.receive(sender, scratch);
+        }
+    }
+
     /// Writes once, if something is due.
     pub(super) fn deliver(&mut self, mut receiver: &TcpStream) {
         if self.conditions.is_partitioned && self.sender == Sender::Closed {

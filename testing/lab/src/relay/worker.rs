@@ -90,6 +90,7 @@ impl Worker {
     fn reconsider(&mut self) {
         let keys: Vec<usize> = self.connections.iter().map(|(key, _)| key).collect();
         for key in keys {
+            self.connections[key].note_closes(&mut self.scratch);
             self.connections[key].reconsider(&self.network.read());
             self.take_turn(key);
         }
