@@ -39,7 +39,7 @@ pub struct Totals {
     pub usage: Usage,
     /// How many replicas there are.
     pub replicas: u64,
-    /// The heap by the allocator's count, which includes memory that nothing was charged for.
+    /// The heap by the allocator's count, which includes memory that nothing was charged for, plus what the next write may take.
     pub heap: u64,
     /// Whether the heap holds garbage, which no replica counts any longer.
     pub is_freeing: bool,
@@ -152,17 +152,20 @@ impl Shares {
         let garbage = if is_freeing { heap.saturating_sub(usage.keys) } else { 0 };
         // New keys would take the room of deleted ones that are still there, so even small writes must wait in the end.
         let awaits_freeing = is_freeing && heap > allowed.max(self.heap() - self.clients) + self.overhead / 3;
+        let is_overdrawn = excess > self.overhead / 3;
+        // Each replica drops its retained entries only at its own next turn. Other shards' large writes wait for that.
+        let undropped = if is_overdrawn { usage.retained } else { 0 };
         Budget {
             free_for_keys: self.for_keys().saturating_sub(usage.keys),
             feed: self.feeds / replicas.max(1),
             crowded_feed: (usage.feed > self.feeds).then(|| self.feeds / replicas.max(1)),
-            window: if awaits_freeing { Some(0) } else { part(usage.window + garbage.min(excess), log) },
+            window: if awaits_freeing { Some(0) } else { part(usage.window + garbage.min(excess) + undropped, log) },
             // Twice the windows' share, so that a follower whose disk keeps up with one leader's never drops entries.
             unflushed: part(usage.unflushed, 2 * log),
             retained: part(usage.retained, log),
             // Smaller windows usually keep the heap near its limit. Snapshots are dropped only if that fails, and never
             // a small shard's, which can keep no more than the shard's size alive.
-            snapshot: (excess > self.overhead / 3).then_some(self.log),
+            snapshot: is_overdrawn.then_some(self.log),
             free_for_snapshots: self.keys_and_copy().saturating_sub(usage.keys),
             incoming: usage.incoming + garbage,
         }
@@ -208,6 +211,12 @@ mod tests {
             budget(shares, keys(500), 510),
             Budget { free_for_keys: 0, free_for_snapshots: 0, feed: 72 * MIB / 64, ..Budget::default() }
         );
+    }
+
+    #[test]
+    fn large_writes_wait_for_retained_entries_to_be_dropped_only_if_the_heap_is_overdrawn() {
+        let window = |heap| budget(Shares::of(256 * MIB), Usage { retained: 20 * MIB, ..keys(144) }, heap).window;
+        assert_eq!([170, 180].map(window), [None, Some(32 << 10)]);
     }
 
     #[test]

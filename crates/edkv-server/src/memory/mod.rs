@@ -10,6 +10,7 @@
 mod accounts;
 mod defrag;
 mod monitor;
+mod reserve;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -23,6 +24,7 @@ use parking_lot::{Condvar, Mutex};
 pub(crate) use self::accounts::Account;
 use self::accounts::Accounts;
 pub(crate) use self::monitor::monitor_for_ever;
+use self::reserve::WriteReserve;
 
 /// A client thread updates the totals only when a replica's usage has drifted by more than this. A worker always
 /// updates them.
@@ -49,6 +51,7 @@ pub(crate) struct Memory {
     /// See [`Self::set_disk_for_feeds`].
     disk_for_feeds: AtomicU64,
     accounts: Accounts,
+    next_write: WriteReserve,
     /// Values for the garbage thread to drop. If that thread gets no core, writes wait: see [`Shares::budget`].
     garbage: (Mutex<Vec<Box<dyn Send>>>, Condvar),
     /// Whether there is garbage that has not been freed. It changes under the lock of `garbage`.
@@ -89,6 +92,7 @@ impl Memory {
             largest,
             disk_for_feeds,
             accounts,
+            next_write: WriteReserve::default(),
             garbage,
             is_freeing,
         };
@@ -129,6 +133,7 @@ impl Memory {
             self.largest.0.store(replaceable, Relaxed);
             self.largest.1.store(me, Relaxed);
         }
+        self.next_write.note_growth(window.saturating_sub(counted.get().window));
         for (place, bytes) in [keys, feed, slack, window, unflushed, retained, incoming].into_iter().enumerate() {
             let before = counted.0[place].load(Relaxed);
             if bytes != before {
@@ -151,7 +156,7 @@ impl Memory {
             usage: self.replicas.get(),
             replicas: self.replica_count(),
             // Connections are evicted for their own memory, so theirs must not block other clients' writes.
-            heap: self.heap_bytes().saturating_sub(self.accounts.total()),
+            heap: self.heap_bytes().saturating_sub(self.accounts.total()) + self.next_write.bytes(),
             is_freeing: self.is_freeing.load(Relaxed),
         })
     }

@@ -26,6 +26,7 @@ pub(crate) fn monitor_for_ever(
     let (mut released_at, mut defrag) = (Instant::now(), Defrag::new(relocate));
     (memory.allocator.bypass_cache)();
     loop {
+        memory.next_write.decay();
         memory.review_accounts();
         memory.update_ceiling();
         let shares = memory.shares();
