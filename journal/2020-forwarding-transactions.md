@@ -41,3 +41,34 @@ No speed was measured.
 Without a `ReconnectPolicy`, fred 10.1 opens no connection in a transaction (`router/transactions.rs`). `MOVED` ends the client, and so do a closed connection and `ASK` to a node that was no master.
 Take a client whose only master is now cut off. That node cannot reach the leader, and has no reply that takes the transaction there. So the transaction must fail, and does, with nothing applied.
 The node could keep the client alive with errors that redirect nobody. But fred with a policy sends the same bytes, and would then never leave a node that is cut off for good.
+
+### phpredis stops
+
+[Its transactions are forwarded](bugs/2025-phpredis-began-no-transaction-after-a-handover.md), except behind a refusal. A node has redirected a command, and `MULTI` then arrives by itself.
+In one run phpredis has followed the redirection. In the other, a network has cut another client's pipeline into pieces, and that client has read nothing. To forward in both lets the transaction overtake the refused command, so the node refuses in both.
+It could put that refusal off until `EXEC`, after which phpredis does go on. But a program that follows `MOVED` only while it queues, as our own recipe does, would then never reach the leader.
+
+### Overtaking, by fred and by a client with no name
+
+[The two runs](1530-forwarding-to-the-leader.md#what-no-node-can-prevent) are a pipeline's delayed rest, and a new call from a client that has followed the refusal. This table has each thing that a node could do in both.
+
+| In both runs | fred | A client with no name |
+|---|---|---|
+| Wait | No time is enough, since the client may read the refusal at any later time. | The same. |
+| Refuse a fixed number of requests | A longer pipeline gets through. | The same. |
+| Refuse every request | The client keeps its connection, and never uses the shard again. Each restart of a node ends so, since leads go home. | The same. |
+| Ask for a sign of having read | After `ASK` it gives replies to the wrong calls. After `MOVED` it shuffles a pipeline that was in order. | The last release's documents have no `ASK`. The retry after `MOVED` is the only sign, and a pipeline can have the same bytes. |
+| Close the connection | With no policy, it stops for good. | A program that does not connect again stops, in a healthy cluster. One that sends its pipeline again repeats other shards' writes. phpredis can run a command outside its transaction. |
+| Never redirect in the first place | It never leaves a node that is cut off for good, and no `WATCH` reaches a new leader. | It never finds a leader. |
+
+### A late transaction, and phpredis's minute
+
+These are the two sides of [one pair of runs](1171-whose-watch-is-it.md#what-no-node-can-do). A watch has been lost, and the nth new connection sends a transaction with no watch. In one run it is the watcher's. In the other it is from a PHP request, which always has a new connection.
+To refuse for every n and every delay ends PHP's transactions on that slot for good. To wait shows nothing, since neither client sends more. So some transaction must be served, and in the first run that one commits unchecked.
+Each one before it is refused in both runs, which is phpredis's minute. That side costs time, and gives no wrong answer.
+
+### phpredis runs a command outside its transaction
+
+A leader has died with a transaction open, and its successor gets a plain `SET` from a client with no name. In one run that is the transaction's next command, and in the other it is any program's ordinary write.
+The successor cannot know of an unwatched transaction unless each `MULTI` is logged. Even then the command can come at any time, on any connection, and a command that was refused is followed by the next.
+So the successor would have to refuse every unnamed client's writes to the slot for good.

@@ -163,6 +163,10 @@ pub trait Caller {
     fn is_past_deadline(&self) -> bool {
         false
     }
+    /// Whether the client has set such a deadline. It is on this node's clock, so no other node could keep it.
+    fn has_deadline(&self) -> bool {
+        false
+    }
     /// The client has sent the command `name`, which may write. Returns false if the command must wait a moment. Takes no
     /// shard's lock.
     fn announce_write(&self, _name: &str) -> Result<bool> {

@@ -53,6 +53,11 @@ impl Heir {
         self.unwatched_at = Some(now);
     }
 
+    /// Whether the client has ever sent `UNWATCH`.
+    pub fn has_unwatched(&self) -> bool {
+        self.unwatched_at.is_some()
+    }
+
     /// A transaction has ended any watch that the client had in `slot` by this time.
     pub fn settle(&mut self, shard: u32, slot: u16, at: Time) {
         self.settled.entry((shard, slot)).and_modify(|latest| *latest = at.max(*latest)).or_insert(at);

@@ -198,6 +198,10 @@ impl edkv_session::Caller for Caller {
         super::import::announce_write(&self.context.host.cluster.imported, &self.name, name)
     }
 
+    fn has_deadline(&self) -> bool {
+        self.deadline.is_some()
+    }
+
     fn connected_at(&self) -> Time {
         self.client.connected_at
     }

@@ -83,7 +83,7 @@ pub(crate) struct Transaction {
     judged_at: Option<Time>,
     /// This field and the next outlast each transaction.
     pub(crate) heir: Heir,
-    /// Whether the last transaction was aborted for an orphan. phpredis then sends `DISCARD`. It would read only one byte
+    /// Whether the last `EXEC` may have failed at its shard. phpredis then sends `DISCARD`. It would read only one byte
     /// of an error, and take the rest for its next reply.
     may_discard: bool,
 }
@@ -195,6 +195,7 @@ fn multi<N: Node>(call: &mut Call<N>, _: Args) -> Result {
         return Err(call.transaction.refuse("multi"));
     }
     (call.transaction.is_open, call.transaction.may_discard) = (true, false);
+    forwarding::note_multi(call);
     call.ok()
 }
 
@@ -371,7 +372,11 @@ fn run_queued<N: Node>(call: &mut Call<N>) -> Result {
     } else if call.transaction.crosses_slots {
         Err(cross_slot())
     } else {
-        run_steps(call, &steps)
+        let gaps = call.replies.gaps().end;
+        let outcome = run_steps(call, &steps);
+        // A reply that waits can still become an error.
+        call.transaction.may_discard = outcome.is_err() || call.replies.gaps().end > gaps;
+        outcome
     };
     call.transaction.queued = steps;
     call.transaction.is_open = match &outcome {
@@ -516,7 +521,7 @@ fn check_other_watches<N: Node>(
     if !call.routing.dialect.may_orphan_watches() || call.is_on_replica() || !shard.is_serving(now) {
         return Ok(Inheritance::None);
     }
-    let Transaction { heir, watches, judged_at, may_discard, .. } = &mut *call.transaction;
+    let Transaction { heir, watches, judged_at, .. } = &mut *call.transaction;
     let since = *judged_at.get_or_insert(now.time);
     let until = held_until.min(since + LONGEST_DOUBT);
     let judged = shard.judge_transaction(now, heir, slot, watches, now.time < until).expect("the shard serves");
@@ -526,7 +531,6 @@ fn check_other_watches<N: Node>(
             Err(route::suspend(call, shard, Awaited::Deadline, route::next_look(since, now.time).min(until)))
         }
         Inheritance::Broken => {
-            *may_discard = true;
             // Without a watch here, the program may expect no nil, and would take it for success.
             let words = "EXECABORT Transaction discarded because a WATCH on its slot was lost, with a connection or in a \
                          change of leader. Run it again, from its WATCH if it has one.";

@@ -66,7 +66,7 @@ impl Library {
         }
     }
 
-    pub(super) fn is_known(self) -> bool {
+    pub(crate) fn is_known(self) -> bool {
         !matches!(self, Self::Unnamed | Self::PerhapsFred)
     }
 

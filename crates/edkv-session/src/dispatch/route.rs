@@ -32,7 +32,7 @@ pub(crate) struct Routing {
     pub(crate) dialect: Dialect,
     pub(crate) library: Library,
     pub(crate) batch: Batch,
-    /// `Some` once the client has shown a library that [is forwarded](Library::is_forwarded).
+    /// `Some` once the client has shown a library that [is forwarded](Library::is_forwarded), or may be phpredis.
     pub(crate) forwarding: Option<Box<crate::forwarding::Forwarding>>,
     pub(crate) write_rate: WriteRate,
     /// Whether a write has come since the host last asked.

@@ -55,6 +55,10 @@ impl Unseen {
         self.refusals.is_empty()
     }
 
+    pub(crate) fn covers(&self, slot: u16) -> bool {
+        self.refusals.iter().any(|it| it.0.contains(&slot))
+    }
+
     /// A shard with these `slots` has refused a command. No answer to an earlier redirection tells of that refusal.
     pub(super) fn add(&mut self, slots: Slots) {
         // Shards are split and never merged, so an earlier refusal covers all of these slots or none.

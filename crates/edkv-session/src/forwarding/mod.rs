@@ -181,12 +181,28 @@ fn is_tied<N: Node>(call: &mut Call<N>, shard: u32, blocks: bool) -> bool {
     let follows_write = state.pipeline_wrote_at.is_some();
     match *state.tie(shard) {
         Tie::Refused => false,
+        // See `note_multi`. The shard's parent may have refused a command.
+        _ if !library.is_forwarded() => {
+            call.transaction.is_open() && !is_stopping && !call.routing.batch.unseen.covers(call.node.first_slot(shard))
+        }
         Tie::None if !library.is_always_tied() => false,
         // A pop that waits through this node loses its job if either node fails.
         _ if blocks => follows_write && library.repeats_pipelines() && state.queue.is_empty(),
         _ if follows_write || is_stopping => follows_write,
         Tie::WrittenHere(at) | Tie::Forwarded(at) if !library.is_always_tied() => now - at < TIE,
         _ => true,
+    }
+}
+
+/// phpredis begins no more transactions once one has been redirected, so those are forwarded. It gives no name, and awaits the
+/// reply to `MULTI`. Its recipe does follow `MOVED`, and begins each connection with `UNWATCH`.
+pub(crate) fn note_multi<N: Node>(call: &mut Call<N>) {
+    if call.routing.batch.is_lone_and_unrefused()
+        && !call.routing.library.is_known()
+        && !call.transaction.heir.has_unwatched()
+        && is_plain(call)
+    {
+        call.routing.forwarding.get_or_insert_default();
     }
 }
 

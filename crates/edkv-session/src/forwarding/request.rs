@@ -8,7 +8,7 @@ use edkv_wire::resp::encode_request;
 
 use crate::commands::{feed, scripts, withheld};
 use crate::dispatch::{Dialect, Handler, route};
-use crate::{Args, Call, Command, Node};
+use crate::{Args, Call, Caller, Command, Generation, Node};
 
 /// A command or a transaction on its way to a leader.
 pub(crate) struct Request {
@@ -94,6 +94,8 @@ impl Request {
 /// Whether the connection has no setting that a leader would lack.
 pub(super) fn is_plain<N: Node>(call: &Call<N>) -> bool {
     call.routing.dialect == Dialect::Redis
+        && call.routing.generation == Generation::None
+        && !call.caller.has_deadline()
         && !(call.is_on_replica() || call.is_tracking() || call.routing.is_asked_once || call.is_silent())
 }
 

@@ -911,19 +911,42 @@ fn no_transaction_of_the_phpredis_recipe_fails_for_anothers_lost_watch() -> Resu
     puppet.expect("swap a mine", "won")
 }
 
+/// Whether stock phpredis begins a transaction, after a handover and these `orders`.
+fn phpredis_begins_a_transaction_after(options: Options, orders: &[&str]) -> Result<bool> {
+    let cluster = start(options)?;
+    crate::holding::order::settle_lead(&cluster, "a")?;
+    let mut puppet = Puppet::seeded(&cluster, "a0", "php", &["puppet.php", "RedisCluster"])?;
+    puppet.expect("swap a free", "won")?;
+    crate::holding::order::settle_lead(&cluster, "b")?;
+    orders.iter().try_for_each(|order| puppet.ask(order).map(drop))?;
+    Ok(puppet.ask("multi")? == "queued")
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn phpredis_s_transactions_go_on_after_a_handover() -> Result<()> {
+    assert!(phpredis_begins_a_transaction_after(Options { shards: 1, ..losing() }, &["swap a mine"])?);
+    Ok(())
+}
+
+/// `b` and `f` are in shard 0. After `MOVED` to another master, the library mends only the one slot.
 #[test]
 #[ignore = "cargo xtask compat"]
 #[should_panic(expected = "known issue: no later transaction begins")]
-fn phpredis_s_transactions_go_on_after_a_handover() {
-    let begins = || -> Result<bool> {
-        let cluster = start(Options { shards: 1, ..losing() })?;
-        let mut puppet = Puppet::seeded(&cluster, "a0", "php", &["puppet.php", "RedisCluster"])?;
-        puppet.expect("swap a free", "won")?;
-        crate::holding::order::settle_lead(&cluster, "b")?;
-        puppet.ask("swap a mine")?;
-        Ok(puppet.ask("multi")? == "queued")
-    };
-    assert!(begins().unwrap(), "known issue: no later transaction begins");
+fn phpredis_s_transactions_go_on_after_a_redirection() {
+    let options = crate::support::unhurried(Options { shards: 3, timing: losing().timing, ..small() });
+    let begins = phpredis_begins_a_transaction_after(options, &["set b mine", "swap f mine"]).unwrap();
+    assert!(begins, "known issue: no later transaction begins");
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn phpredis_keeps_its_replies_in_step_after_a_refused_exec() -> Result<()> {
+    let (cluster, key) = crate::holding::with_a_full_window()?;
+    let mut puppet = Puppet::seeded(&cluster, "a0", "php", &["puppet.php", "RedisCluster"])?;
+    assert!(puppet.ask(&format!("swap {key} mine"))?.starts_with("error"));
+    assert_eq!(puppet.ask(&format!("get {{{key}}}filler"))?, "'1'");
+    Ok(())
 }
 
 /// What stock phpredis says to `order`, after its transaction was aborted because another client left with a watch.

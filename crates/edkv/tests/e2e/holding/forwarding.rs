@@ -131,6 +131,15 @@ fn a_forwarded_write_that_got_no_answer_is_unknown_and_never_lands_later() -> Re
     Ok(())
 }
 
+/// The leader would apply the write after the deadline too.
+#[test]
+fn a_write_with_a_deadline_is_not_forwarded() -> Result<()> {
+    let (cluster, mut library) = forwarded(Options { shards: 1, ..losing() })?;
+    library.call(&["ED.DEADLINE", &u64::MAX.to_string()])?;
+    assert_eq!(redirection(library.call(&["INCR", "trips"])?), format!("MOVED {}", address(&cluster, "b0")));
+    Ok(())
+}
+
 #[test]
 fn a_node_that_is_cut_off_stops_forwarding() -> Result<()> {
     let (cluster, mut library) = forwarded(one_shard())?;

@@ -20,7 +20,7 @@ use crate::info::figures;
 use crate::support::{bulk, impatient, is_refusal, losing, ok, receipt, single, start, wait_until};
 
 /// A lone node whose disk hangs, so that shard 0's window is full. Returns a key of that shard too.
-fn with_a_full_window() -> Result<(Cluster, String)> {
+pub(crate) fn with_a_full_window() -> Result<(Cluster, String)> {
     fill_a_window(losing())
 }
 
