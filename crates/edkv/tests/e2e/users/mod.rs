@@ -43,7 +43,7 @@ pub(crate) fn change(admin: &mut Connection, change: &str) -> Result<()> {
     let mut reply = String::new();
     wait_until(change, || {
         reply = say(admin, &format!("ACL {change}"))?;
-        Ok(!reply.starts_with("UNKNOWN"))
+        Ok(!reply.starts_with("UNKNOWN") && !reply.starts_with("LOADING"))
     })?;
     ensure!(reply == "OK" || reply.parse::<u32>().is_ok(), "{change} got {reply}");
     Ok(())
