@@ -9,6 +9,7 @@ use edkv_cluster::AdminOp;
 use edkv_core::bootstrap::{Request, Stage};
 use edkv_lab::{Cluster, Connection, Node, Options, PATIENCE, wait_for, wait_until};
 use edkv_wire::key_for_shard;
+use edkv_wire::status::LifeStatus;
 
 use crate::init::{edkv, is_empty, start_empty, wait_for_status};
 use crate::recovery::start_listening;
@@ -230,6 +231,30 @@ fn a_node_that_could_not_remember_its_cluster_starts_only_if_its_file_names_the_
     fs::rename(elsewhere(a0), a0.data_dir())?;
     fs::write(cluster.file_path(), format!("id = \"{id}\"\n{}", cluster.file().to_toml()))?;
     start_forgetful().and_then(|()| cluster.wait_ready())
+}
+
+/// `8d601802` leaves the member files as they were.
+#[test]
+#[should_panic(expected = "known issue: the node waits for the earlier cluster")]
+fn a_node_serves_a_cluster_that_an_earlier_build_has_restored_on_its_machine() {
+    let waits = || -> Result<bool> {
+        let cluster = start(single())?;
+        let a0 = cluster.node("a0");
+        edkv(&cluster, &["backup", "saved"], 0)?;
+        let paths = [member_files(cluster.dir())?, member_files(&a0.runtime_dir())?].concat();
+        let before = paths.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+        start_empty(&cluster)?;
+        edkv(&cluster, &["init", "--from=saved"], 0)?;
+        a0.stop()?;
+        paths.iter().zip(before).try_for_each(|(path, bytes)| fs::write(path, bytes))?;
+        a0.start()?;
+        wait_for("it to serve, or to say why not", || {
+            let status = a0.status()?;
+            ensure!(status.ready || status.replicas.iter().any(|it| it.life == LifeStatus::Waiting), "{status:?}");
+            Ok(!status.ready)
+        })
+    };
+    assert!(!waits().unwrap(), "known issue: the node waits for the earlier cluster");
 }
 
 #[test]
