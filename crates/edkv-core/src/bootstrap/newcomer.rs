@@ -162,8 +162,6 @@ impl Newcomer {
         let answers = &of_members(stage.cluster_id(), &answers);
         match agree(&self.node, first.as_deref(), self.copies, answers) {
             _ if matches!(stage, Stage::Sealed(_)) => Ok(None),
-            // The named nodes may all have been removed, so a node with a certificate waits for `edkv recover` to admit it.
-            Ok(_) if self.named.is_some() && first.is_none() => Ok(None),
             Ok(placement) => match find_group_without_quorum(placement, &self.node, answers) {
                 Some(shortfall) if stage.is_empty() => Ok(Some(shortfall)),
                 _ => self.join(volume, stage, Arc::new(placement.clone())).map(|_| None),
