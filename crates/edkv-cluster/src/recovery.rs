@@ -233,14 +233,6 @@ impl Placement {
         self.succeeded_by(draft)
     }
 
-    /// The next version, in which the closed `shard` runs its old history again. The run that closed it is overtaken.
-    pub fn reopened(&self, shard: u32) -> Option<Self> {
-        let mut draft = self.clone();
-        draft.group_mut(shard).history =
-            History { closed_by: None, revision: self.version + 1, ..self.group(shard).history };
-        self.succeeded_by(draft)
-    }
-
     /// The open groups whose histories have no id.
     pub fn unnamed_groups(&self) -> impl Iterator<Item = u32> {
         self.groups().filter(|(_, placed)| placed.history == History::default()).map(|(group, _)| group)

@@ -117,8 +117,6 @@ pub struct Planning {
     /// The meta group's [`Shard::mark`], and the leaders' last report, when the planner last had nothing to do.
     idle_at: Option<(Receipt, u64)>,
     balancing: Balancing,
-    /// The closed shards of which a node has been seen down, each with the revision of its closing.
-    lacking: std::collections::BTreeSet<(u32, u64)>,
 }
 
 impl Planning {
@@ -128,7 +126,6 @@ impl Planning {
         let has_work = mark.is_ok_and(|mark| Some((mark, last_report)) != self.idle_at);
         let known = host.placement();
         let health = host.detector().assess_nodes(&known, host.now().time);
-        self.reopen(host, &known, &health);
         let is_balancing = mark.is_ok() && self.balancing.review(host.detector(), &known, &health, host.now().time);
         if has_work || is_balancing || (known.may_need_repair(&health) && !mutant::on("repair-only-on-an-admin-op")) {
             host.detector().rosters.review(&known, host.now());
@@ -137,22 +134,6 @@ impl Planning {
             self.idle_at = planned.ok().flatten().map(|mark| (mark, last_report));
         }
         has_work
-    }
-
-    /// Reopens a closed shard once the last of its missing nodes has returned.
-    fn reopen(&mut self, host: &impl Host, known: &Placement, health: &Health) {
-        let is_up = |node| matches!(health.nodes.get(&node), Some(edkv_cluster::NodeHealth::Up { .. }));
-        for (shard, placed) in known.groups().filter(|(_, placed)| placed.history.is_closed()) {
-            if !placed.holders().all(is_up) {
-                self.lacking.insert((shard, placed.history.revision));
-            } else if self.lacking.contains(&(shard, placed.history.revision))
-                && let Ok(Reading { placement, is_durable: true, mark }) = read(host)
-                && placement.version == known.version
-                && let Some(next) = placement.reopened(shard)
-            {
-                _ = write(host, mark, &next);
-            }
-        }
     }
 }
 
