@@ -11,5 +11,3 @@ Found by [independent testing of stock libraries](1536-two-libraries-transaction
 - **Cost.** Such a client's transactions take one more round trip, until a plain command is redirected. If the node cannot forward, the first of them gets its `MOVED` at `EXEC`.
 
 [Behind a refusal](../2020-forwarding-transactions.md#phpredis-stops), the bug is left.
-
-The work on this fix found another fault. A forwarded write did not keep its client's `ED.DEADLINE`, which is on the forwarding node's clock. Such a connection is now redirected, as `a_write_with_a_deadline_is_not_forwarded` shows.

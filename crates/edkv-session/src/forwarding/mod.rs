@@ -21,6 +21,7 @@ use self::queue::Queue;
 pub(crate) use self::request::{Request, writes};
 use self::request::{blocks, is_plain, slot_of};
 use crate::dispatch::{Handler, route};
+use crate::session::Ticket;
 use crate::{Args, BRIEF_HOLD, Call, Command, Flags, Node, Result, Stop, Suspended};
 
 /// How long a tie outlasts its last write. A library learns of the leader only from the `MOVED` that comes afterwards.
@@ -279,11 +280,18 @@ fn forward<N: Node>(call: &mut Call<N>, request: Request) {
     if request.is_transaction() {
         call.transaction.end(call.node);
     }
-    forward_into(call, gap, request);
+    enqueue(call, gap, request);
 }
 
-/// Forwards a command whose reply belongs in `gap`.
+/// Forwards a sync or a fate that has been waiting in `gap`. That wait was no hold.
 pub(crate) fn forward_into<N: Node>(call: &mut Call<N>, gap: u64, mut request: Request) {
+    request.held_since = call.now.time;
+    enqueue(call, gap, request);
+    // No request may be running, so nothing else would lead to a `poll`.
+    drop(call.wakeups.on_drop(Ticket::Forwarding));
+}
+
+fn enqueue<N: Node>(call: &mut Call<N>, gap: u64, mut request: Request) {
     let node = call.node;
     request.gap = gap;
     call.replies.set_awaits_leader(gap, true);

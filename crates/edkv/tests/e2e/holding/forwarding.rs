@@ -131,6 +131,27 @@ fn a_forwarded_write_that_got_no_answer_is_unknown_and_never_lands_later() -> Re
     Ok(())
 }
 
+/// The partition keeps the sync waiting until the lead has gone, which a handover does only for a moment.
+#[test]
+fn a_sync_that_outlasts_the_lead_is_answered_although_its_client_sends_nothing_more() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut library = connect_as(&cluster, "a0", "ioredis")?;
+    let mark = receipt(&library.call(&["ED.MARK", "trip"])?)?;
+    cluster.change_network(|network| network.isolate(&["a0"]));
+    library.send_raw(format!("SET trip booked\r\nED.SYNC trip {mark} TIMEOUT 60000\r\n").as_bytes())?;
+    assert_eq!(library.receive()?, ok());
+    cluster.node("a0").pause();
+    wait_until("another leader", || {
+        Ok(matches!(cluster.node("b0").shards()?[0].leader.as_deref(), Some("b0" | "c0")))
+    })?;
+    cluster.heal();
+    cluster.node("a0").resume();
+    // On a slow machine the hold ends before `a0` hears of the leader.
+    let error = error_text(library.receive()?);
+    assert!(["LOST", "MOVED", "ERR CLUSTERDOWN"].iter().any(|code| error.starts_with(code)), "{error}");
+    Ok(())
+}
+
 /// The leader would apply the write after the deadline too.
 #[test]
 fn a_write_with_a_deadline_is_not_forwarded() -> Result<()> {
