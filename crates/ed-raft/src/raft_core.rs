@@ -10,6 +10,7 @@ use std::time::Duration;
 use crate::attachment::{Attachment, Lateness};
 use crate::disk::Disk;
 use crate::inflow::Inflow;
+use crate::leader::Arrears;
 use crate::link_test::Tester;
 use crate::log::Log;
 use crate::probation::{Probation, Sample};
@@ -50,6 +51,7 @@ pub(crate) struct RaftCore {
     pub(crate) extra_buffer_bytes: u64,
     pub(crate) probation: Option<Probation>,
     pub(crate) tester: Tester,
+    pub(crate) arrears: Arrears,
     /// When a leader last said that it was [stalled](Body::Stalled).
     pub(crate) stall_heard_at: Option<Time>,
     /// See [`Replica::note_received`](crate::Replica::note_received).
@@ -133,6 +135,7 @@ impl RaftCore {
             extra_buffer_bytes: 0,
             probation: None,
             tester: Tester::default(),
+            arrears: Arrears::default(),
             stall_heard_at: None,
             received: 0,
             inflow: Inflow::default(),

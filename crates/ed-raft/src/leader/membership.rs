@@ -173,10 +173,14 @@ impl Leader {
 
     /// Moves one voter's standing by one step, if one is due and the group would keep a fit majority.
     pub(crate) fn review_standings(&mut self, core: &mut RaftCore, now: Time) {
+        core.arrears.retain(|id| self.followers.contains_key(id));
+        for (&id, progress) in &self.followers {
+            core.arrears.review(id, progress, core.hard.term, &core.config);
+        }
         let membership = core.log.membership();
         let stepped = |it: &Member| {
-            let stores_nothing =
-                self.followers.get(&it.id).is_some_and(|it| it.storing.is_due_for_write_off(&core.config));
+            let is_due = |progress: &Progress| core.arrears.is_due_for_write_off(it.id, progress.storing, &core.config);
+            let stores_nothing = self.followers.get(&it.id).is_some_and(is_due);
             let is_absent = stores_nothing || now >= self.write_off_at(core, it.id);
             let standing = write_off::next_standing(it.standing, is_absent, || self.is_current(core, now, it))?;
             Some(membership.with(Member { standing, ..*it }))

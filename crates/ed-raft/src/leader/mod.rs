@@ -32,6 +32,7 @@ pub use self::membership::{Change, ChangeError};
 pub use self::progress::FollowerState;
 use self::progress::Progress;
 pub use self::sleep::Contact;
+pub(crate) use self::storing::Arrears;
 use crate::health::{Health, Verdict};
 use crate::probation::Sample;
 use crate::raft_core::{ElectionState, RaftCore};

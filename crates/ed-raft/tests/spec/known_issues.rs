@@ -251,7 +251,6 @@ fn a_put_survives_a_stall_of_its_leader_alone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each leader counts from its own election")]
 fn a_hung_disk_is_written_off_although_no_leader_lasts_for_the_whole_delay() {
     let mut group = Group::default();
     play(&mut group, "set write_off_after 2s, group a b c, stall_disk c");
@@ -259,7 +258,7 @@ fn a_hung_disk_is_written_off_although_no_leader_lasts_for_the_whole_delay() {
         play(&mut group, "hand over from a to b, wait 1500ms, hand over from b to a, wait 1500ms");
     }
     let membership = play(&mut group, "membership a");
-    assert!(membership.contains("written off"), "known issue: each leader counts from its own election");
+    assert!(membership.contains("written off"), "each leader counts from its own election");
 }
 
 #[test]
