@@ -23,7 +23,7 @@ const MUCH_FASTER: u64 = 4;
 const FIRST_MESSAGES_IN_A_BATCH: u64 = 8;
 /// An idle link may pass a burst far above its lasting rate. So a test goes on for a lease, or up to a message this large.
 const BATCHES_IN_A_BURST: u64 = 4;
-/// Between tests, a link rests for ten leases, and for this many times as long as the last test took.
+/// Between tests, a link rests for ten leases. Within one stall, it also rests for this many times as long as the last test took.
 const REST: u32 = 4;
 /// A first message that is not acknowledged counts as lost after this many leases. A leader may doubt a follower's result
 /// for eight more, and writes must resume within fifteen.
@@ -85,7 +85,9 @@ impl Test {
             _ if is_outdated => Duration::ZERO,
             _ => config.grace_period(),
         };
-        if now - self.active_at >= pause + self.spent * REST {
+        // A test from before the leader's links became slow was held up by another fault.
+        let rest = (pause + self.spent * REST).min(pause.max(challenge.age).max(config.grace_period()));
+        if now - self.active_at >= rest {
             *self = Self::default();
         }
         let bytes = self.next_size(challenge, config).filter(|_| self.pending.is_none())?;
@@ -168,7 +170,11 @@ impl Tester {
 
     /// Whether this replica has just failed a challenge. It may have its leader's fault, and should not be the next.
     pub(crate) fn yields(&self, now: Time, config: &Config) -> bool {
-        !self.has_passed(now, config) && self.challenge(now, config).is_some()
+        !self.has_passed(now, config) && self.is_challenged(now, config)
+    }
+
+    pub(crate) fn is_challenged(&self, now: Time, config: &Config) -> bool {
+        self.challenge(now, config).is_some()
     }
 
     /// Whether this replica has just met a challenge, for about as long as it did not. A fault that all links share may

@@ -43,8 +43,9 @@ impl RaftCore {
         // A wait for a queue can hide a stall. But an election that has used up those waits is not late for that.
         let is_early = now < self.waits_for_bytes_until();
         let late = now - if is_early { self.follower_lease_end() } else { self.free_at(true) + lease / 4 };
-        // A leader that is slow, and not silent, has had its wait while this replica passed a link test.
-        let may_be_stalled = self.awaited_leader().is_some() && !self.tester.has_passed(now, &self.config);
+        // A leader that is slow, and not silent, has had its wait while this replica passed a link test. A challenged
+        // replica begins no pre-vote until it has, although it may be repeating the test by now.
+        let may_be_stalled = self.awaited_leader().is_some() && !self.tester.is_challenged(now, &self.config);
         if may_be_stalled && late > lease / ON_TIME {
             self.election.reprieve.late_until.get_or_insert(now + (late * 2).min(lease));
         }

@@ -239,15 +239,19 @@ fn a_node_that_is_elected_after_the_others_have_stopped_stops_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the outage is too long")]
 fn a_leader_on_a_very_narrow_link_is_replaced_within_fifteen_leases() {
     let report = run(Target::Raft, 23_889_922_914_051, false);
-    assert!(!report.to_string().contains("[Outage]"), "known issue: the outage is too long: {report}");
+    assert!(report.violations.is_empty(), "{report}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the outage is too long")]
 fn a_leader_of_several_shards_on_a_very_narrow_link_is_replaced_within_fifteen_leases() {
     let report = run(Target::Feed, 207_931_740_683_198, false);
-    assert!(!report.to_string().contains("[Outage]"), "known issue: the outage is too long: {report}");
+    assert!(report.violations.is_empty(), "{report}");
+}
+
+#[test]
+fn a_link_test_that_an_earlier_fault_held_up_keeps_no_sick_leader() {
+    let report = run(Target::Raft, 7_000_079_191, false);
+    assert!(report.violations.is_empty(), "{report}");
 }

@@ -70,6 +70,8 @@ pub(crate) struct TailShare {
     shard: u32,
     /// The index and the size of each large write that has not been delivered.
     writes: VecDeque<(Index, u64)>,
+    /// The index of the latest large write, whether or not that has been delivered.
+    latest: Option<Index>,
     /// Whether the shard may have a place in the queue.
     is_queued: bool,
     follows_a_stall: bool,
@@ -151,6 +153,7 @@ impl TailShare {
             budget: budget.clone(),
             shard,
             writes: VecDeque::new(),
+            latest: None,
             is_queued: false,
             follows_a_stall: false,
             stalls_known: budget.0.tails.lock().stalls,
@@ -187,9 +190,11 @@ impl TailShare {
         }
     }
 
-    /// Tells the other shards that these writes have stalled. Theirs would use the same links.
-    pub(crate) fn report_stall(&self) {
-        if !self.writes.is_empty() {
+    /// Tells the other shards that the large writes from index `first` on have stalled. Theirs would use the same links.
+    ///
+    /// A stalled write may count as delivered, because followers that store nothing for long are no longer waited for.
+    pub(crate) fn report_stall(&self, first: Index) {
+        if self.latest >= Some(first) {
             let tails = &mut *self.budget.0.tails.lock();
             (tails.stalls, tails.stalled_at) = (tails.stalls + 1, self.reviewed_at);
         }
@@ -205,6 +210,7 @@ impl TailShare {
         self.budget.0.latest_bytes.store(bytes, Relaxed);
         self.budget.0.latest_at.store(now.0, Relaxed);
         self.writes.push_back((index, bytes));
+        self.latest = Some(index);
         self.budget.0.tails.lock().bytes += bytes;
     }
 
@@ -331,7 +337,7 @@ mod tests {
         let [mut stalled, mut waiting, mut idle] = [0, 1, 2].map(|shard| TailShare::new(&budget, shard));
         while write(&mut stalled, 0) {}
         assert!(!write(&mut waiting, 1));
-        stalled.report_stall();
+        stalled.report_stall(Index(0));
         drop(stalled);
         assert!(!write(&mut waiting, 2));
         let learns = |share: &mut TailShare| {
@@ -348,7 +354,7 @@ mod tests {
         let [mut stalled, mut soon, mut late] = [0, 1, 2].map(|shard| TailShare::new(&budget, shard));
         assert!(write(&mut stalled, 1));
         deliver(&mut stalled, 2000, 0);
-        stalled.report_stall();
+        stalled.report_stall(Index(0));
         drop(stalled);
         assert!(!write(&mut soon, 2500));
         deliver(&mut soon, 2501, 0);

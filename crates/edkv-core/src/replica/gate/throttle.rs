@@ -180,7 +180,9 @@ impl Throttle {
 
     /// Ends the term's throttle, once `replica` has stepped down.
     pub(in crate::replica) fn end(self, replica: &Replica) {
-        self.share.filter(|_| replica.has_stalled()).inspect(TailShare::report_stall);
+        if let Some(share) = self.share.filter(|_| replica.has_stalled()) {
+            share.report_stall(replica.committed_meta().last().index + 1);
+        }
     }
 
     /// Records that a write has waited for the window or for memory, so that the shard counts as overloaded.
