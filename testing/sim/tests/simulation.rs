@@ -255,3 +255,9 @@ fn a_link_test_that_an_earlier_fault_held_up_keeps_no_sick_leader() {
     let report = run(Target::Raft, 7_000_079_191, false);
     assert!(report.violations.is_empty(), "{report}");
 }
+
+#[test]
+fn a_wait_for_a_followers_credit_counts_against_a_sick_leader() {
+    let report = run(Target::Feed, 7_000_001_902, false);
+    assert!(report.violations.is_empty(), "{report}");
+}
