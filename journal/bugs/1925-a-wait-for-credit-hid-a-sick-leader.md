@@ -8,8 +8,7 @@ Found by a sweep of the simulator, in `feed` seed 7000001902.
 
 **Cause.** Writers first waited seven leases for a follower's credit. The leader had no tail in that time, so its whole deadline began only at the next write.
 
-**Fix.** A wait for credit counts as a wait for the links, as one for the node's budget does. The leader then judges its next write two and a half leases sooner, and this outage takes 2.6 s.
+**What failed.** "Count a wait for a follower's credit against a sick leader" had the leader judge its next write sooner, and this outage took 2.6 s.
+But `a_stop_in_a_flood_loses_nothing_although_every_link_stalls_for_many_leases` then failed, so we took the change out. That failure was not traced. The bug is open.
 
-**Cost.** Such a leader asks for reports sooner. It needs the same evidence to resign. The wait for credit is no shorter.
-
-**Test.** `a_wait_for_a_followers_credit_counts_against_a_sick_leader`.
+**Test.** `a_wait_for_a_followers_credit_counts_against_a_sick_leader`, which is expected to fail.

@@ -1,5 +1,7 @@
 //! Promises that the protocol cannot keep, as tests that are expected to fail, and tests of those that it keeps by now.
 
+use std::collections::VecDeque;
+
 use crate::group::Group;
 
 /// Runs commands that are separated by commas, and returns the output of the last.
@@ -267,4 +269,27 @@ fn a_follower_whose_links_drop_large_messages_wins_no_election() {
     let mut group = Group::default();
     play(&mut group, "group a b c, lose large_messages from b to a c, wait 10s, crash a, wait 250ms campaigning b");
     assert!(!play(&mut group, "status b").contains("leader"), "known issue: the faulty follower leads");
+}
+
+/// Every message takes 40 ms, and nothing stalls.
+#[test]
+#[should_panic(expected = "known issue: the delay passes for a stall")]
+fn a_failover_over_long_links_takes_a_lease_and_three_round_trips() {
+    let mut group = Group::default();
+    play(&mut group, "hold messages from a to b c, hold messages from b to a c, hold messages from c to a b");
+    play(&mut group, "create a b c");
+    let mut on_the_way = VecDeque::from_iter((1..40).map(|_| Vec::new()));
+    let mut run = |group: &mut Group, ms: u32, host: &str| {
+        for _ in 0..ms {
+            on_the_way.push_back(std::mem::take(&mut group.network.held));
+            group.network.arriving.extend(on_the_way.pop_front().unwrap());
+            play(group, &format!("wait 1ms campaigning {host}"));
+        }
+        play(group, &format!("status {host}"))
+    };
+    assert!(run(&mut group, 5000, "a").contains("leader"));
+    play(&mut group, "crash a");
+    let is_in_time = run(&mut group, 440, "b").contains("leader");
+    assert!(run(&mut group, 5000, "b").contains("leader"));
+    assert!(is_in_time, "known issue: the delay passes for a stall");
 }

@@ -162,10 +162,6 @@ impl Throttle {
         replica: &mut Replica,
         woken: &mut Vec<Waker>,
     ) -> Time {
-        // A follower may give no credit because this leader's own links have failed.
-        if self.exhausted_credit().is_some() {
-            replica.note_link_wait(now, self.written_at);
-        }
         let Some(share) = self.share.as_mut().filter(|it| !it.is_idle()) else {
             self.queued_since = None;
             return Time::NEVER;
