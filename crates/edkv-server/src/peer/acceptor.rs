@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 
 use super::handshake::{self, BACKUP_POINTS, CONTROL_THREAD, Caller, FORWARDING, MESSAGES, USERS};
 use super::placement_query::MemberQueries;
-use super::{backup_points, forwarding, users, witnessing};
+use super::{backup_points, forwarding, users};
 use crate::net::accept::accept_each;
 use crate::net::limiter::Place;
 use crate::net::security::Port;
@@ -55,9 +55,6 @@ pub(crate) async fn accept_peers(
                 Ok(Some((stream, Caller { worker: USERS, .. }))) => drop(users::answer_call(host, stream).await),
                 Ok(Some((stream, Caller { worker: FORWARDING, .. }))) => {
                     forwarding::answer(stream, admit_forwarded).await
-                }
-                Ok(Some((stream, Caller { worker: witnessing::WITNESSING, node }))) => {
-                    drop(witnessing::answer(host.cluster, node, stream).await)
                 }
                 // The receiving threads never exit, so the send cannot fail.
                 Ok(Some((stream, Caller { worker: MESSAGES, node }))) => drop(push_thread.send((stream, node)).await),

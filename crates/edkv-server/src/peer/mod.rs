@@ -30,7 +30,6 @@ mod push;
 mod receiver;
 mod users;
 mod watchdog;
-pub(crate) mod witnessing;
 
 pub(crate) use self::acceptor::{ConnectionSender, PeerThreads, accept_peers};
 pub(crate) use self::addresses::announce_addresses;

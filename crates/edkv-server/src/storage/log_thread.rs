@@ -20,13 +20,6 @@ const SLOW_FLUSH: Duration = Duration::from_millis(20);
 pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log, feed_space: FeedSpace) -> edkv_log::Result<()> {
     let (mut batch, mut tokens) = (Batch::new(), Vec::new());
     let mut by_worker = vec![Vec::new(); storage.workers.count()];
-    let mut confirm =
-        crate::peer::witnessing::hold_until_witnessed(storage.cluster, log.standing(), move |mut tokens: Vec<_>| {
-            tokens.drain(..).for_each(|(shard, token)| by_worker[storage.workers.of(shard)].push((shard, token)));
-            for (worker, tokens) in by_worker.iter_mut().enumerate().filter(|(_, tokens)| !tokens.is_empty()) {
-                storage.workers.inbox(worker).flushed(tokens);
-            }
-        })?;
     let mut monitor = SpaceMonitor::new(storage, feed_space);
     let mut slow_flushes = 0;
     loop {
@@ -52,7 +45,10 @@ pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log, feed_space: FeedS
         if took > storage.cluster.settings().timing.lease / 2 {
             tracing::warn!(bytes, "a flush took {took:.0?}: syncs, votes and handovers wait for the disk");
         }
-        confirm(std::mem::take(&mut tokens));
+        tokens.drain(..).for_each(|(shard, token)| by_worker[storage.workers.of(shard)].push((shard, token)));
+        for (worker, tokens) in by_worker.iter_mut().enumerate().filter(|(_, tokens)| !tokens.is_empty()) {
+            storage.workers.inbox(worker).flushed(tokens);
+        }
 
         monitor.note_written(bytes);
         if let work @ 1.. = (monitor.space().work_per_byte * bytes as f64) as u64 {
