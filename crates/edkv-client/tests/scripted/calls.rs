@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use edkv_client::{Cause, Client, Credentials, Error, ErrorReply, Options, Put, Reply};
+use edkv_client::{Cause, Client, Credentials, Error, ErrorReply, Options, Put, Reply, WriteCommands};
 use edkv_secure::Password;
 
 use crate::fake::{Asked, Fake, PATIENCE, X, Y, Z, patient, receipt};
@@ -403,4 +403,16 @@ async fn a_message_follows_an_earlier_put_and_holds_up_no_later_one() {
     for message in messages {
         assert_eq!(message.await.unwrap().value, Reply::Int(1));
     }
+}
+
+/// A node holds a script's reply while its message waits, and with it the rest of its connection.
+#[tokio::test]
+#[should_panic(expected = "known issue: the put waits behind the script")]
+async fn a_script_that_publishes_holds_up_no_put_to_another_shard() {
+    let (mut fake, client) = Fake::with_client(patient()).await;
+    let _script = client.eval("return redis.call('PUBLISH', 'news', 'hello')", &[X.as_bytes()], &[]);
+    let held = fake.expect("a", &["MULTI", "EVAL"]).await;
+    let _put = client.put(Z, "1");
+    let put = fake.expect("a", &["ED.SET", Z]).await;
+    assert_ne!(put.connection, held.connection, "known issue: the put waits behind the script");
 }

@@ -163,3 +163,22 @@ fn a_subscription_to_very_many_channels_lets_its_thread_serve_others() -> Result
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: the subscription kept its thread")]
+fn a_subscription_to_very_many_channels_in_a_multi_lets_its_thread_serve_others() {
+    let cluster = start(Options { threads: Threads::Each(1), ..single() }).unwrap();
+    let [mut observer, mut reader] = [(); 2].map(|()| cluster.node("a0").connect().unwrap());
+    reader.call(&["MULTI"]).unwrap();
+    reader.call(&command(&["SUBSCRIBE"], (0..50_000).map(|number| format!("c{number}")))).unwrap();
+    reader.send(&["EXEC"]).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while Instant::now() < deadline {
+        if let Some([_, Reply::Int(1), _, last]) =
+            observer.call(&["PUBSUB", "NUMSUB", "c0", "c49999"]).unwrap().as_array()
+        {
+            return assert_eq!(*last, Reply::Int(0), "known issue: the subscription kept its thread");
+        }
+    }
+    panic!("the first channel never had a subscriber");
+}
