@@ -1,5 +1,7 @@
 # A split never began beside a slow disk
 
+**Superseded:** the log [always flushes twice again](1900-a-home-never-gained-on-slow-disks.md), and [a split waits for slow disks](1901-a-split-allowed-every-disk-one-lease.md).
+
 **Found by** independent testing of [the check of the disks](1713-a-split-paused-its-shard-in-vain.md).
 
 **How it showed.** One follower's flushes took 55 to 80 ms, under one client's puts. `edkv split` gave up after its `--wait` of 10 s. `8d601802` took 0.3 s with 60 and 80 ms. With 40 and 45 ms, a split took 5 and 7 s.

@@ -21,6 +21,8 @@ pub(crate) struct Candidate {
     pub(crate) resend_at: Time,
     /// The next pause between requests, if the voters may only just be starting. It doubles, up to the usual pause.
     pub(crate) short_pause: Option<Duration>,
+    /// In a pre-vote, the real campaign of this term that timed out. Its votes may still be waiting for slow disks.
+    pub(crate) timed_out: Option<Box<Self>>,
 }
 
 impl Candidate {
@@ -34,8 +36,15 @@ impl Candidate {
             own_vote = core.disk.write_for(&core.hard);
         }
         core.await_campaign(now);
-        let mut candidate =
-            Self { pre, is_successor: false, own_vote, votes: BTreeMap::new(), resend_at: now, short_pause: None };
+        let mut candidate = Self {
+            pre,
+            is_successor: false,
+            own_vote,
+            votes: BTreeMap::new(),
+            resend_at: now,
+            short_pause: None,
+            timed_out: None,
+        };
         candidate.request_votes(core, now);
         candidate
     }
@@ -49,6 +58,11 @@ impl Candidate {
         for voter in voters {
             core.send(voter, Body::RequestVote(request));
         }
+    }
+
+    /// This term's real campaign, if it has had one.
+    pub(crate) fn real_campaign(&self) -> Option<Box<Self>> {
+        if self.pre { self.timed_out.clone() } else { Some(Box::new(self.clone())) }
     }
 
     pub(crate) fn on_vote(&mut self, voter: Header) {
@@ -97,6 +111,8 @@ pub(crate) fn grant_vote(core: &mut RaftCore, now: Time, candidate: Header, requ
     let name = (candidate.from, candidate.disk_state.incarnation);
     // A pre-vote binds nobody. But one for a rival would undo an election that needs only time.
     let is_free = (request.pre && !core.is_in_slow_election(now)) || core.hard.vote.is_none_or(|vote| vote == name);
+    // So would one for the candidate itself, ahead of the real vote.
+    let is_free = is_free && !(request.pre && core.hard.vote.is_some() && core.waits_for_disk());
     // A retiring replica votes only in a handover, which has no pre-vote. Any other term that needed this vote would
     // soon end in a cut.
     let is_retiring = request.pre && core.retiring;

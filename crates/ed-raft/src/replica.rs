@@ -1,5 +1,7 @@
 //! [`Replica`], the crate's public interface. Most methods delegate to the current [role](crate::role).
 
+use std::time::Duration;
+
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::probation::{Cause, Probation, Sample};
@@ -141,7 +143,7 @@ impl Replica {
 
     /// Reports how long the host has delayed this group's writes for its disk. Call this before a tick. The delay counts as a
     /// stall, although no entry of this group is waiting: a leader resigns for it, and a follower is not handed the lead.
-    pub fn note_disk_wait(&mut self, wait: std::time::Duration) {
+    pub fn note_disk_wait(&mut self, wait: Duration) {
         self.core.disk_wait = wait;
     }
 
@@ -347,7 +349,7 @@ impl Replica {
 
     /// Returns the end of the log, and commits nothing beyond that *point* until [`end_hold`](Self::end_hold), or for
     /// `limit` and at most a lease. The [deadline](Self::deadline) may come sooner.
-    pub fn hold(&mut self, now: Time, limit: std::time::Duration) -> Result<Receipt, Refusal> {
+    pub fn hold(&mut self, now: Time, limit: Duration) -> Result<Receipt, Refusal> {
         let (leader, core) = self.as_leader_mut()?;
         leader.hold(core, now, limit)
     }
@@ -388,8 +390,14 @@ impl Replica {
     /// Transfers leadership to `successor`. If the successor fails after the term is released, a normal election
     /// follows.
     pub fn hand_over(&mut self, now: Time, successor: NodeId) -> Result<(), ChangeError> {
+        self.hand_over_slowly(now, successor, Duration::ZERO)
+    }
+
+    /// Like [`hand_over`](Self::hand_over), for a successor whose writes wait `disk_wait` for its disk. It has that much longer
+    /// to flush the log, and again to flush its own vote, before the other voters may elect one of themselves.
+    pub fn hand_over_slowly(&mut self, now: Time, successor: NodeId, disk_wait: Duration) -> Result<(), ChangeError> {
         let (leader, core) = self.as_leader_mut()?;
-        leader.hand_over(core, now, successor)
+        leader.hand_over(core, now, successor, disk_wait)
     }
 
     /// Stops leading, with no successor. The epoch ends whole if the next leader has all its entries and the release.
@@ -520,13 +528,13 @@ impl Replica {
 /// 2. It is told of none that was made after the follower detached.
 impl Replica {
     /// Whether this replica may attach to the sender of the message that it has just been given, for grants of `lease`.
-    pub fn may_attach(&self, now: Time, leader: crate::Header, lease: std::time::Duration) -> bool {
+    pub fn may_attach(&self, now: Time, leader: crate::Header, lease: Duration) -> bool {
         self.role.may_attach(&self.core, now, leader, lease)
     }
 
     /// Attaches a replica that [may attach](Self::may_attach), and is not attached. It casts no vote until it has
     /// [detached](Self::detach), unless its leader releases the term.
-    pub fn attach(&mut self, lease: std::time::Duration) {
+    pub fn attach(&mut self, lease: Duration) {
         self.core.attach(lease);
     }
 
@@ -548,13 +556,7 @@ impl Replica {
 
     /// On a leader, reports a grant for an attached `follower`, which arrived at `now` and answers a heartbeat that was
     /// `sent` then. `lease` is the one that the follower attached for. Only the latest grant matters.
-    pub fn note_grant(
-        &mut self,
-        now: Time,
-        follower: (NodeId, crate::Incarnation),
-        sent: Time,
-        lease: std::time::Duration,
-    ) {
+    pub fn note_grant(&mut self, now: Time, follower: (NodeId, crate::Incarnation), sent: Time, lease: Duration) {
         if let Role::Leader(leader) = &mut self.role {
             leader.on_grant(&self.core, now, follower, sent, lease);
         }
@@ -695,7 +697,7 @@ impl Replica {
     }
 
     /// The lease that a restart would wait out: at least the one that this replica last granted or, as leader, asked for.
-    pub fn stored_lease(&self) -> std::time::Duration {
+    pub fn stored_lease(&self) -> Duration {
         self.core.hard.lease
     }
 
@@ -730,7 +732,7 @@ impl Replica {
     }
 
     /// Puts off the campaign that is scheduled. The replica still votes for others.
-    pub fn delay_campaign(&mut self, delay: std::time::Duration) {
+    pub fn delay_campaign(&mut self, delay: Duration) {
         self.core.campaign_at = self.core.campaign_at + delay;
     }
 

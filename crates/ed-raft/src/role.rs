@@ -141,10 +141,16 @@ impl Role {
             }
             (Body::RequestVote(request), _) => self.on_request_vote(core, now, header, request),
             (Body::VoteResponse { pre, candidate: named, .. }, Self::Candidate(candidate))
-                if pre == candidate.pre && named == core.disk_state().incarnation =>
+                if named == core.disk_state().incarnation =>
             {
-                candidate.on_vote(header);
-                self.count_votes(core, now);
+                // A pre-vote binds nobody, so a late vote resumes the campaign that asked for it.
+                if let Some(real) = candidate.timed_out.take_if(|_| !pre) {
+                    *candidate = *real;
+                }
+                if pre == candidate.pre {
+                    candidate.on_vote(header);
+                    self.count_votes(core, now);
+                }
             }
             (Body::Release { release, successor, .. }, Self::Follower(_)) if is_own_history => {
                 self.on_release(core, now, release, successor)
@@ -434,7 +440,13 @@ impl Role {
             *self = Self::Follower(Follower::default());
             return core.await_campaign(now);
         }
-        *self = Self::Candidate(Candidate::start(core, now, pre));
+        let timed_out = match self {
+            Self::Candidate(own) if pre => own.real_campaign(),
+            _ => None,
+        };
+        let mut candidate = Candidate::start(core, now, pre);
+        candidate.timed_out = timed_out;
+        *self = Self::Candidate(candidate);
         self.count_votes(core, now);
     }
 

@@ -71,7 +71,6 @@ pub struct Log {
     marker: FreshnessMarker,
     displaced: Displaced,
     confirmed: ConfirmedEnd,
-    flushes_twice: bool,
     options: Options,
     /// Set by the last space review.
     limits: Limits,
@@ -164,7 +163,6 @@ impl Log {
             marker,
             displaced,
             confirmed,
-            flushes_twice: true,
             options,
             limits: Limits::usual(options),
             head_start: head.end.position,
@@ -228,18 +226,12 @@ impl Log {
             }
         }
         self.flush_frame(next, !has_data && mutant::on("marker-ignores-votes"))?;
-        if has_data && self.flushes_twice {
+        if has_data {
             self.confirmed.flush(self.head.marker_record())?;
         }
         self.standing.confirm(self.head.end.position, has_data)?;
         self.poisoned = false;
         Ok(())
-    }
-
-    /// Whether each write of data flushes the file `confirmed` too, as it does at first. Without that, a disk that undoes its
-    /// last flush before a power cut has no known loss.
-    pub fn flush_twice(&mut self, flushes_twice: bool) {
-        self.flushes_twice = flushes_twice;
     }
 
     /// Makes the segment's end mark durable, as the next write would. Call this when no write has come for a while.

@@ -13,6 +13,8 @@
 //! is still running. So a retiring follower waits for a [`Body::ShutdownAck`], which says that a majority will remain,
 //! or else for the release. Votes later carry the release to the next leader.
 
+use std::time::Duration;
+
 use super::Leader;
 use super::storing::DiskCheck;
 use crate::raft_core::RaftCore;
@@ -23,6 +25,15 @@ pub(super) struct Handover {
     successor: NodeId,
     /// When the handover began, or last had entries to wait for.
     pub(super) waiting_since: Time,
+    /// See [`Replica::hand_over_slowly`](crate::Replica::hand_over_slowly).
+    disk_wait: Duration,
+}
+
+impl Handover {
+    /// When the leader gives up on the successor.
+    pub(super) fn deadline(self, core: &RaftCore) -> Time {
+        self.waiting_since + core.config.step_down_timeout() + self.disk_wait
+    }
 }
 
 impl Leader {
@@ -39,7 +50,13 @@ impl Leader {
         successors
     }
 
-    pub(crate) fn hand_over(&mut self, core: &mut RaftCore, now: Time, successor: NodeId) -> Result<(), ChangeError> {
+    pub(crate) fn hand_over(
+        &mut self,
+        core: &mut RaftCore,
+        now: Time,
+        successor: NodeId,
+        disk_wait: Duration,
+    ) -> Result<(), ChangeError> {
         self.serving(core, now)?;
         if self.draining.is_some() {
             return Err(ChangeError::Busy);
@@ -50,7 +67,7 @@ impl Leader {
         if !self.successors(core, now).contains(&successor) {
             return Err(ChangeError::NotReady);
         }
-        self.intended = Some(Handover { successor, waiting_since: now });
+        self.intended = Some(Handover { successor, waiting_since: now, disk_wait });
         self.review_handover(core, now);
         if self.intended.is_some() {
             core.send(successor, Body::LinkTest { sent: now, entries: Default::default() });
@@ -66,13 +83,13 @@ impl Leader {
 
     /// Begins to drain once the successor's links have passed. A retiring leader cannot stay, and so waits for no check.
     fn review_intention(&mut self, core: &RaftCore, now: Time) {
-        let Some(Handover { successor, waiting_since }) = self.intended else { return };
+        let Some(Handover { successor, waiting_since, disk_wait }) = self.intended else { return };
         let checked_at = self.followers.get(&successor).and_then(|it| it.checked_at);
         let is_checked = core.retiring || checked_at.is_some_and(|at| now - at < core.config.grace_period());
         if now - waiting_since >= core.config.queue_timeout() {
             self.intended = None;
         } else if is_checked && self.successors(core, now).contains(&successor) {
-            (self.intended, self.draining) = (None, Some(Handover { successor, waiting_since: now }));
+            (self.intended, self.draining) = (None, Some(Handover { successor, waiting_since: now, disk_wait }));
         }
     }
 
@@ -98,7 +115,7 @@ impl Leader {
             self.round_wanted = true;
             core.learn(Some(Release(core.log.last())));
             core.vote_early(draining.successor, disk_state.incarnation);
-        } else if !is_up || now >= draining.waiting_since + core.config.step_down_timeout() {
+        } else if !is_up || now >= draining.deadline(core) {
             self.draining = None;
         }
     }
@@ -195,7 +212,7 @@ impl Leader {
     /// Other groups' entries can delay the release for longer than a handover may take. So once the successor holds the
     /// whole log, the repeats go ahead of entries.
     pub(super) fn release_message(&self, core: &RaftCore, now: Time) -> Option<Message> {
-        let (Handover { successor, waiting_since }, last) = (self.handover?, core.log.last());
+        let (Handover { successor, waiting_since, .. }, last) = (self.handover?, core.log.last());
         let progress = self.followers.get(&successor)?;
         let may_overtake = progress.held >= last.index && now - waiting_since >= core.config.heartbeat;
         let body = Body::Release { release: Release(last), successor: Some(successor), may_overtake };

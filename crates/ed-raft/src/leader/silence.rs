@@ -20,7 +20,7 @@ impl Leader {
         (last_contact + limit)
             .max(self.quorum_waits_until + core.config.lease)
             .max(self.lease_end)
-            .min(handover.map_or(Time::NEVER, |it| it.waiting_since + core.config.step_down_timeout()))
+            .min(handover.map_or(Time::NEVER, |it| it.deadline(core)))
     }
 
     fn last_contact(&self) -> Time {

@@ -1,15 +1,17 @@
-//! Whether a disk keeps up with the commits. A leader asks that before it pauses its shard for a handover or a split.
+//! How far a disk lags. A leader measures that before it pauses its shard for a handover or a split.
 
-use ed_raft::{Index, Replica, Time};
+use std::time::Duration;
 
-/// An index that the disk has not flushed, and a time by which that index had committed.
+use ed_raft::{Index, Time};
+
+/// An index that the disk has not flushed, and since when it has been the goal.
 #[derive(Default)]
 pub(super) struct FlushCheck(Option<(Index, Time)>);
 
 impl FlushCheck {
-    /// Whether a disk that holds the log up to `flushed` has just flushed an entry within half a lease of its commit.
-    pub(super) fn is_prompt(&mut self, now: Time, replica: &Replica, flushed: Option<Index>) -> bool {
-        let (owed, since) = *self.0.get_or_insert((replica.committed_meta().last().index, now));
-        self.0.take_if(|_| flushed >= Some(owed)).is_some() && now - since < replica.config().lease / 2
+    /// If a disk that holds the log up to `flushed` has just reached an earlier call's `goal`, returns how long that took.
+    pub(super) fn lag(&mut self, now: Time, goal: Index, flushed: Option<Index>) -> Option<Duration> {
+        let (owed, since) = *self.0.get_or_insert((goal, now));
+        self.0.take_if(|_| flushed >= Some(owed)).map(|_| now - since)
     }
 }

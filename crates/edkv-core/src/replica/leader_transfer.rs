@@ -19,6 +19,8 @@ const LEASES_TO_WAIT_FOR_HOME: u32 = 10;
 const LEASES_TO_DRAIN_FOR_HOME: u32 = 150;
 /// A home node whose last flush was too slow for a handover flushes again after this many leases.
 const LEASES_BETWEEN_TRIAL_FLUSHES: u32 = 10;
+/// A handover waits at most this many leases more for a successor whose flushes are slow.
+const LEASES_FOR_A_SUCCESSORS_DISK: u32 = 2;
 /// A retiring leader waits this many leases for a successor. A replica that has just started cannot vote for one lease,
 /// and may need to catch up.
 const LEASES_TO_FIND_A_SUCCESSOR: u32 = 8;
@@ -197,8 +199,10 @@ impl LeaderTransfer {
         self.stage == Stage::Closed || self.is_quorum_leaving
     }
 
-    pub(super) fn hand_over(&mut self, now: Time, replica: &mut Replica, successor: NodeId) {
-        if replica.hand_over(now, successor).is_ok() {
+    pub(super) fn hand_over(&mut self, now: Time, replica: &mut Replica, reports: &Reports, successor: NodeId) {
+        let disk_wait =
+            reports.loads(successor)[1].slow_flushes().min(replica.config().lease * LEASES_FOR_A_SUCCESSORS_DISK);
+        if replica.hand_over_slowly(now, successor, disk_wait).is_ok() {
             (self.successor, self.last_handover) = (Some(successor), Some(now));
         }
     }
@@ -325,7 +329,8 @@ impl LeaderTransfer {
     /// about that fast. Otherwise the old leader is elected again, and the shard has paused for no gain.
     fn flushes_promptly(&mut self, now: Time, replica: &Replica, home: NodeId) -> bool {
         let flushed = replica.followers().find(|it| it.id == home).map(|it| it.flushed);
-        self.home_flush_check.is_prompt(now, replica, flushed)
+        let lag = self.home_flush_check.lag(now, replica.committed_meta().last().index, flushed);
+        lag.is_some_and(|lag| lag < replica.config().lease / 2)
     }
 }
 
@@ -336,7 +341,8 @@ fn is_released(now: Time, replica: &Replica) -> bool {
 /// Whether the other voters could elect one of themselves while a successor with this `load` stores its own vote.
 /// With three voters they cannot.
 fn would_be_outrun(replica: &Replica, load: Load) -> bool {
-    replica.membership().voters().count() > 3 && load.slow_flushes() > replica.config().lease
+    replica.membership().voters().count() > 3
+        && load.slow_flushes() > replica.config().lease * LEASES_FOR_A_SUCCESSORS_DISK
 }
 
 /// Whether `home` is still catching up other shards. Every step of a handover would queue behind that backlog.

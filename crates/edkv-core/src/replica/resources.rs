@@ -238,7 +238,8 @@ impl Shard {
         let gate = self.gate(now.time);
         let can_keep_up = self.replica.membership().is_voter(state.id) && gate.short_disk_of(state.id).is_none();
         let is_home = self.leader_transfer.is_home(state.id);
-        Recipient { state, room: gate.limit_in_flight(&state), can_keep_up, is_home, snapshot_bytes: None }
+        let disk_wait = self.reports.loads(state.id)[1].slow_flushes();
+        Recipient { state, room: gate.limit_in_flight(&state), can_keep_up, is_home, disk_wait, snapshot_bytes: None }
     }
 
     /// See [`Recipient::paced_share`].

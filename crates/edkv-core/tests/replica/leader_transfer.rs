@@ -50,6 +50,26 @@ fn a_home_that_could_not_flush_its_vote_in_time_is_left_until_it_can() {
 }
 
 #[test]
+fn a_home_that_returns_gains_on_a_quorum_whose_disks_are_as_slow_as_its_own() {
+    let (mut group, value) = (Group::new(), vec![0; 15 << 10]);
+    let flush = Duration::from_millis(100);
+    group.slow_disks = (0..3).map(|node| (node, flush)).collect();
+    group.shards.iter_mut().for_each(|shard| shard.set_load(Load::new(Duration::ZERO, flush, 0)));
+    let flood = |group: &mut Group| {
+        group.tick();
+        // Four puts in 3 ms are as much as the usual bytes in flight can carry.
+        let puts = if group.now.unix_ms.is_multiple_of(3) { 2 } else { 1 };
+        (1..3).for_each(|node| (0..puts).for_each(|_| _ = group.set(node, b"map", &value)));
+        group.serving()
+    };
+    group.cut_off.insert(0);
+    (0..3_000).for_each(|_| drop(flood(&mut group)));
+    assert!(matches!(group.serving()[..], [1 | 2]));
+    group.cut_off.clear();
+    assert!((0..20_000).any(|_| flood(&mut group) == [0]), "the home stays behind");
+}
+
+#[test]
 fn a_home_whose_links_lose_only_the_largest_entries_is_left() {
     let (mut group, value) = (Group::new(), vec![0; 1 << 20]);
     group.largest_entries.insert(0, 512 << 10);
@@ -244,10 +264,9 @@ fn a_home_that_is_well_again_after_many_terms_of_seconds_leads_within_a_minute()
 }
 
 /// The home's flush is shorter than a lease, and no other disk is slow.
-#[test]
-#[should_panic(expected = "known issue: the slow home never leads")]
-fn a_home_whose_flushes_take_over_half_a_lease_leads_in_the_end() {
-    let (mut group, flush) = (Group::new(), Duration::from_millis(120));
+/// Whether a new home among five voters comes to lead, if each write to its log takes `flush`.
+fn leads_among_five(flush: Duration) -> bool {
+    let mut group = Group::new();
     group.start(4, None);
     group.set_target(&[0, 1, 2, 3, 4], &[]);
     assert_eq!(group.voters().len(), 5);
@@ -256,11 +275,22 @@ fn a_home_whose_flushes_take_over_half_a_lease_leads_in_the_end() {
     write_for(&mut group, 1000);
     group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
     (0..30).for_each(|_| group.wait());
-    assert!(is_home(&group), "known issue: the slow home never leads");
+    is_home(&group)
 }
 
 #[test]
-#[should_panic(expected = "known issue: the failover takes over 5 s")]
+fn a_home_whose_writes_take_over_half_a_lease_leads_in_the_end() {
+    assert!(leads_among_five(Duration::from_millis(120)));
+}
+
+/// A write makes two flushes.
+#[test]
+#[should_panic(expected = "known issue: the slow home never leads")]
+fn a_home_whose_flushes_take_over_half_a_lease_leads_in_the_end() {
+    assert!(leads_among_five(2 * Duration::from_millis(120)), "known issue: the slow home never leads");
+}
+
+#[test]
 fn a_failover_takes_under_five_seconds_although_both_remaining_disks_are_slow() {
     for millis in [1000, 800, 600, 400] {
         let mut group = Group::new();
@@ -270,6 +300,6 @@ fn a_failover_takes_under_five_seconds_although_both_remaining_disks_are_slow() 
             group.tick();
             group.serving().iter().any(|&node| node != 0)
         });
-        assert!(is_served, "known issue: the failover takes over 5 s");
+        assert!(is_served, "the failover takes over 5 s with flushes of {millis} ms");
     }
 }

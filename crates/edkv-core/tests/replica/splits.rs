@@ -1,11 +1,13 @@
 //! A node whose replica has split, and whose placement does not show that yet.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ed_raft::{HistoryId, NodeId};
 use edkv_cluster::Placement;
 use edkv_core::backup::has_placed_slots;
 use edkv_core::bootstrap::{Watchwords, load_hint, load_hint_despite_bad_sector, open_migrated, save_hint};
+use edkv_core::flow::Load;
 use edkv_core::replica::{FirstReplica, Kinship, Order, create_replicas};
 use edkv_log::{Batch, FreshnessMarker, MemDisk, Options, Owner};
 use edkv_wire::{META_GROUP, SLOTS, Split};
@@ -18,6 +20,27 @@ fn one_shard() -> Placement {
 }
 
 impl Group {
+    fn order_a_split(&mut self) {
+        let split =
+            Split { parent: 0, child: 1, first: 0, at: SLOTS / 2, last: SLOTS - 1, order: 1, epoch: 0, index: 0 };
+        for shard in &mut self.shards {
+            shard.share_nursery(&Arc::default());
+            shard.configure_feed(edkv_store::FeedSetting { keep: 0, version: 1 });
+            shard.set_shortage(Default::default());
+            shard.set_split_order(Some(Order { split, is_firm: false }), Kinship::Known, 1);
+        }
+    }
+
+    /// Sends node 0 a put in each millisecond, for so many `leases` or until it has split. Returns how many it refused.
+    fn put_until_split(&mut self, leases: u128) -> usize {
+        let millis = leases * self.shards[0].replica().config().lease.as_millis();
+        let put = |_| {
+            self.tick();
+            self.shards[0].owns(SLOTS - 1).then(|| self.set(0, b"key", b"value"))
+        };
+        (0..millis).map_while(put).filter(Result::is_err).count()
+    }
+
     /// Tells `node` that a split has committed. Returns whether it has applied the split.
     fn commit_a_split(&mut self, node: usize) -> bool {
         let shard = &mut self.shards[node];
@@ -121,18 +144,53 @@ fn a_split_pauses_no_put_while_one_disk_is_too_slow_for_its_drain() {
         };
         group.slow_disks.insert(slow, lease * 3 / 4);
         put_for_two_leases(&mut group);
-        let split =
-            Split { parent: 0, child: 1, first: 0, at: SLOTS / 2, last: SLOTS - 1, order: 1, epoch: 0, index: 0 };
-        for shard in &mut group.shards {
-            shard.share_nursery(&Arc::default());
-            shard.configure_feed(edkv_store::FeedSetting { keep: 0, version: 1 });
-            shard.set_shortage(Default::default());
-            shard.set_split_order(Some(Order { split, is_firm: false }), Kinship::Known, 1);
-        }
+        group.order_a_split();
         put_for_two_leases(&mut group);
 
         group.slow_disks.clear();
         group.wait();
         assert!(!group.shards[0].owns(SLOTS - 1));
+    }
+}
+
+/// A busy group with an order to split, in which a flush takes so many `leases` on the `slow` nodes.
+fn ordered_to_split(slow: &[u32], leases: u32) -> Group {
+    let mut group = Group::new();
+    let flush = group.shards[0].replica().config().lease * leases;
+    group.slow_disks = slow.iter().map(|&node| (node, flush)).collect();
+    slow.iter().for_each(|&node| group.shards[node as usize].set_load(Load::new(Duration::ZERO, flush, 0)));
+    group.put_until_split(10);
+    group.order_a_split();
+    group
+}
+
+#[test]
+fn a_busy_shard_splits_although_flushes_take_two_leases() {
+    for slow in [&[0][..], &[2], &[1, 2], &[0, 1, 2]] {
+        let mut group = ordered_to_split(slow, 2);
+        group.put_until_split(15);
+        assert!(!group.shards[0].owns(SLOTS - 1), "with slow disks on {slow:?}");
+    }
+}
+
+#[test]
+fn a_split_pauses_no_put_beside_a_disk_that_is_hung_or_nearly_so() {
+    for leases in [4, 1000] {
+        assert_eq!(ordered_to_split(&[2], leases).put_until_split(15), 0);
+    }
+}
+
+#[test]
+fn no_attempt_to_split_pauses_a_shard_in_vain_although_most_disks_are_slow() {
+    for leases in 1..5 {
+        let (mut group, mut has_paused) = (ordered_to_split(&[0, 1, 2], leases), false);
+        for _ in 0..6_000 {
+            group.tick();
+            has_paused |= group.serving().is_empty();
+            if group.shards[0].owns(SLOTS - 1) {
+                _ = group.set(0, b"key", b"value");
+            }
+        }
+        assert!(!has_paused || !group.shards[0].owns(SLOTS - 1), "with flushes of {leases} leases");
     }
 }

@@ -10,10 +10,6 @@ use super::{FULL_DISK_PAUSE, Storage, is_disk_full};
 
 /// The most by which lagging checkpoints delay a flush. Syncs and votes wait too.
 const LONGEST_BRAKING: Duration = Duration::from_millis(20);
-/// After so many flushes in a row that each took this long, the log flushes only once for each write. Handovers and
-/// splits wait for a disk for only part of a lease, which two such flushes can use up. See journal/bugs/1860.
-const SLOW_FLUSHES: u32 = 4;
-const SLOW_FLUSH: Duration = Duration::from_millis(20);
 
 /// Flushes for ever, and waits for space if the disk is full. Returns only if the disk fails. No token of the failed
 /// write or a later one is returned, so nothing that depends on them is confirmed.
@@ -21,7 +17,6 @@ pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log, feed_space: FeedS
     let (mut batch, mut tokens) = (Batch::new(), Vec::new());
     let mut by_worker = vec![Vec::new(); storage.workers.count()];
     let mut monitor = SpaceMonitor::new(storage, feed_space);
-    let mut slow_flushes = 0;
     loop {
         maintain(jobs, &mut log, &mut monitor, false)?;
         storage.log.take(&mut batch, &mut tokens, monitor.max_wait());
@@ -35,9 +30,6 @@ pub(super) fn run(storage: Storage, jobs: &Jobs, mut log: Log, feed_space: FeedS
             continue;
         }
         let (took, bytes) = (began.elapsed(), batch.len());
-        let one_flush = if slow_flushes < SLOW_FLUSHES { took / 2 } else { took };
-        slow_flushes = if one_flush > SLOW_FLUSH { SLOW_FLUSHES.min(slow_flushes + 1) } else { 0 };
-        log.flush_twice(slow_flushes < SLOW_FLUSHES);
         // Before the tokens go back, so that each shared run is freed by the thread that will need such a block again.
         batch.clear();
         storage.metrics.flushes.observe(took);

@@ -146,3 +146,18 @@ fn nothing_is_confirmed_while_the_disk_hangs() -> Result<()> {
     node.set_flushes(Flushes::Normal)?;
     receipt(&client.call(&["ED.SYNC", "trip", &put])?).map(drop)
 }
+
+/// Only the file `confirmed` can show that a disk has undone its last flush.
+#[test]
+fn a_slow_disk_records_the_end_of_every_confirmed_write() -> Result<()> {
+    let cluster = start(single())?;
+    let (node, mut router) = (cluster.node("a0"), Router::new(&cluster));
+    node.set_flushes(Flushes::Slow(std::time::Duration::from_millis(30)))?;
+    let record = || std::fs::read(node.data_dir().join("confirmed"));
+    for number in 0..10 {
+        let before = record()?;
+        router.save(&Records::small(number..number + 1))?;
+        assert_ne!(record()?, before, "write {number} was confirmed with no record");
+    }
+    Ok(())
+}

@@ -287,6 +287,11 @@ fn a_shard_splits_beside_a_disk_whose_flushes_take_a_fifth_of_a_lease() {
 }
 
 #[test]
+fn a_shard_splits_within_the_default_wait_although_each_flush_of_one_disk_takes_nearly_half_a_lease() {
+    split_beside_a_slow_disk(950, "--wait=1m").unwrap();
+}
+
+#[test]
 #[should_panic(expected = "known issue: the split does not begin")]
 fn a_shard_splits_beside_a_disk_whose_flushes_take_under_half_a_lease() {
     split_beside_a_slow_disk(950, "--wait=6s").expect("known issue: the split does not begin");

@@ -10,6 +10,9 @@ use crate::flow::tuning::{IN_FLIGHT_FOR, LEASES_OF_YIELDING, LONGEST_TRIP_OF_YIE
 use crate::flow::{Limits, Load, Packets, Sample, Traffic};
 use crate::replica::gate::Throttle;
 
+/// See [`Recipient::most_in_flight`].
+const LAGGING_HOME_FACTOR: u64 = 4;
+
 /// A follower at the start of a round, and what the rest of the shard knows of it.
 pub(in crate::replica) struct Recipient {
     pub(in crate::replica) state: FollowerState,
@@ -19,6 +22,8 @@ pub(in crate::replica) struct Recipient {
     pub(in crate::replica) can_keep_up: bool,
     /// Whether it is the shard's home, and so takes the lead once it has caught up.
     pub(in crate::replica) is_home: bool,
+    /// See [`Load::slow_flushes`].
+    pub(in crate::replica) disk_wait: Duration,
     /// If it is being sent a snapshot's keys, the bytes of those since the last round.
     pub(in crate::replica) snapshot_bytes: Option<u64>,
 }
@@ -58,6 +63,17 @@ struct Stream {
 }
 
 impl Recipient {
+    /// Where flushes are slow, the `usual` bound sets the pace of every follower, and so one that is behind never gains on the
+    /// quorum. A home must gain, and may have more.
+    fn most_in_flight(&self, now: Time, replica: &Replica, usual: u64) -> u64 {
+        let Config { lease, window, .. } = *replica.config();
+        let must_gain = self.is_home
+            && self.disk_wait > IN_FLIGHT_FOR
+            && now - self.state.answered < lease
+            && self.state.flushed < replica.committed_meta().last().index;
+        if must_gain { usual.saturating_mul(LAGGING_HOME_FACTOR).min(window.bytes).max(usual) } else { usual }
+    }
+
     /// The backlog at which writers wait for this follower, if they are paced to it. `limit` is the quorum's.
     fn paced_limit(&self, limit: Option<u64>, limits: &Limits) -> Option<u64> {
         let limit = limit.filter(|_| self.can_keep_up && limits.pacing.applies_to(self.state.id))?;
@@ -98,7 +114,6 @@ impl Sender {
         let most = self.most_in_flight(replica.config());
         let is_home = |id| recipients.iter().any(|it| it.is_home && it.state.id == id);
         self.samples.drain(..).for_each(|(id, sample)| limits.observe(id, is_home(id), sample, most));
-        let raised = (most > replica.config().in_flight_bytes).then_some(most);
         self.track(recipients);
         let before: SmallVec<[_; 4]> = recipients.iter().map(|it| (it, self.traffic_to(replica, &it.state))).collect();
         let tail = replica.tail(now).unwrap_or_default().bytes;
@@ -107,6 +122,8 @@ impl Sender {
             let yields = traffic == Traffic::CatchUp && stream.yields(now, replica, recipient, limits);
             let share = recipient.paced_share(throttle.limit(), limits).max(if yields { 0 } else { tail * 3 / 2 });
             let limit = stream.begin_round(now, replica, (&recipient.state, traffic), share, limits);
+            let most = recipient.most_in_flight(now, replica, most);
+            let raised = (most > replica.config().in_flight_bytes).then_some(most);
             replica.limit_in_flight(recipient.state.id, limit.into_iter().chain(recipient.room).min(), raised);
         }
         replica.poll_messages(now, out);

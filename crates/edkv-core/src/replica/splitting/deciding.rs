@@ -8,6 +8,10 @@ use crate::replica::flush_check::FlushCheck;
 
 /// How long a leader waits for every member to be ready.
 const LEASES_TO_WAIT_FOR_MEMBERS: u32 = 10;
+/// For this part of that wait, the leader accepts only a short drain. A disk may be slow for just a moment.
+const LEASES_TO_WAIT_FOR_FAST_DISKS: u32 = 3;
+/// The longest that a drain waits for the disks of members that answer.
+const LEASES_TO_DRAIN: u32 = 6;
 
 /// The split that the placement asks of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +95,8 @@ impl Deciding {
         let has_waited = now - self.began >= lease * LEASES_TO_WAIT_FOR_MEMBERS;
         let is_fit = |id| (is_ready(id) && replica.is_fit(now, id)) || mutant::on("split-without-every-voter");
         let are_all_fit = || replica.membership().members().iter().all(|it: &Member| it.has_vote() && is_fit(it.id));
-        let may_drain = self.stage == Stage::Waiting && !self.has_drain_failed && self.are_disks_prompt(now, replica);
+        let may_drain =
+            self.stage == Stage::Waiting && !self.has_drain_failed && self.would_drain_in_time(now, replica);
         let is_decided = splits.decision_of(split.order).is_some();
         match self.stage {
             Stage::Proposed if is_decided => self.stage = Stage::Committed,
@@ -112,7 +117,7 @@ impl Deciding {
                 let (epoch, index) = (self.term.0, replica.last().index.0 + 1);
                 return Some(Step::Propose(Decision::Split(Split { epoch, index, ..split })));
             }
-            Stage::Draining { since } if now - since >= lease => {
+            Stage::Draining { since } if is_drain_hopeless(now, since, replica) => {
                 (self.stage, self.began, self.has_drain_failed) = (Stage::Waiting, now, true);
             }
             Stage::Draining { .. } => {}
@@ -120,10 +125,15 @@ impl Deciding {
         None
     }
 
-    /// A member with a slow disk answers in time, and so is fit. But each drain would pause the shard for a lease in vain.
-    fn are_disks_prompt(&mut self, now: Time, replica: &Replica) -> bool {
+    /// Times the log's last entry on its way to every disk, which is a drain without the pause. The real one may take twice
+    /// as long, since an entry can just miss a flush.
+    fn would_drain_in_time(&mut self, now: Time, replica: &Replica) -> bool {
+        let lease = replica.config().lease;
+        let is_early = now - self.began < lease * LEASES_TO_WAIT_FOR_FAST_DISKS;
+        let longest = if is_early { lease } else { lease * LEASES_TO_DRAIN };
         let flushed = replica.followers().map(|it| it.flushed).chain([replica.last_flushed()]).min();
-        self.slowest_disk.is_prompt(now, replica, flushed) || mutant::on("split-without-every-voter")
+        let lag = self.slowest_disk.lag(now, replica.last().index, flushed);
+        lag.is_some_and(|lag| 2 * lag < longest) || mutant::on("split-without-every-voter")
     }
 
     /// Whether the followers are to hear of the commit in this round, and the term is to end in the next.
@@ -143,4 +153,11 @@ impl Deciding {
             Decision::Decline(_) => {}
         }
     }
+}
+
+/// A drain that began at `since` waits longer for a slow disk than for a silent member.
+fn is_drain_hopeless(now: Time, since: Time, replica: &Replica) -> bool {
+    let lease = replica.config().lease;
+    let is_any_silent = replica.followers().any(|it| now - it.answered_append >= lease);
+    now - since >= if is_any_silent { lease } else { lease * LEASES_TO_DRAIN }
 }

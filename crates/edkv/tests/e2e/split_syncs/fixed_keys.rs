@@ -3,7 +3,7 @@
 use super::*;
 
 /// Checks a receipt that `take` gets through a key of one half, before a put is lost in the other.
-fn covers_the_other_half(take: fn(&mut Connection, &str) -> Result<Reply>) -> Result<bool> {
+pub(super) fn covers_the_other_half(take: fn(&mut Connection, &str) -> Result<Reply>) -> Result<bool> {
     let (cluster, [fixed, .., trip]) = (one_shard()?, quarters());
     part(&cluster, 1)?;
     let mut node = cluster.node("b0").connect()?;
@@ -12,7 +12,7 @@ fn covers_the_other_half(take: fn(&mut Connection, &str) -> Result<Reply>) -> Re
     Ok(is_lost(&sync(&mut node, &fixed, &from)?))
 }
 
-fn greet_without_families(node: &mut Connection) -> Result<()> {
+pub(super) fn greet_without_families(node: &mut Connection) -> Result<()> {
     node.call(&["ED.HOLD", "0"]).and_then(|_| node.call(&["ED.IDS"])).map(drop)
 }
 

@@ -3,6 +3,7 @@
 use edkv_cluster::AdminOp;
 use edkv_wire::META_GROUP;
 
+use super::fixed_keys::{covers_the_other_half, greet_without_families};
 use super::*;
 use crate::support::{unhurried, wait_until};
 
@@ -70,4 +71,32 @@ fn a_scan_through_a_fixed_key_lists_both_halves_or_fails() {
     split(&cluster, &["0"]).unwrap();
     let page = node.call(&["ED.SCAN", &fixed, "0"]).unwrap();
     assert_ne!(page, of_no_keys, "known issue: the scan misses the other half");
+}
+
+/// A scope of `8d601802` makes these calls, and syncs from its first receipt of each shard.
+#[test]
+#[should_panic(expected = "known issue: the scope's sync misses the other half")]
+fn an_old_scope_that_marks_after_its_put_covers_both_halves() {
+    let put_and_mark = |node: &mut Connection, key: &str| {
+        let put = greet_without_families(node).and_then(|()| node.call(&["ED.SET", key, "1"]))?;
+        receipt(&node.call(&["ED.MARK", key])?).map(|_| put)
+    };
+    assert!(covers_the_other_half(put_and_mark).unwrap(), "known issue: the scope's sync misses the other half");
+}
+
+/// A mark of ioredis covers every shard. Nothing is ever put, so nothing can be lost.
+#[test]
+#[should_panic(expected = "known issue: the sync reports a loss")]
+fn a_sync_reports_no_loss_for_a_shard_that_was_down_before_its_mark() {
+    let mark_and_sync = || {
+        let (cluster, [key, ..]) = (start(Options { shards: 2, nodes_per_zone: 2, ..losing() })?, quarters());
+        let mut node = cluster.home_node(0).connect()?;
+        assert_eq!(node.call(&["CLIENT", "SETINFO", "LIB-NAME", "ioredis"])?, ok());
+        cluster.home_node(1).kill();
+        cluster.replicas(1).for_each(|it| it.kill());
+        let mark = receipt(&crate::masters::lasting_answer(&mut node, &["ED.MARK", &key])?)?;
+        cluster.replicas(1).try_for_each(|it| it.start()).and_then(|()| cluster.wait_ready())?;
+        sync(&mut node, &key, &mark)
+    };
+    assert!(!is_lost(&mark_and_sync().unwrap()), "known issue: the sync reports a loss");
 }
