@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn large_writes_wait_for_retained_entries_to_be_dropped_only_if_the_heap_is_overdrawn() {
         let window = |heap| budget(Shares::of(256 * MIB), Usage { retained: 20 * MIB, ..keys(144) }, heap).window;
-        assert_eq!([170, 180].map(window), [None, Some(32 << 10)]);
+        assert_eq!([190, 194].map(window), [None, Some(32 << 10)]);
     }
 
     #[test]
