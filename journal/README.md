@@ -312,6 +312,13 @@ These four are running records, and are long.
 - 1680 [Access rules that hold on every path](1680-access-rules.md)
 - 1749 [Where the limits on memory and time pull against other promises](1749-limits-that-pull-apart.md)
 - 1831 [The election scripts run with the wait on](1831-election-scripts-with-the-wait-on.md)
+- 1920 [No write-off after a reboot](1920-no-write-off-after-a-reboot.md)
+- 1980 [What stays for operators](1980-what-stays-for-operators.md)
+- 1981 [Two attempts that failed](1981-two-attempts-that-failed.md)
+- 2004 [What the clocks cannot show](2004-what-the-clocks-cannot-show.md)
+- 2005 [Witnesses, small restores and pending recoveries](2005-witnesses-small-restores-and-pending-recoveries.md)
+- 2020 [Forwarding transactions](2020-forwarding-transactions.md)
+- 2041 [Scans that no node can mend](2041-scans-that-no-node-can-mend.md)
 
 ## Bugs
 

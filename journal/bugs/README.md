@@ -158,6 +158,17 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1803 [One key disarmed the guard of the cutover](1803-one-key-disarmed-the-guard-of-the-cutover.md)
 - 1804 [An old copy served beside a blank marker](1804-an-old-copy-beside-a-blank-marker.md)
 - 1657 [A late election prolonged a stop](1657-a-late-election-prolonged-a-stop.md)
+- 1940 [A pop lost its job in a stall](1940-a-pop-lost-its-job-in-a-stall.md)
+- 1941 [A prefix that no connection showed](1941-a-prefix-that-no-connection-showed.md)
+- 1942 [MONITOR showed a durable key's write early](1942-monitor-showed-a-write-early.md)
+- 1972 [A restored stream gave an id again](1972-a-restored-stream-gave-an-id-again.md)
+- 1973 [A node ran without a lasting member file](1973-a-node-ran-without-a-lasting-member-file.md)
+- 1977 [A restore dropped patterns of `durable_keys`](1977-a-restore-dropped-durable-keys.md)
+- 2000 [One boot clock restarted every peer](2000-one-boot-clock-restarted-every-peer.md)
+- 2001 [A key was shown past a skipped deadline](2001-a-key-was-shown-past-a-skipped-deadline.md)
+- 2002 [A lifetime that began in doubt was too long](2002-a-lifetime-began-in-doubt.md)
+- 2003 [A small step of every clock was believed at once](2003-a-small-step-was-believed-at-once.md)
+- 2040 [A node that was away published past a new one](2040-a-node-that-was-away-published-past-a-new-one.md)
 
 ## Hangs, and shards that stopped
 
@@ -231,6 +242,14 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1860 [A split never began beside a slow disk](1860-a-split-never-began-beside-a-slow-disk.md)
 - 1861 [A failed repeat disarmed the guard of a plain import](1861-a-failed-repeat-disarmed-a-plain-import.md)
 - 1862 [The documents' contradictions, read again](1862-contradictions-read-again.md)
+- 1900 [A home never gained on slow disks, and the first fix cost safety](1900-a-home-never-gained-on-slow-disks.md)
+- 1901 [A split allowed every disk one lease](1901-a-split-allowed-every-disk-one-lease.md)
+- 1902 [A candidate gave up votes that were being flushed](1902-a-candidate-gave-up-votes-that-were-being-flushed.md)
+- 1921 [A repeated link test passed for a stall](1921-a-repeated-link-test-passed-for-a-stall.md)
+- 1922 [A stalled write counted as delivered](1922-a-stalled-write-counted-as-delivered.md)
+- 1923 [A link rested into the next fault](1923-a-link-rested-into-the-next-fault.md)
+- 1924 [Each term forgave a hung disk](1924-each-term-forgave-a-hung-disk.md)
+- 1925 [A wait for credit hid a sick leader](1925-a-wait-for-credit-hid-a-sick-leader.md)
 
 ## The clients and the import
 
@@ -336,6 +355,21 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1817 [The released recipes gave up in an outage](1817-the-released-recipes-gave-up-in-an-outage.md)
 - 1818 [fred stopped at its first transaction after a handover](1818-fred-stopped-at-its-first-transaction-after-a-handover.md)
 - 1819 [Forwarding took the last open files](1819-forwarding-took-the-last-open-files.md)
+- 1943 [The old recipes gave up in an outage](1943-old-recipes-gave-up-in-an-outage.md)
+- 1944 [A transaction committed after an abort that nobody read](1944-an-unread-abort-committed.md)
+- 1945 [BullMQ failed finished jobs in a partition](1945-bullmq-failed-finished-jobs-in-a-partition.md)
+- 1946 [A recipe's pop lost its job with its reply](1946-a-recipes-pop-lost-its-job-with-its-reply.md)
+- 1947 [A failover failed a Celery chord](1947-a-failover-failed-a-chord.md)
+- 1948 [A Celery task was queued twice](1948-a-celery-task-was-queued-twice.md)
+- 1970 [An import guessed who had written](1970-an-import-guessed-who-had-written.md)
+- 2021 [A write before a transaction was applied twice](2021-a-write-before-a-transaction-was-applied-twice.md)
+- 2022 [fred stopped if a transaction met a handover](2022-fred-stopped-if-a-transaction-met-a-handover.md)
+- 2023 [A leader's `TRYAGAIN` reached a library](2023-a-leaders-tryagain-reached-a-library.md)
+- 2024 [A long forwarded pipeline was cut](2024-a-long-forwarded-pipeline-was-cut.md)
+- 2025 [phpredis began no transaction after a handover](2025-phpredis-began-no-transaction-after-a-handover.md)
+- 2026 [phpredis misread its replies after a refused `EXEC`](2026-phpredis-misread-its-replies-after-a-refused-exec.md)
+- 2027 [A forwarded write ignored its deadline](2027-a-forwarded-write-ignored-its-deadline.md)
+- 2028 [A sync that met a handover got no reply](2028-a-sync-that-met-a-handover-got-no-reply.md)
 
 ## Security
 
@@ -362,6 +396,10 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1690 [Clients stayed with a revoked node](1690-clients-stayed-with-a-revoked-node.md)
 - 1845 [Two kinds of removal said `OK` while a node still took the old password](1845-some-removals-were-not-confirmed.md)
 - 1846 [Only a hexadecimal password could be changed in its file](1846-only-hexadecimal-passwords-could-be-changed.md)
+- 1971 [A backup in doubt lost its users](1971-a-backup-in-doubt-lost-its-users.md)
+- 1974 [`INFO` counted forbidden keys](1974-info-counted-forbidden-keys.md)
+- 1975 [A recovery kept a revoked password of `admin`](1975-a-recovery-kept-a-revoked-admin-password.md)
+- 1976 [A removed node ran on](1976-a-removed-node-ran-on.md)
 
 ## Lost puts, disk, memory and the rest
 
@@ -434,6 +472,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1747 [A read-only script could publish, and was sent again](1747-a-read-only-script-published.md)
 - 1748 [A held message stopped its client's puts](1748-a-held-message-stopped-puts.md)
 - 1750 [One `SUBSCRIBE` kept its thread for over a lease](1750-one-subscribe-kept-its-thread.md)
+- 1890 [A large write found no room for its copies](1890-a-large-write-found-no-room-for-its-copies.md)
 
 ## Limits, and whether they can be lifted
 
@@ -502,3 +541,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1710 [The check's proxy excused too much](1710-the-proxy-excused-too-much.md)
 - 1714 [The old failures, run again](1714-old-failures-run-again.md)
 - 1715 [A second reading of eased checks](1715-a-second-reading-of-eased-checks.md)
+- 1891 [A healed link of the lab delivered a dead node's bytes](1891-a-healed-link-delivered-a-dead-nodes-bytes.md)
