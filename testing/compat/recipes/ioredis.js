@@ -234,6 +234,7 @@ function forbidWrites(command) {
 
 // Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
 const POP_ONCE = `
+if not redis.acl_check_cmd('SET', KEYS[1], '') then return redis.error_reply('NOPERM this pop needs SET too') end
 local copy = redis.call('GET', KEYS[1])
 if copy then return (cmsgpack.unpack(copy)) end
 if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
@@ -242,6 +243,18 @@ if type(popped) == 'string' or (popped and not popped.err and next(popped.set or
   redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
 end
 return popped`;
+
+// A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job.
+async function popOnce(popWithReceipt) {
+  try {
+    return await untilAnswered(() => popWithReceipt(true));
+  } catch (error) {
+    if (!/maxmemory|too much work/.test(error.message)) throw error;
+  }
+  return popWithReceipt(false).catch((cause) => {
+    throw new Unanswered(`A pop with no copy has failed, and may have been applied: ${cause.message}`, { cause });
+  });
+}
 
 // A new key in the slot of `key`.
 function copyKeyOf(key) {
@@ -269,10 +282,10 @@ function divertPops(redis) {
     if (!POPS.test(name)) return alsoTo(command.callback, Promise.reject(new Error(UNASKED)));
     const keys = command.getKeys().slice(0, 1);
     const copy = copyKeyOf(keys[0]);
-    async function popWithReceipt() {
+    async function popWithReceipt(keepsCopy) {
       // The pop's name chooses the shape of its reply.
       const pop = new Command(name, args, { replyEncoding });
-      pop.toWritable = (socket) => new Command("eval", [POP_ONCE, 1, copy, name, ...args]).toWritable(socket);
+      if (keepsCopy) pop.toWritable = (socket) => new Command("eval", [POP_ONCE, 1, copy, name, ...args]).toWritable(socket);
       const mark = Object.assign(new Command("ED.MARK", [...keys, "SHARD"]), { keys });
       const transaction = popper().multi().sendCommand(pop).sendCommand(mark);
       const replies = await transaction[replyEncoding ? "exec" : "execBuffer"]().catch((error) => [[error.previousErrors?.[0] ?? error]]);
@@ -316,7 +329,7 @@ class Taken {
   async poll(command, popWithReceipt, until) {
     const isLost = (error) => /^LOST /.test(error.message) || Promise.reject(error);
     for (; !this.isGivenUp; await sleep(50)) {
-      const [value, receipt] = await untilAnswered(() => running.run(undefined, popWithReceipt));
+      const [value, receipt] = await running.run(undefined, popOnce, popWithReceipt);
       if (value === null || value.size === 0 || (Array.isArray(value) && value.length === 0)) {
         if (Date.now() >= until) return value;
         continue;

@@ -123,6 +123,7 @@ function forbidTaking(args) {
 
 // Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
 const POP_ONCE = `
+if not redis.acl_check_cmd('SET', KEYS[1], '') then return redis.error_reply('NOPERM this pop needs SET too') end
 local copy = redis.call('GET', KEYS[1])
 if copy then return (cmsgpack.unpack(copy)) end
 if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
@@ -131,6 +132,18 @@ if type(popped) == 'string' or (popped and not popped.err and next(popped.set or
   redis.pcall('SET', KEYS[1], cmsgpack.pack(popped), 'EX', 86400)
 end
 return popped`;
+
+// A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job.
+async function popOnce(popWithReceipt) {
+  try {
+    return await untilAnswered(() => popWithReceipt(true));
+  } catch (error) {
+    if (!/maxmemory|too much work/.test(error.message)) throw error;
+  }
+  return popWithReceipt(false).catch((cause) => {
+    throw new Unanswered(`A pop with no copy has failed, and may have been applied: ${cause.message}`, { cause });
+  });
+}
 
 // A new key in the slot of `key`.
 function copyKeyOf(key) {
@@ -161,9 +174,10 @@ function divertPops(redis) {
     // The call names the function that shapes its reply only to the client that it runs on.
     const shape = makeCall(parser)({ _executeCommand: (...args) => args[3], sendCommand() {} });
     const copy = copyKeyOf(key);
-    function popWithReceipt() {
+    function popWithReceipt(keepsCopy) {
       const transaction = redis.withCommandOptions(options).multi();
-      transaction.addCommand(key, false, Object.assign(["EVAL", POP_ONCE, "1", copy, ...redisArgs], { preserve }), shape);
+      const script = keepsCopy ? ["EVAL", POP_ONCE, "1", copy] : [];
+      transaction.addCommand(key, false, Object.assign([...script, ...redisArgs], { preserve }), shape);
       transaction.addCommand(key, false, ["ED.MARK", key, "SHARD"]);
       return transaction.exec().catch((error) => Promise.reject(error.replies?.[error.errorIndexes[0]] ?? error));
     }
@@ -204,7 +218,7 @@ class Taken {
   async poll(command, popWithReceipt, until) {
     const isLost = (error) => /^LOST /.test(error.message) || Promise.reject(error);
     for (; !this.isGivenUp; await sleep(50)) {
-      const [value, receipt] = await untilAnswered(() => running.run(undefined, popWithReceipt));
+      const [value, receipt] = await running.run(undefined, popOnce, popWithReceipt);
       if (value === null || value.size === 0 || (Array.isArray(value) && value.length === 0)) {
         if (Date.now() >= until) return value;
         continue;

@@ -23,10 +23,12 @@ PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeli
 TAKEN = ContextVar("taken", default=None)  # What the running `durably` has popped.
 TIMEOUT_AT = dict.fromkeys(["BLPOP", "BRPOP", "BZPOPMIN", "BZPOPMAX", "BLMOVE", "BRPOPLPUSH"], -1) | {"BLMPOP": 1, "BZMPOP": 1}
 POPS = {"LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "LMPOP", "ZMPOP", "LMOVE", "RPOPLPUSH", "GETDEL", "HGETDEL", *TIMEOUT_AT}
+NO_COPY = re.compile("maxmemory|too much work")
 PIECE_BYTES = 32 << 10  # This much fits in the sockets' buffers.
 
 # Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
 POP_ONCE = """
+if not redis.acl_check_cmd('SET', KEYS[1], '') then return redis.error_reply('NOPERM this pop needs SET too') end
 local copy = redis.call('GET', KEYS[1])
 if copy then return (cmsgpack.unpack(copy)) end
 if ARGV[1]:upper() ~= 'HGETDEL' then redis.setresp(3) end
@@ -236,7 +238,7 @@ class Taken:
         copy = (key if re.match(rb"[^{]*\{[^}]+\}", key) else b"{%s}" % key) + f":popped:{uuid.uuid4()}".encode()
         try:
             while args not in (unused := [command for command, _ in self.pops[self.given :]]):
-                value, receipt = until_answered(lambda: self.pop_with_receipt(copy, args, options))
+                value, receipt = self.pop_once(copy, args, options)
                 if value not in (None, [], set()):
                     self.pops.append((args, value))
                     if until_answered(partial(self.has_survived, receipt)):
@@ -254,9 +256,23 @@ class Taken:
         self.given += 1
         return self.pops[self.given - 1][1]
 
-    def pop_with_receipt(self, copy: bytes, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
+    def pop_once(self, copy: bytes, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
+        """A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job."""
+        try:
+            return until_answered(lambda: self.pop_with_receipt(copy, args, options))
+        except exceptions.ResponseError as error:
+            if not NO_COPY.search(str(error)):
+                raise
+        try:
+            return self.pop_with_receipt(None, args, options)
+        except (exceptions.ResponseError, *NO_REPLY) as error:
+            raise RuntimeError(f"A pop with no copy has failed, and may have been applied: {error}") from error
+
+    def pop_with_receipt(self, copy: bytes | None, args: tuple[Any, ...], options: dict[str, Any]) -> list[Any]:
         """A pop never waits in a transaction."""
         with RedisCluster.pipeline(self.redis, transaction=True) as transaction:
+            if copy is None:
+                return transaction.execute_command(*args, **options).execute_command("ED.MARK", self.key).execute()
             transaction.execute_command("EVAL", POP_ONCE, 1, copy, *args)
             transaction.execute_command("ED.MARK", self.key)
             value, receipt = transaction.execute()

@@ -22,6 +22,7 @@ const POPS: &str = "LPOP RPOP SPOP ZPOPMIN ZPOPMAX LMPOP ZMPOP BLPOP BRPOP BZPOP
     LMOVE RPOPLPUSH BLMOVE BRPOPLPUSH GETDEL HGETDEL";
 /// Runs the pop in `ARGV`. The key keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.
 const POP_ONCE: &str = "
+if not redis.acl_check_cmd('SET', KEYS[1], '') then return redis.error_reply('NOPERM this pop needs SET too') end
 local copy = redis.call('GET', KEYS[1])
 if copy then return (cmsgpack.unpack(copy)) end
 local popped = redis.pcall(unpack(ARGV))
@@ -264,12 +265,9 @@ impl Taken {
             self.given.push((request, value.clone()));
             return Ok(value);
         }
-        // A pop never waits in a transaction.
-        let (mut transaction, copy) = (redis::pipe(), copy_key_of(&self.key));
-        transaction.atomic().cmd("EVAL").arg(POP_ONCE).arg(1).arg(&copy).arg(Vec::from_iter(words_of(command)));
-        transaction.cmd("ED.MARK").arg(&self.key);
+        let copy = copy_key_of(&self.key);
         let value = loop {
-            let (value, receipt): (Value, String) = until_answered(redis, &transaction).await?;
+            let (value, receipt) = pop_once(redis, &self.key, &copy, command).await?;
             if value != Value::Nil && value.as_sequence().is_none_or(|elements| !elements.is_empty()) {
                 self.given.push((request.clone(), value.clone()));
                 if has_survived(redis, &self.key, &receipt).await? {
@@ -285,6 +283,23 @@ impl Taken {
         self.waited += began.elapsed();
         Ok(value)
     }
+}
+
+/// Returns the reply and its receipt. A pop never waits in a transaction.
+async fn pop_once(redis: &mut ClusterConnection, key: &str, copy: &str, pop: &Cmd) -> RedisResult<(Value, String)> {
+    let with_mark = |command: &Cmd| redis::pipe().atomic().add_command(command.clone()).cmd("ED.MARK").arg(key).clone();
+    let with_copy = with_mark(cmd("EVAL").arg(POP_ONCE).arg(1).arg(copy).arg(Vec::from_iter(words_of(pop))));
+    match until_answered(redis, &with_copy).await {
+        Err(error) if ["maxmemory", "too much work"].iter().any(|words| error.to_string().contains(words)) => {}
+        // redis-rs hides the error of an `EXEC`, which may be `UNKNOWN`. A pop that has left no copy has taken nothing.
+        Err(error)
+            if error.kind() == ErrorKind::UnexpectedReturnType
+                && matches!(cmd("GET").arg(copy).query_async(redis).await, Ok(Value::Nil)) => {}
+        replies => return replies,
+    }
+    // A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job.
+    let words = "a pop with no copy has failed, and may have been applied";
+    with_mark(pop).query_async(redis).await.map_err(|error| (ErrorKind::Client, words, error.to_string()).into())
 }
 
 /// A new key in the slot of `key`.

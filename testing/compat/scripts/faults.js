@@ -75,6 +75,16 @@ const scenarios = {
     }
   },
 
+  async uncopiedPops() {
+    const operator = new Redis(port, host);
+    for (const [recipe, pop] of [[ioredis, "zpopmin"], [nodeRedis, "zPopMinCount"]]) {
+      const redis = await recipe.connect(host, port);
+      const fill = () => Promise.all(Array.from({ length: 20_000 }, (_, job) => operator.zadd("todo", job, `job${job}`)));
+      const expected = await fill().then(() => redis[pop]("todo", 20_000));
+      assert.deepEqual(await fill().then(() => recipe.durably(redis, "todo", () => redis[pop]("todo", 20_000))), expected);
+    }
+  },
+
   async longWait() {
     const [first, second] = await Promise.all([ioredis, nodeRedis].map((recipe) => recipe.connect(host, port)));
     const jobs = Promise.all([

@@ -16,7 +16,7 @@ from unittest.mock import patch
 from celery import Celery  # type: ignore[import-untyped]
 from celery.app.task import Context  # type: ignore[import-untyped]
 from celery.canvas import Signature  # type: ignore[import-untyped]
-from redis import Connection, ConnectionError, Redis
+from redis import Connection, ConnectionError, Redis, ResponseError
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "recipes"))
 from celery_leader import LeaderConnection, use_edkv  # type: ignore[import-not-found]
@@ -144,6 +144,22 @@ def lost_pops() -> None:
     assert redis.keys() == []
 
 
+def uncopied_pops() -> None:
+    """A user who may keep no copy takes nothing. A pop that is too large to copy is served."""
+    host, port = seeds[0].split(":")
+    redis = connect(host, int(port))
+    for first in range(0, 20_000, 1000):
+        redis.zadd("todo", {f"job{number}": number for number in range(first, first + 1000)})
+    redis.execute_command("ACL SETUSER", "worker", "on", ">secret", "~*", "+@all", "-set")
+    worker = type(redis)(host, int(port), username="worker", password="secret")
+    try:
+        outcome = durably(worker, "todo", lambda: worker.zpopmin("todo"))
+    except ResponseError as error:
+        outcome = error
+    assert "needs SET" in str(outcome), outcome
+    assert len(durably(redis, "todo", lambda: redis.zpopmin("todo", 20_000))) == 20_000
+
+
 def end_chord(number: int) -> bool:
     """Ends a chord's last task, and loses the reply with this number. Returns whether there was one."""
     request = Context(id="fare", group=f"trip{number}", group_index=0, chord=app.signature("total"))
@@ -175,6 +191,17 @@ def freeze() -> None:
     assert not earlier.ready()
 
 
-scenarios = routing, handovers, partition, lost_watch, lost_reply, lost_pops, lost_push, chord_replies, freeze
+scenarios = (
+    routing,
+    handovers,
+    partition,
+    lost_watch,
+    lost_reply,
+    lost_pops,
+    uncopied_pops,
+    lost_push,
+    chord_replies,
+    freeze,
+)
 {scenario.__name__: scenario for scenario in scenarios}[name]()
 os._exit(0)

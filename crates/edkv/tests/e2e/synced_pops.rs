@@ -74,6 +74,40 @@ fn the_recipe_for_redis_rs_gets_what_it_has_popped_although_the_reply_is_lost() 
     Ok(())
 }
 
+/// How many of 20,000 jobs the recipe gets from one pop, which is too large to copy.
+fn pop_without_a_copy(stalls: bool) -> Result<usize> {
+    let cluster = start_with_rule(single())?;
+    let (a0, runtime) = (cluster.node("a0"), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "a0"), &id_of(&cluster)?, None, None))?;
+    let mut operator = a0.connect()?;
+    for jobs in Vec::from_iter((0..20_000).map(|job| format!("{job:0250}"))).chunks(1000) {
+        let scored = jobs.iter().flat_map(|job| ["1", job.as_str()]);
+        operator.call(&Vec::from_iter(["ZADD", "{t}todo"].into_iter().chain(scored)))?;
+    }
+    crate::support::receipt(&operator.call(&["ED.SYNC", "{t}todo", "TIMEOUT", "60000"])?)?;
+    if stalls {
+        crate::redis_tools::run(&mut cluster.tool(&["config", "set", "durable_keys", "{t}todo"])?)?;
+        a0.set_flushes(Flushes::Hung)?;
+    }
+    let worker = thread::spawn(move || {
+        let pop = async |redis: &mut recipe::Connection| redis.zpopmin("{t}todo", 20_000).await;
+        runtime.block_on(recipe::durably::<Vec<(String, f64)>>(&mut redis, "{t}todo", pop))
+    });
+    Ok(worker.join().expect("it does not panic")?.len())
+}
+
+#[test]
+fn the_recipe_for_redis_rs_pops_what_it_cannot_copy() -> Result<()> {
+    assert_eq!(pop_without_a_copy(false)?, 20_000);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pop with no copy has failed")]
+fn a_pop_that_a_recipe_cannot_copy_outlasts_a_stall() {
+    pop_without_a_copy(true).unwrap_or_else(|error| panic!("known issue: {error}"));
+}
+
 /// Each program tries a pipeline, a transaction, a script and an inner `durably`. When the pop is refused, it counts the jobs in the same way.
 #[test]
 #[ignore = "cargo xtask compat"]

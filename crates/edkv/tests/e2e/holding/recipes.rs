@@ -150,6 +150,18 @@ fn the_javascript_recipes_get_what_they_have_popped_although_the_reply_is_lost()
 
 #[test]
 #[ignore = "cargo xtask compat"]
+fn the_redis_py_recipe_loses_no_job_that_it_cannot_copy() -> Result<()> {
+    play("python3", "uncopied_pops", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_javascript_recipes_pop_what_they_cannot_copy() -> Result<()> {
+    play("node", "uncopiedPops", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
 fn celery_queues_a_task_once_although_the_reply_is_lost() -> Result<()> {
     play("python3", "lost_push", single())
 }
