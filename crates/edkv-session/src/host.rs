@@ -167,6 +167,10 @@ pub trait Caller {
     fn has_deadline(&self) -> bool {
         false
     }
+    /// A write is about to leave for another node, where it may land until `time`. Returns false if it must not leave.
+    fn may_forward_until(&self, _time: Time) -> bool {
+        true
+    }
     /// The client has sent the command `name`, which may write. Returns false if the command must wait a moment. Takes no
     /// shard's lock.
     fn announce_write(&self, _name: &str) -> Result<bool> {

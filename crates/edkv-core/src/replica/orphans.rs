@@ -28,7 +28,7 @@ use super::Heir;
 pub const ORPHANS_RETURN_WITHIN: Duration = Duration::from_secs(60);
 /// A slot stays in the logged set for this long after its last watch, and at most twice that.
 const LINGER: Duration = Duration::from_millis(750);
-/// How many aborts a leader remembers. A connection has at most one in each slot.
+/// How many aborts a leader remembers.
 const MOST_ABORTS: usize = 1024;
 
 /// Stands for a connection's watches in a slot. End it with [`Shard::close_watch`](super::Shard::close_watch).
@@ -63,8 +63,8 @@ struct OpenWatch {
 /// A transaction that its own watch has aborted.
 struct Abort {
     watched_since: Time,
-    /// Of the transaction's commands.
-    digest: u32,
+    /// The connection has watched the slot again. Unless several callers share it, the abort has been read.
+    is_likely_read: bool,
 }
 
 /// What a leader knows of watches, in one term. `open` is bounded by the connections, and the rest by the shard's slots.
@@ -72,8 +72,8 @@ struct Abort {
 pub(super) struct Orphans {
     term: Option<Term>,
     open: BTreeMap<SlotWatch, OpenWatch>,
-    /// The aborts that their clients may not have read. Bounded by [`MOST_ABORTS`].
-    unread: BTreeMap<SlotWatch, Abort>,
+    /// The aborts that their clients may not have read, with the digests of their commands. Bounded by [`MOST_ABORTS`].
+    unread: BTreeMap<(SlotWatch, u32), Abort>,
     /// When a watch last began or ended in each slot, if that was lately.
     lingering: BTreeMap<u16, Time>,
     /// When to look for slots that can leave the logged set.
@@ -109,27 +109,28 @@ impl Orphans {
     pub(super) fn open(&mut self, watch: SlotWatch, keys: &[Watch], now: Time) {
         let open = self.open.entry(watch).or_insert(OpenWatch { since: now, keys: Vec::new(), suspected_at: None });
         open.keys.extend_from_slice(keys);
-        self.unread.remove(&watch);
+        self.unread.range_mut((watch, 0)..=(watch, u32::MAX)).for_each(|(_, abort)| abort.is_likely_read = true);
     }
 
     /// The open `watch` has aborted the transaction with this `digest`.
     pub(super) fn note_abort(&mut self, watch: SlotWatch, digest: u32) {
         let Some(open) = self.open.get(&watch) else { return };
         if self.unread.len() >= MOST_ABORTS
-            && let Some((&oldest, _)) = self.unread.iter().min_by_key(|(_, abort)| abort.watched_since)
+            && let Some((&oldest, _)) = self.unread.iter().min_by_key(|(_, it)| (!it.is_likely_read, it.watched_since))
         {
             self.unread.remove(&oldest);
         }
-        self.unread.insert(watch, Abort { watched_since: open.since, digest });
+        self.unread.insert((watch, digest), Abort { watched_since: open.since, is_likely_read: false });
     }
 
     /// Whether a transaction of `heir` that has no watch may be an aborted one. Each abort is repeated once.
     pub(super) fn repeats_abort(&mut self, heir: &Heir, slot: u16, digest: impl FnOnce() -> u32) -> bool {
         let digest = LazyCell::new(digest);
-        let is_repeated = |_: &SlotWatch, abort: &mut Abort| {
-            abort.watched_since < heir.inherits_before() && heir.unwatched_at.is_none() && abort.digest == *digest
+        let is_repeated = |&(_, aborted): &(SlotWatch, u32), abort: &mut Abort| {
+            abort.watched_since < heir.inherits_before() && heir.unwatched_at.is_none() && aborted == *digest
         };
-        self.unread.extract_if(in_slot(slot), is_repeated).next().is_some()
+        let (first, last) = in_slot(slot).into_inner();
+        self.unread.extract_if((first, 0)..=(last, u32::MAX), is_repeated).next().is_some()
     }
 
     /// Returns the copies that [`Self::open`] has made.

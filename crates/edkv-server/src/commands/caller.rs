@@ -202,6 +202,12 @@ impl edkv_session::Caller for Caller {
         self.deadline.is_some()
     }
 
+    fn may_forward_until(&self, time: Time) -> bool {
+        let mut until = self.client.forwarded_until.lock();
+        *until = time.max(*until);
+        !self.client.is_killed()
+    }
+
     fn connected_at(&self) -> Time {
         self.client.connected_at
     }

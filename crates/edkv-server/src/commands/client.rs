@@ -7,6 +7,7 @@ use ed_raft::Time;
 use edkv_session::{Args, Flags, Greeting, Result, bad_input, number, quoted};
 
 use super::{Call, Caller, Command, counting};
+use crate::clock;
 use crate::observe::clients::{Activity, Client, Labels, Usage, label};
 
 /// Going through more connections than this needs a permit (`client/pacing.rs`).
@@ -101,7 +102,7 @@ fn list_clients(call: &mut Call, args: Args) -> Result {
 }
 
 /// `CLIENT KILL address`, or `CLIENT KILL [ID id] [ADDR address] [LADDR address] [USER user] [TYPE type] [SKIPME
-/// yes|no]`
+/// yes|no]`. The reply waits until no forwarded write of those connections can land any more.
 fn kill_clients(call: &mut Call, args: Args) -> Result {
     let (filters, is_old_form) = match args[2..] {
         [address] => (vec![[&b"addr"[..], address], [b"skipme", b"no"]], true),
@@ -121,15 +122,32 @@ fn kill_clients(call: &mut Call, args: Args) -> Result {
         }
     }
     clients.retain(|client| !skips_me || client.id != call.caller.client.id);
-    for client in &clients {
-        // This connection still has to send its reply.
-        if client.id == call.caller.client.id { call.close_after_reply() } else { client.kill() }
+    let (me, may_wait, main_thread) = (call.caller.client.id, !call.is_in_exec(), &call.node.main_thread);
+    let killed = call.await_host(|verdict, waker| {
+        let kill = |client: &Arc<Client>| {
+            client.kill();
+            *client.forwarded_until.lock() - clock::boot_time()
+        };
+        let (wait, count) = (clients.iter().filter(|client| client.id != me).map(kill).max(), clients.len() as i64);
+        let Some(wait) = wait.filter(|wait| may_wait && !wait.is_zero()) else {
+            _ = verdict.set(Ok(count));
+            return;
+        };
+        main_thread.spawn(async move {
+            tokio::time::sleep(wait).await;
+            _ = verdict.set(Ok(count));
+            drop(waker);
+        });
+    })?;
+    // This connection still has to send its reply.
+    if clients.iter().any(|client| client.id == me) {
+        call.close_after_reply();
     }
-    call.caller.describe_for_audit(format_args!("{} connections", clients.len()));
-    match (is_old_form, clients.len()) {
+    call.caller.describe_for_audit(format_args!("{killed} connections"));
+    match (is_old_form, killed) {
         (true, 0) => return Err(bad_input("No such client")),
         (true, _) => call.out().ok(),
-        (false, killed) => call.out().int(killed as i64),
+        (false, killed) => call.out().int(killed),
     }
     Ok(())
 }

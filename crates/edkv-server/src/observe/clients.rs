@@ -44,6 +44,8 @@ pub(crate) struct Client {
     /// The connection awaits a change of the users. If that removes its own user, it must still get the reply.
     pub(crate) is_changing_users: AtomicBool,
     pub(crate) shown: Mutex<Shown>,
+    /// Until when a forwarded write may land. Whoever reads this after [`Self::kill`] has the last word.
+    pub(crate) forwarded_until: Mutex<Time>,
     is_killed: AtomicBool,
     is_dismissed: AtomicBool,
     task: Mutex<Waker>,
@@ -133,6 +135,7 @@ impl Clients {
             inbox: OnceLock::new(),
             is_changing_users: AtomicBool::new(false),
             shown: Mutex::default(),
+            forwarded_until: Mutex::new(Time::ZERO),
             is_killed: AtomicBool::new(false),
             is_dismissed: AtomicBool::new(false),
             task: Mutex::new(Waker::noop().clone()),

@@ -523,7 +523,9 @@ fn check_other_watches<N: Node>(
     }
     let Transaction { heir, watches, judged_at, .. } = &mut *call.transaction;
     let since = *judged_at.get_or_insert(now.time);
-    let until = held_until.min(since + LONGEST_DOUBT);
+    // A forwarding node asks for brief holds because it deals with refusals. An abort would reach its client.
+    let is_patient = heir.is_stand_in() && !call.routing.is_stopping;
+    let until = (since + LONGEST_DOUBT).min(if is_patient { Time::NEVER } else { held_until });
     let judged = shard.judge_transaction(now, heir, slot, watches, now.time < until).expect("the shard serves");
     let is_repeated = watches.is_empty() && shard.repeats_abort(heir, slot, || digest(steps));
     match if is_repeated { Inheritance::Broken } else { judged } {

@@ -158,6 +158,11 @@ fn reject<N: Node>(call: &mut Call<N>, args: Args, error: ErrorReply) -> ErrorRe
     if args[0] == b"POST" || args[0].eq_ignore_ascii_case(b"host:") {
         call.close_after_reply();
     }
+    // A forwarding node has sent the transaction's commands too, and those must not run by themselves.
+    let is = |name: &[u8]| args[0].eq_ignore_ascii_case(name);
+    if is(b"ed.heir") || (is(b"multi") && call.transaction.heir.is_stand_in()) {
+        call.close_after_reply();
+    }
     call.transaction.mark_failed();
     error
 }

@@ -16,7 +16,7 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Protocol, Stop, Token, Tokens, encode_request};
 
 use super::Request;
-use crate::{Call, Node};
+use crate::{Call, Caller, Node};
 
 /// How far ahead each deadline is set. A new one is sent when half of that has passed.
 const DEADLINE: Duration = Duration::from_secs(2);
@@ -144,6 +144,9 @@ impl Line {
         if let Some(ms) = self.time_there(now + DEADLINE).filter(|_| now + DEADLINE / 2 > self.deadline) {
             self.deadline = now + DEADLINE;
             self.say(&["ED.DEADLINE", &ms.to_string()]);
+        }
+        if request.writes && !call.caller.may_forward_until(self.deadline + CLOCK_SLACK) {
+            self.hang_up();
         }
         if request.is_transaction() {
             self.begin_transaction(&call.transaction.heir, call.node.shard_of(request.slot), request.slot);

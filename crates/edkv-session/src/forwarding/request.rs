@@ -96,7 +96,7 @@ pub(super) fn is_plain<N: Node>(call: &Call<N>) -> bool {
     call.routing.dialect == Dialect::Redis
         && call.routing.generation == Generation::None
         && !call.caller.has_deadline()
-        && !(call.is_on_replica() || call.is_tracking() || call.routing.is_asked_once || call.is_silent())
+        && !(call.is_on_replica() || call.is_tracking() || call.routing.is_asked_once)
 }
 
 /// The slot of a command that would do the same on any connection of its user.

@@ -32,12 +32,6 @@ fn choose<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     if call.pushes.silence == Silence::None { call.ok() } else { Ok(()) }
 }
 
-impl<N: Node> Call<'_, N> {
-    pub(crate) fn is_silent(&self) -> bool {
-        self.pushes.silence != Silence::None
-    }
-}
-
 /// Runs one request, and drops its reply if the client wants none.
 pub(super) fn around<N: Node>(call: &mut Call<N>, run: impl FnOnce(&mut Call<N>) -> Result) -> Result {
     let (gaps, start) = (call.replies.gaps(), call.out().len());

@@ -160,6 +160,43 @@ fn a_transaction_whose_abort_was_never_read_is_aborted_again() {
     }
 }
 
+/// Callers that share a connection do not await each other's replies.
+#[test]
+fn an_unread_abort_outlasts_its_connection_s_next_watch() {
+    for rest in ["UNWATCH", "SET {seat}row 1; MULTI; SET {seat}row 2; EXEC"] {
+        let node = LoneNode::start();
+        let mut watcher = Client::watching(&node, "seat");
+        Client::new(&node).say("SET seat taken");
+        assert!(watcher.say(&format!("MULTI; SET seat mine; EXEC; WATCH {{seat}}row; {rest}")).contains("*-1\r\n+OK"));
+        assert!(Client::new(&node).is_aborted("seat"), "{rest}");
+    }
+}
+
+#[test]
+fn a_forwarded_transaction_waits_as_long_as_any_for_another_client_s_watch() {
+    let node = LoneNode::start();
+    let mut watcher = Client::watching(&node, "seat");
+    watcher.say("SET seat taken");
+    let mut line = Client::new(&node);
+    line.say("ED.RESUME; ED.HEIR 0 0; MULTI; SET seat mine");
+    line.send("EXEC");
+    for _ in 0..300 {
+        node.run_round(1);
+        line.run();
+    }
+    watcher.say("UNWATCH");
+    assert_eq!(line.replies(), "*1\r\n+OK\r\n");
+}
+
+#[test]
+fn nothing_of_a_forwarded_transaction_runs_if_its_start_is_rejected() {
+    for start in ["ED.HEIR 0 0; MULTI rejected", "ED.HEIR; MULTI"] {
+        let node = LoneNode::start();
+        Client::new(&node).send(&format!("{start}; SET seat mine; EXEC"));
+        assert_eq!(Client::new(&node).say("EXISTS seat"), ":0\r\n", "{start}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: the aborted transaction commits")]
 fn an_unread_abort_outlasts_any_number_of_others() {

@@ -131,6 +131,44 @@ fn a_forwarded_write_that_got_no_answer_is_unknown_and_never_lands_later() -> Re
     Ok(())
 }
 
+#[test]
+fn a_write_that_wants_no_reply_is_forwarded() -> Result<()> {
+    let (_cluster, mut library) = forwarded(Options { shards: 1, ..losing() })?;
+    library.send_raw(b"CLIENT REPLY SKIP\r\nINCR trips\r\nCLIENT REPLY OFF\r\nINCR trips\r\nINCR trips\r\n")?;
+    assert_eq!([library.call(&["CLIENT", "REPLY", "ON"])?, library.call(&["INCR", "trips"])?], [ok(), Reply::Int(4)]);
+    Ok(())
+}
+
+/// Whether a write lasts that follows the `end` of a connection, whose own write the network is keeping from the leader.
+fn outlasts_a_forwarded_write(cluster: &Cluster, end: impl Fn(Connection) -> Result<()>) -> Result<bool> {
+    let mut library = connect_as_fred(cluster)?;
+    library.call(&["SET", "trip", "booked"])?;
+    cluster.change_network(|network| network.partition_one_way("a0", "b0"));
+    library.send_raw(b"SET trip stale\r\n")?;
+    thread::sleep(Duration::from_millis(300));
+    end(library)?;
+    assert_eq!(Router::new(cluster).call(&["SET", "trip", "paid"])?, ok());
+    cluster.heal();
+    thread::sleep(Duration::from_millis(300));
+    Ok(Router::new(cluster).call(&["GET", "trip"])? != bulk("stale"))
+}
+
+#[test]
+fn no_forwarded_write_lands_after_client_kill() -> Result<()> {
+    let (cluster, _) = forwarded(Options { shards: 1, ..losing() })?;
+    let kill = |_open| cluster.node("a0").connect()?.call(&["CLIENT", "KILL", "TYPE", "normal"]).map(drop);
+    assert!(outlasts_a_forwarded_write(&cluster, kill)?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a write lands after its client has left")]
+fn no_forwarded_write_lands_after_its_client_has_left() {
+    let (cluster, _) = forwarded(Options { shards: 1, ..losing() }).unwrap();
+    let is_dropped = (0..20).all(|_| outlasts_a_forwarded_write(&cluster, |_closed| Ok(())).unwrap());
+    assert!(is_dropped, "known issue: a write lands after its client has left");
+}
+
 /// The partition keeps the sync waiting until the lead has gone, which a handover does only for a moment.
 #[test]
 fn a_sync_that_outlasts_the_lead_is_answered_although_its_client_sends_nothing_more() -> Result<()> {

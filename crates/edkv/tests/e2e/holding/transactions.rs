@@ -143,6 +143,39 @@ fn a_transaction_of_fred_that_cannot_be_forwarded_gets_ask() -> Result<()> {
 }
 
 #[test]
+fn a_watch_behind_a_write_makes_redis_rs_repeat_no_write() -> Result<()> {
+    let (cluster, mut library) = tied("redis-rs")?;
+    settle_lead(&cluster, "b")?;
+    let mut replies = pipeline(&mut library, "INCR trips; WATCH trips; GET trips")?;
+    assert_eq!(replies.remove(0), Reply::Int(1));
+    assert!(replies.into_iter().map(error_text).all(|error| error.starts_with("ERR CLUSTERDOWN")));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pipeline is redirected in its middle")]
+fn a_watch_behind_a_forwarded_write_is_served() {
+    let cluster = start(Options { shards: 1, ..losing() }).unwrap();
+    let mut library = connect_as_fred(&cluster).unwrap();
+    settle_lead(&cluster, "b").unwrap();
+    let replies = pipeline(&mut library, "INCR trips; WATCH trips").unwrap();
+    assert_eq!(replies[0], Reply::Int(1));
+    assert_eq!(replies[1], ok(), "known issue: a pipeline is redirected in its middle");
+}
+
+#[test]
+#[should_panic(expected = "known issue: another client's watch aborts a forwarded transaction")]
+fn a_forwarded_transaction_outlasts_another_client_s_long_watch() {
+    let cluster = start(Options { shards: 1, ..losing() }).unwrap();
+    let (mut other, mut library) =
+        (connect_as(&cluster, "b0", "redis-py").unwrap(), connect_as_fred(&cluster).unwrap());
+    settle_lead(&cluster, "b").unwrap();
+    assert_eq!(pipeline(&mut other, "WATCH {seat}row; SET {seat}row 1").unwrap(), [ok(), ok()]);
+    let is_aborted = error_text(take_seat(&mut library).unwrap()).starts_with("EXECABORT");
+    assert!(!is_aborted, "known issue: another client's watch aborts a forwarded transaction");
+}
+
+#[test]
 fn a_lost_watch_aborts_one_forwarded_transaction() -> Result<()> {
     let cluster = start(Options { shards: 1, ..losing() })?;
     let (mut watcher, mut library) = (cluster.node("a0").connect()?, connect_as_fred(&cluster)?);
