@@ -1,7 +1,7 @@
 //! A node that has applied a library's write forwards the library's later commands, once the lead has left.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use edkv_lab::{Cluster, Connection, Flushes, Options, PATIENCE};
@@ -158,6 +158,12 @@ fn no_forwarded_write_lands_after_client_kill() -> Result<()> {
     let (cluster, _) = forwarded(Options { shards: 1, ..losing() })?;
     let kill = |_open| cluster.node("a0").connect()?.call(&["CLIENT", "KILL", "TYPE", "normal"]).map(drop);
     assert!(outlasts_a_forwarded_write(&cluster, kill)?);
+
+    // A proxy may deliver a write even after a reset. Each write leaves with a deadline that is a second away at least.
+    let (mut library, began) = (connect_as_fred(&cluster)?, Instant::now());
+    library.call(&["SET", "trip", "booked"])?;
+    kill(library)?;
+    assert!(began.elapsed() >= Duration::from_secs(1), "the reply came before the write's deadline");
     Ok(())
 }
 
