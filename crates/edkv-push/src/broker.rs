@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -32,8 +32,6 @@ pub struct Broker {
     channels: RwLock<Channels>,
     wants_events: AtomicBool,
     depot: Depot,
-    /// Until when the node knows all its peers, on the host's clock. 0 if the host has set no limit.
-    lease_end: AtomicU64,
 }
 
 /// Names the connection from one publishing peer.
@@ -87,18 +85,6 @@ impl Broker {
             self.wants_events.store(self.channels.read().wants_events(), SeqCst);
             state.concerned(kind, name).for_each(|inlet| inlet.queue(&FromInlet::Remove(kind, name)));
         }
-    }
-
-    /// Pauses publishing if [its lease](Self::resume_publishing) has ended, as after a freeze. Call before each message.
-    pub fn check_lease(&self, now: u64) {
-        if (1..now).contains(&self.lease_end.load(SeqCst)) {
-            self.pause_publishing();
-        }
-    }
-
-    /// Whether publishers wait because the node may not know all its peers.
-    pub fn is_paused(&self) -> bool {
-        self.state.lock().paused.is_some()
     }
 
     /// Sends `message`, unless publishing is paused, or the queue of a peer that may want it is full. Returns whether it was
@@ -200,14 +186,8 @@ impl Broker {
         self.state.lock().paused.get_or_insert_default();
     }
 
-    /// Pauses publishing, and wakes those who wait, so that they can give up.
-    pub fn note_cut_off(&self) {
-        self.state.lock().paused = Some(Vec::new());
-    }
-
-    /// Call once [`Self::set_peers`] has had every peer that can confirm a subscription before `lease_end`.
-    pub fn resume_publishing(&self, lease_end: u64) {
-        self.lease_end.store(lease_end, SeqCst);
+    /// Call once [`Self::set_peers`] has had every peer.
+    pub fn resume_publishing(&self) {
         self.state.lock().paused = None;
     }
 

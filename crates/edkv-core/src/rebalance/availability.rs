@@ -52,16 +52,11 @@ impl Availability {
         ages.0.into_iter().for_each(|(node, units)| self.note(node, now, AGE_UNIT * units.into()));
     }
 
-    /// The longest silence that gossip delay among this many `nodes` can explain. That is 2.5 s for three nodes and
-    /// 7.5 s for a thousand: twice the hops that gossip needs, in case many nodes are down. One `heartbeat` is added,
-    /// because a node's followers learn no sooner that it has gone.
-    pub fn longest_silence(nodes: usize, heartbeat: Duration) -> Duration {
-        heartbeat + Self::GOSSIP_EVERY * (3 + 2 * nodes.max(1).ilog(3))
-    }
-
-    /// Whether `node` has been silent for over [`Self::longest_silence`].
+    /// Whether `node` has been silent for longer than gossip delay among this many `nodes` can explain. The limit is
+    /// 2.5 s for three nodes and 7.5 s for a thousand: twice the hops that gossip needs, in case many nodes are down.
+    /// One `heartbeat` is added, because its shards' followers learn no sooner that it has gone.
     pub fn has_failed(&self, node: u32, now: Time, nodes: usize, heartbeat: Duration) -> bool {
-        let longest = Self::longest_silence(nodes, heartbeat);
+        let longest = heartbeat + Self::GOSSIP_EVERY * (3 + 2 * nodes.max(1).ilog(3));
         self.seen_at.lock().get(&node).is_none_or(|&at| Duration::from_millis(millis(now).saturating_sub(at)) > longest)
     }
 }

@@ -117,13 +117,11 @@ pub(super) async fn dial_once(cluster: &Cluster, to: NodeId, worker: usize) -> i
     }
 }
 
-/// Whether `to` has heard of this node, if it answers. Before it says no, it spends a handshake's time on its queries.
-pub(super) async fn is_known_to(cluster: &Cluster, to: NodeId) -> Option<bool> {
+/// Whether `to` answers that it has not heard of this node. Before it says so, it spends a handshake's time on its queries.
+pub(super) async fn is_unknown_to(cluster: &Cluster, to: NodeId) -> bool {
     // A connection for the users replaces no other, and its listener only waits for a request.
-    match timeout(2 * HANDSHAKE_TIMEOUT, dial_once(cluster, to, USERS)).await.ok()? {
-        Ok(_) => Some(true),
-        Err(error) => error.to_string().contains(UNKNOWN).then_some(false),
-    }
+    let outcome = timeout(2 * HANDSHAKE_TIMEOUT, dial_once(cluster, to, USERS)).await;
+    matches!(outcome, Ok(Err(error)) if error.to_string().contains(UNKNOWN))
 }
 
 async fn dial_address(cluster: &Cluster, address: &str, peer: &Node, worker: usize) -> io::Result<(Stream, u64)> {

@@ -12,10 +12,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use ed_raft::{NodeId, Time};
+use ed_raft::NodeId;
 use edkv_cluster::Placement;
 use edkv_core::framing::{self, HEADER_BYTES, Header};
-use edkv_core::rebalance::{Availability, shared_slots};
+use edkv_core::rebalance::shared_slots;
 use edkv_push::{Broker, Events, Holds, Hub};
 use edkv_secure::Stream;
 use rustix::net::sockopt::set_tcp_user_timeout;
@@ -26,10 +26,9 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::ConnectionSender;
-use super::handshake::{MESSAGES, dial_once, is_known_to};
+use super::handshake::{MESSAGES, dial_once, is_unknown_to};
 use super::placement_query::MemberQueries;
 use super::preamble::HANDSHAKE_TIMEOUT;
-use crate::clock;
 use crate::memory::Memory;
 use crate::net::buffer::ReadBuffer;
 use crate::state::Cluster;
@@ -44,9 +43,6 @@ const PING_EVERY: Duration = Duration::from_secs(1);
 /// A connection is given up after this long without a byte. So a frozen peer delays a `SUBSCRIBE` this long at most.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
-/// A node publishes for this long after it has last found itself in touch with its cluster.
-const LEASE: Duration = Duration::from_secs(2);
-const RENEW_EVERY: Duration = Duration::from_millis(250);
 /// The peers' subscriptions may take this fraction of `max_memory`, and so may the tracked keys.
 const PART_OF_MEMORY: u64 = 64;
 /// Neither takes more than this, at which one step of a table's growth would begin to delay puts.
@@ -82,16 +78,14 @@ pub(crate) fn start_pushing(
     Ok(sender)
 }
 
-/// A peer sends nothing to a node that it has not heard of. So a node that was added confirms no subscription until each
-/// older peer has heard of it, or is silent and has had time to [stop publishing](open_to_publishers).
+/// A peer sends nothing to a node that it has not heard of. So a node that was added confirms no subscription while a peer
+/// that it can reach is one of those.
 async fn open_to_subscribers(cluster: &'static Cluster, broker: &Broker) {
     let (placement, me) = (cluster.placement(), cluster.me.number);
     let older =
         placement.nodes.iter().map(|node| node.number).filter(|&peer| peer < me && me >= placement.initial_nodes);
-    let silence = Availability::longest_silence(placement.nodes.len(), placement.settings.timing.heartbeat_interval());
-    let leases_end = clock::coarse() + silence + LEASE + RENEW_EVERY;
     let until_known = |peer| async move {
-        while !is_known_to(cluster, NodeId(peer)).await.unwrap_or_else(|| clock::coarse() > leases_end) {
+        while is_unknown_to(cluster, NodeId(peer)).await {
             sleep(REDIAL_AFTER).await;
         }
     };
@@ -99,36 +93,11 @@ async fn open_to_subscribers(cluster: &'static Cluster, broker: &Broker) {
     broker.note_reachable();
 }
 
-/// Nodes may have been added while this one was down, frozen or cut off. So it takes messages only under a lease, and asks
-/// the members before it takes a new one.
+/// Nodes may have been added while this one was down. So it takes no message until it has asked the members.
 async fn open_to_publishers(cluster: &Cluster, hub: &Hub, memory: &Memory) {
-    let (mut lease_end, mut informed) = (Time::ZERO, None);
-    loop {
-        let is_in_touch = (clock::coarse() < lease_end && hears_a_quorum(cluster))
-            || MemberQueries::default().ask_members(cluster).await
-            || hears_a_quorum(cluster);
-        if is_in_touch {
-            let placement = cluster.placement();
-            if informed.replace(placement.clone()).is_none_or(|last| !Arc::ptr_eq(&last, &placement)) {
-                inform_hub(hub, cluster.id(), &placement, memory);
-            }
-            lease_end = clock::coarse() + LEASE;
-            hub.broker.resume_publishing(lease_end.0);
-        } else {
-            hub.broker.note_cut_off();
-        }
-        sleep(RENEW_EVERY).await;
-    }
-}
-
-/// Whether gossip has come from most replicas of some group. Any group will do, since a shard must serve without the
-/// meta group, and its scripts may publish.
-fn hears_a_quorum(cluster: &Cluster) -> bool {
-    let (placement, now) = (cluster.placement(), clock::now().time);
-    let (nodes, heartbeat) = (placement.nodes.len(), placement.settings.timing.heartbeat_interval());
-    let is_there =
-        |node: u32| node == cluster.me.number || !cluster.availability.has_failed(node, now, nodes, heartbeat);
-    placement.groups().any(|(_, it)| 2 * it.holders().filter(|&node| is_there(node)).count() > it.replicas.len())
+    MemberQueries::default().ask_members(cluster).await;
+    inform_hub(hub, cluster.id(), &cluster.placement(), memory);
+    hub.broker.resume_publishing();
 }
 
 /// Keeps one task for each other node.

@@ -4,9 +4,7 @@
 //! ends in `LOST` or `UNKNOWN`. Later messages of the connection stay behind it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use ed_raft::Time;
 use edkv_push::{Broker, Message};
 use edkv_store::Work;
 use edkv_wire::slot;
@@ -22,9 +20,6 @@ const BYTES_PER_MESSAGE: usize = 64;
 const MAX_DRAFTED_BYTES: usize = 32 << 20;
 const TOO_MUCH_WORK: &str = "too much work to match the channel against this node's patterns; the message was not sent. \
     Use fewer patterns, a shorter channel, or fewer messages in one MULTI";
-/// How long a `PUBLISH` waits on a node that is cut off. The requests behind it need their redirections.
-const CUT_OFF_PATIENCE: Duration = Duration::from_secs(2);
-const CUT_OFF: &str = "this node is cut off from its cluster; the message was not sent. Publish on another node";
 
 /// The messages that a connection has published, and that have not left yet.
 #[derive(Default)]
@@ -38,8 +33,6 @@ pub(crate) struct Outbox {
     /// The first message is due, and has met a full queue. The connection's replies wait too, or a client could leave
     /// one such message behind after another.
     is_blocked: bool,
-    /// When a `PUBLISH` first met a pause, since the last message left.
-    paused_at: Option<Time>,
 }
 
 /// The messages of the running `MULTI` or script.
@@ -168,13 +161,6 @@ pub(super) fn publish<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         return call.require_permit(true).and(Err(bad_input(TOO_MUCH_WORK)));
     };
     if !send(call, message) {
-        let now = call.node.coarse_time();
-        if call.node.hub().broker.is_paused()
-            && now - *call.pushes.outbox.paused_at.get_or_insert(now) > CUT_OFF_PATIENCE
-        {
-            call.pushes.outbox.note_room();
-            return Err(bad_input(CUT_OFF));
-        }
         return Err(Stop::Suspend(Suspended::ForSubscribers));
     }
     call.out().int(receivers as i64);
@@ -226,11 +212,9 @@ pub(crate) fn send_due<N: Node>(call: &mut Call<N>) {
 
 /// Returns false if the message must wait for room.
 fn send<N: Node>(call: &mut Call<N>, message: Message) -> bool {
-    call.node.hub().broker.check_lease(call.node.coarse_time().0);
     let mut hold = None;
     let mut holds = || hold.get_or_insert_with(|| call.wakeups.on_drop(Ticket::Room)).clone();
     let is_sent = call.node.hub().broker.publish(message, &mut holds);
     call.pushes.outbox.is_held = hold.is_some();
-    call.pushes.outbox.paused_at.take_if(|_| is_sent);
     is_sent
 }
