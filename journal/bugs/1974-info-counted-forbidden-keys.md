@@ -10,4 +10,4 @@
 
 **The test.** `info_counts_only_the_keys_that_the_user_may_read`.
 
-**The cost.** A named user for an exporter or for `edkv status` needs `%R~*`. The built-in users are as before.
+**The cost.** A named user for an exporter needs `%R~*`. `ED.STATUS` now [only hides its counts](2081-status-called-healthy-nodes-down.md). The built-in users are as before.

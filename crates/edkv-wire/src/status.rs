@@ -258,6 +258,9 @@ pub struct ReplicaStatus {
     pub commit_index: u64,
     /// How many keys the replica holds.
     pub keys: u64,
+    /// Whether `keys` is 0 because the user may not read every key.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub hides_keys: bool,
     /// The memory that the replica's keys and feed take.
     pub memory_bytes: u64,
     /// How many entries are speculative.

@@ -7,6 +7,13 @@ use std::ops::RangeInclusive;
 use comfy_table::{Table, presets};
 use edkv_cluster::MAX_SHARDS;
 use edkv_wire::META_GROUP;
+use edkv_wire::status::ReplicaStatus;
+
+/// How many keys `replicas` hold, unless the user may not count them.
+pub(crate) fn key_count<'a>(replicas: impl IntoIterator<Item = &'a ReplicaStatus>) -> String {
+    let count: Option<u64> = replicas.into_iter().map(|replica| (!replica.hides_keys).then_some(replica.keys)).sum();
+    count.map_or_else(|| "hidden".to_owned(), |count| count.to_string())
+}
 
 /// Writes to stdout. A closed pipe, as with `| head`, is not an error.
 pub(crate) fn print(bytes: &[u8]) -> io::Result<()> {

@@ -72,6 +72,7 @@ impl Inspection<'_> {
             last_index: replica.last().index.0,
             commit_index: committed_meta.last().index.0,
             keys: store.len() as u64,
+            hides_keys: false,
             window_entries: tail.entries,
             memory_bytes: store.memory() as u64,
             window_bytes: tail.bytes,

@@ -57,8 +57,11 @@ fn confirm_clock(call: &mut Call, _: Args) -> Result {
 /// `ED.STATUS`
 fn status(call: &mut Call, _: Args) -> Result {
     super::check_loaded(call)?;
-    call.caller.check_may_count_keys()?;
-    let status = serde_json::to_string(&call.node.reporter.status()).expect("a status is plain data");
+    let mut status = call.node.reporter.status();
+    if call.caller.check_may_count_keys().is_err() {
+        status.replicas.iter_mut().for_each(|replica| (replica.keys, replica.hides_keys) = (0, true));
+    }
+    let status = serde_json::to_string(&status).expect("a status is plain data");
     call.out().bulk(status);
     Ok(())
 }

@@ -6,7 +6,7 @@ use indicatif::HumanBytes;
 
 use super::node_table;
 use crate::cluster_status::Node;
-use crate::text::table;
+use crate::text::{key_count, table};
 
 /// The most nodes for which every node and every problem is listed.
 pub(super) const MOST_NODES: usize = 32;
@@ -39,7 +39,7 @@ fn zone_row(nodes: &[&Node]) -> Vec<String> {
         nodes[0].info.zone.clone(),
         format!("{} of {}", nodes.iter().filter(|node| node.is_ready() && node.error.is_none()).count(), nodes.len()),
         format!("{} of {}", replicas().filter(|replica| replica.serving).count(), replicas().count()),
-        replicas().map(|replica| replica.keys).sum::<u64>().to_string(),
+        key_count(replicas()),
         bytes(statuses().map(|status| status.memory_bytes).max()),
         bytes(statuses().map(|status| status.disk.growth_bytes).min()),
     ]

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::cluster_status::{ClusterStatus, Node};
 use crate::remote::{Exit, Remote, Report, line};
-use crate::text::table;
+use crate::text::{key_count, table};
 use crate::upgrade::Upgrade;
 
 #[derive(clap::Args)]
@@ -102,7 +102,7 @@ fn node_table<'a>(nodes: impl Iterator<Item = &'a Node>) -> String {
         if let Some(status) = &node.status {
             row.extend([
                 format!("{} of {}", node.serving().count(), status.replicas.len()),
-                node.replicas().map(|replica| replica.keys).sum::<u64>().to_string(),
+                key_count(node.replicas()),
                 indicatif::HumanBytes(status.memory_bytes).to_string(),
                 indicatif::HumanBytes(status.disk.growth_bytes).to_string(),
                 status.versions.newest.to_string(),
@@ -117,8 +117,10 @@ fn shard_table(shards: &[Shard]) -> String {
     let row = |shard: &Shard| {
         let leader = shard.leader.as_deref().unwrap_or("none").to_owned();
         let mut row = vec![shard.shard.to_string(), shard.home_zone.clone(), shard.replicas.join(" "), leader];
-        let figures = |state: &ReplicaStatus| [state.epoch, state.cuts, state.keys, state.window_entries];
-        row.extend(shard.state.iter().flat_map(figures).map(|figure| figure.to_string()));
+        let figures = |state: &ReplicaStatus| {
+            [state.epoch.to_string(), state.cuts.to_string(), key_count([state]), state.window_entries.to_string()]
+        };
+        row.extend(shard.state.iter().flat_map(figures));
         row
     };
     table(&["SHARD", "HOME", "REPLICAS", "LEADER", "EPOCH", "CUTS", "KEYS", "SPECULATIVE"], shards.iter().map(row))

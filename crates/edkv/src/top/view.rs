@@ -174,7 +174,7 @@ fn shard_row(shard: &ShardFigures) -> Row<'static> {
         count(shard.backpressure + shard.throttled),
         shard.slowest_follower().map(|(id, lag)| format!("{} {id}", HumanCount(lag))).unwrap_or_default(),
         state.cuts.to_string(),
-        HumanCount(state.keys).to_string(),
+        if state.hides_keys { "hidden".to_owned() } else { HumanCount(state.keys).to_string() },
     ];
     Row::new(cells).fg(colour_for(shard.backpressure > 0.0, !state.is_home || state.window_percent >= 50))
 }

@@ -12,6 +12,7 @@ mod removals;
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Connection, Node, Options};
 use edkv_wire::resp::Reply;
+use edkv_wire::status::NodeStatus;
 
 use crate::init::edkv;
 use crate::support::{single, start, wait_until};
@@ -259,7 +260,17 @@ fn info_counts_only_the_keys_that_the_user_may_read() -> Result<()> {
     let info = say(&mut eve, "INFO everything")?;
     assert!(info.contains("cluster_enabled") && !info.contains("Keyspace"), "{info}");
     expect(&mut eve, "INFO keyspace", "NOPERM");
-    expect(&mut eve, "ED.STATUS", "NOPERM");
+    let status: NodeStatus = serde_json::from_slice(eve.call(&["ED.STATUS"])?.as_bytes().unwrap_or_default())?;
+    assert_eq!(Vec::from_iter(status.replicas.iter().map(|it| (it.keys, it.hides_keys))), [(0, true)]);
     assert!(say(&mut admin, "INFO")?.contains("Keyspace"));
     Ok(())
+}
+
+#[test]
+fn status_finds_a_cluster_healthy_although_default_may_not_count_its_keys() -> Result<()> {
+    let cluster = start(single())?;
+    change(&mut cluster.node("a0").connect()?, "SETUSER default resetkeys ~trip:*")?;
+    edkv_lab::wait_until("a healthy status without counts", || {
+        Ok(crate::backups::edkv(&cluster, &["status"], "", 0)?.contains("hidden"))
+    })
 }
