@@ -3,6 +3,7 @@
 2027-01-09
 
 Each argument here gives two runs that look the same to the node that must act, and says what it would break to wait or refuse in both. Nothing was measured.
+A second reader refuted two of them, about the removed node and the hash in a backup. Those two faults are open bugs.
 
 ## A removed node that knows no member
 
@@ -12,6 +13,8 @@ Each argument here gives two runs that look the same to the node that must act, 
 
 If `c0` exits in both, so does each node that starts well before its peers, and no cluster restarts by itself. If it waits in both, it serves nothing and harms nothing. So it waits.
 With a current cluster file the runs differ, and [the node exits](bugs/1976-a-removed-node-ran-on.md).
+
+**Refuted.** The runs look the same only because no member dials a removed node, and that is our choice. The members could dial it, and tell it. We have not built that.
 
 ## A stranger with an old watchword
 
@@ -45,6 +48,8 @@ Orders that the operator signs could stop that, in a new cluster version, if rep
 The nodes have the same files and get the same requests. The reply has the SHA-256 of each password, as in Redis, and as `8d601802` gives it. So whoever has a backup gets that hash, however the backup stores it.
 To refuse in both runs means that a backup no longer restores its users, unless the operator has kept a second secret. That is an encrypted backup, which any tool for files can make.
 A slow hash in place of SHA-256 would end `ACL GETUSER`'s reply, and the rollback to `8d601802`, whose nodes check passwords against the stored hash.
+
+**Refuted.** The argument rests on `ACL GETUSER`'s reply and on a restore without a second secret, and the brief promises neither. So it shows what a fix would cost, and not that there is none.
 
 ## A label in a file of passwords
 
