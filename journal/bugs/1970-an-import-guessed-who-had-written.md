@@ -12,4 +12,4 @@
 
 **The cost.** Any import into a cluster with other writers needs `--undo-later-writes`. So does a second run while a node is down, or after the nodes have changed. Each node's first write after an import waits for one small file to be flushed, for up to 2 s. Every write reads one more flag, which was not measured. An import no longer reads edkv's keys for a checksum.
 
-**What is left.** The nodes do not tell each other. A running import that follows a shard to a leader which no other client has written to can still undo the last leader's writes. And a node forgets the bit if its disk takes over 2 s, and it crashes meanwhile.
+**What is left.** The nodes do not tell each other. A running import that follows a shard to a leader which no other client has written to can still undo the last leader's writes. The bit alone also [missed writes](2080-the-note-of-a-write-was-trusted-too-far.md), so the checksum is back.

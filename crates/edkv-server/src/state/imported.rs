@@ -9,7 +9,7 @@ use ed_raft::Time;
 use edkv_cluster::Placement;
 use edkv_core::bootstrap::{load_hint_despite_bad_sector, save_hint};
 use edkv_log::Disk;
-use edkv_wire::import::USED;
+use edkv_wire::import::{FRESH_START, RESTARTED, USED};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -17,7 +17,7 @@ use crate::clock;
 
 const FILE: &str = "imported";
 /// How long writes wait for the record of their use to be saved. A node whose disk is that slow has lost its shards, and
-/// must still redirect its clients.
+/// must still redirect its clients. If it then crashes, it shows [`RESTARTED`].
 const SAVED_WITHIN: Duration = Duration::from_secs(2);
 
 /// A serial number and a stage. The greater of two records holds.
@@ -38,13 +38,17 @@ pub(crate) struct Imported {
 struct State {
     latest: Record,
     saved: Record,
+    /// The serial number that was on the disk at the start.
+    loaded: Option<u64>,
     /// When a write last made the record [`USED`].
     used_at: Option<Time>,
 }
 
 impl Imported {
     pub(crate) fn load(&self, disk: &dyn Disk) -> io::Result<()> {
-        self.note_saved(load_hint_despite_bad_sector(disk, FILE)?.unwrap_or_default());
+        let record: Option<Record> = load_hint_despite_bad_sector(disk, FILE)?;
+        self.state.lock().loaded = record.map(|[serial, _]| serial);
+        self.note_saved(record.unwrap_or_default());
         Ok(())
     }
 
@@ -52,10 +56,12 @@ impl Imported {
     pub(crate) fn offer(&self, record: Record) -> Record {
         let mut state = self.state.lock();
         if record > state.latest {
-            state.latest = record;
+            let is_fresh = record[0] - state.latest[0] >= FRESH_START;
+            state.latest = [record[0], if is_fresh { record[1] } else { record[1] | (state.latest[1] & USED) }];
             self.offered.notify_one();
         }
-        let State { latest, saved: [serial, stage], .. } = *state;
+        let State { latest, saved: [serial, stage], loaded, .. } = *state;
+        let stage = if loaded == Some(serial) { stage | RESTARTED } else { stage };
         [serial, if latest[0] == serial { stage | (latest[1] & USED) } else { stage }]
     }
 

@@ -92,10 +92,20 @@ fn admit<N: Node>(call: &mut Call<N>, args: Args, request: &Parsed<N>) -> Result
         });
     verdict.map_err(|error| reject(call, args, error))?;
     let may_write = command.has(Flags::WRITE) || matches!(command.handler, Handler::Script(form) if !form.read_only);
-    if may_write && !call.caller.announce_write(command.name)? {
+    // An import may have begun since the writes were queued.
+    let may_write = may_write || (call.transaction.may_write() && command.name == "exec");
+    if may_write && !call.caller.announce_write(command.name).map_err(|stop| reject_if_error(call, args, stop))? {
         return Err(try_again_soon(call));
     }
     Ok(command)
+}
+
+#[cold]
+fn reject_if_error<N: Node>(call: &mut Call<N>, args: Args, stop: Stop) -> Stop {
+    match stop {
+        Stop::Error(error) => reject(call, args, *error).into(),
+        Stop::Suspend(_) => stop,
+    }
 }
 
 #[cold]

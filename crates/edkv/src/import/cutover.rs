@@ -2,17 +2,18 @@
 //!
 //! An import begins the record when the cluster has no writes to lose. From then on, a node notes in its copy that any other
 //! client has written, before it takes that write, and then refuses the import's writes. The cluster is *in use* unless every
-//! node shows that there was no such write.
+//! node shows that there was no such write. A node that is down or has restarted cannot, and then only a [`fingerprint`] can.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use edkv_client::{Client, NodeInfo, Reply};
-use edkv_wire::import::USED;
+use edkv_wire::import::{FRESH_START, RESTARTED, USED};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
+use super::fingerprint::{self, Fingerprint};
 use super::target::Target;
 use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
 
@@ -22,10 +23,16 @@ const POLL_EVERY: Duration = Duration::from_millis(10);
 /// What the record says.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// The cluster has no record, or one that may have missed writes, since a node lacks it or does not answer.
+    /// The cluster has no record.
     Unknown,
     /// Only imports have written, on the nodes whose ids have this checksum. A removed node takes its copy with it.
     Begun(u32),
+    /// An import has begun to undo the writes of others, and some may be left.
+    Undoing,
+    /// An import has ended its passes, and left nothing that expires, and keys with this [`fingerprint`].
+    Copied(u32),
+    /// The same, but something expires, whose changes only the nodes can show. Their checksum is added to the fingerprint.
+    CopiedWithExpiries(u32),
     /// The last import has finished, and left logs whose ends had this digest. Any later entry counts as use, even an
     /// expiry or an election.
     Finished(u32),
@@ -39,6 +46,9 @@ impl Stage {
             Self::Unknown => 0,
             Self::Begun(nodes) => (1 << 32) | u64::from(nodes),
             Self::Finished(digest) => (3 << 32) | u64::from(digest),
+            Self::Undoing => 6 << 32,
+            Self::Copied(sum) => (7 << 32) | u64::from(sum),
+            Self::CopiedWithExpiries(sum) => (8 << 32) | u64::from(sum),
             Self::Used => USED,
         }
     }
@@ -48,13 +58,16 @@ impl Stage {
             0 => Self::Unknown,
             1 => Self::Begun(number as u32),
             3 => Self::Finished(number as u32),
+            6 => Self::Undoing,
+            7 => Self::Copied(number as u32),
+            8 => Self::CopiedWithExpiries(number as u32),
             _ => Self::Used,
         }
     }
+}
 
-    fn begun_on(client: &Client) -> Self {
-        Self::Begun(client.nodes().iter().map(|node| crc32fast::hash(node.id.as_bytes())).fold(0, u32::wrapping_add))
-    }
+fn checksum_of_nodes(client: &Client) -> u32 {
+    client.nodes().iter().map(|node| crc32fast::hash(node.id.as_bytes())).fold(0, u32::wrapping_add)
 }
 
 pub(super) struct Cutover<'a> {
@@ -62,68 +75,105 @@ pub(super) struct Cutover<'a> {
     time_limit: Duration,
     /// A serial number and a [`Stage`]. Of two records, the one with the higher number holds.
     record: [u64; 2],
-    /// What the record proved when it was read.
-    stage: Stage,
+    /// Whether every node showed the record when it was read.
+    is_everywhere: bool,
+    /// Whether any showed [`RESTARTED`].
+    has_restarted: bool,
 }
 
 /// Tells later imports that the cluster's keys are from a backup.
 pub(crate) async fn note_restore(client: &Client, time_limit: Duration) -> Result<()> {
-    Cutover { client, time_limit, record: [1, Stage::Used.encode()], stage: Stage::Used }.exchange().await.map(drop)
+    Cutover::unknown(client, time_limit).record(1, Stage::Used).await
 }
 
 impl<'a> Cutover<'a> {
+    fn unknown(client: &'a Client, time_limit: Duration) -> Self {
+        Self { client, time_limit, record: [0, Stage::Unknown.encode()], is_everywhere: false, has_restarted: false }
+    }
+
     pub(super) async fn read(client: &'a Client, time_limit: Duration) -> Result<Self> {
-        let unknown = Self { client, time_limit, record: [0, Stage::Unknown.encode()], stage: Stage::Unknown };
-        let copies = unknown.exchange().await?;
-        let record = copies.iter().flatten().copied().max().unwrap_or_default();
-        let is_everywhere = copies.iter().all(|&copy| copy == Some(record));
-        let stage = match Stage::decode(record[1]) {
-            begun @ Stage::Begun(_) if !is_everywhere || begun != Stage::begun_on(client) => Stage::Unknown,
-            stage => stage,
-        };
-        Ok(Self { record, stage, ..unknown })
+        let answers = Self::unknown(client, time_limit).exchange().await?;
+        let bits = answers.iter().flatten().fold(0, |bits, [_, stage]| bits | stage);
+        let copies = answers.iter().map(|answer| answer.map(|[serial, stage]| [serial, stage & !RESTARTED]));
+        let [serial, stage] = copies.clone().flatten().max().unwrap_or_default();
+        // A node that missed the latest record may have noted a write in an earlier one.
+        let record = [serial, stage | (bits & USED)];
+        let is_everywhere = copies.into_iter().all(|copy| copy == Some(record));
+        Ok(Self { client, time_limit, record, is_everywhere, has_restarted: bits & RESTARTED != 0 })
+    }
+
+    fn stage(&self) -> Stage {
+        Stage::decode(self.record[1])
     }
 
     pub(super) fn was_finished(&self) -> bool {
-        matches!(self.stage, Stage::Finished(_))
+        matches!(self.stage(), Stage::Finished(_))
     }
 
     /// Whether `target` may have writes that no import has made.
     pub(super) async fn is_in_use(&self, target: &Target) -> Result<bool> {
-        Ok(match self.stage {
-            Stage::Unknown => target.has_keys().await?,
-            Stage::Begun(_) => false,
+        let nodes = checksum_of_nodes(self.client);
+        Ok(match self.stage() {
+            Stage::Unknown => fingerprint::has_keys(target).await?,
+            Stage::Begun(_) | Stage::CopiedWithExpiries(_) if !self.is_everywhere => true,
+            Stage::Begun(then) => self.has_restarted || then != nodes,
+            Stage::Copied(then) => {
+                let Fingerprint { sum, has_expiries } = fingerprint::of(target).await?;
+                then != sum || has_expiries
+            }
+            Stage::CopiedWithExpiries(then) => {
+                let Fingerprint { sum, has_expiries } = fingerprint::of(target).await?;
+                then != sum.wrapping_add(nodes) || (has_expiries && self.has_restarted)
+            }
             Stage::Finished(digest) => digest != self.digest().await?,
-            Stage::Used => true,
+            Stage::Undoing | Stage::Used => true,
         })
     }
 
     /// Has the nodes note the writes of others, in a cluster that is not in use.
     pub(super) async fn guard(&mut self, target: &Target) -> Result<()> {
-        if self.stage == Stage::Unknown {
-            self.forget_use().await?;
-            if target.has_keys().await? {
-                self.record(Stage::Used).await?;
-                bail!("another client has begun to write to edkv");
-            }
+        let stage = self.stage();
+        if !matches!(stage, Stage::Begun(_) | Stage::Finished(_)) {
+            self.record(1, Stage::Begun(checksum_of_nodes(self.client))).await?;
+        }
+        if stage == Stage::Unknown && fingerprint::has_keys(target).await? {
+            self.record(1, Stage::Used).await?;
+            bail!("another client has begun to write to edkv");
         }
         Ok(())
     }
 
-    pub(super) async fn forget_use(&mut self) -> Result<()> {
-        self.record(Stage::begun_on(self.client)).await
+    /// Has the nodes forget earlier writes, and note new ones. The cluster is in use until the run [finishes](Self::finish).
+    pub(super) async fn begin_undoing(&mut self) -> Result<()> {
+        self.record(FRESH_START, Stage::Undoing).await
     }
 
-    /// Records the end of the last import, unless another client has written meanwhile.
-    pub(super) async fn finish(&self) -> Result<()> {
-        // In this order, any write shows either in the record or in a later digest.
-        let digest = self.digest().await?;
-        let mut latest = Self::read(self.client, self.time_limit).await?;
-        if latest.stage == Stage::Used { Ok(()) } else { latest.record(Stage::Finished(digest)).await }
+    /// Records the end of an import other than the last.
+    pub(super) async fn note_copy(&mut self, target: &Target) -> Result<()> {
+        if self.stage() == Stage::Undoing {
+            return Ok(());
+        }
+        let Fingerprint { sum, has_expiries } = fingerprint::of(target).await?;
+        let with_nodes = sum.wrapping_add(checksum_of_nodes(self.client));
+        self.conclude(if has_expiries { Stage::CopiedWithExpiries(with_nodes) } else { Stage::Copied(sum) }).await
     }
 
-    async fn record(&mut self, stage: Stage) -> Result<()> {
-        self.record = [self.record[0] + 1, stage.encode()];
+    /// Records the end of the last import.
+    pub(super) async fn finish(&mut self) -> Result<()> {
+        self.conclude(Stage::Finished(self.digest().await?)).await
+    }
+
+    /// Records `stage` only if every node shows that its checksum covers no write of another client.
+    async fn conclude(&mut self, stage: Stage) -> Result<()> {
+        let now = Self::read(self.client, self.time_limit).await?;
+        if now.record == self.record && now.is_everywhere && !now.has_restarted {
+            self.record(1, stage).await?;
+        }
+        Ok(())
+    }
+
+    async fn record(&mut self, step: u64, stage: Stage) -> Result<()> {
+        self.record = [self.record[0] + step, stage.encode()];
         self.exchange().await.map(drop)
     }
 

@@ -8,6 +8,7 @@
 
 mod activity;
 mod cutover;
+mod fingerprint;
 mod from_edkv;
 mod hidden;
 mod list;
@@ -147,10 +148,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
 async fn prepare(args: &Args, client: &Client) -> Result<Source> {
     let source = Source::discover(&args.source, RateLimit::new(args.rate)).await?;
-    ensure!(
-        source.key_count() > 0 || !args.policy.delete,
-        "the source is empty, so --delete would delete every key. An edkv also looks empty to a user without `~*`"
-    );
+    ensure!(!args.policy.delete || has_keys(&source).await?, "the source is empty, so --delete would delete every key");
     source.check_hides_no_key(args.policy.pattern()).await?;
     // Every key would verify, and the operator might then delete the only copy.
     let history = client.query("EXISTS", "", &[]).await.context("cannot reach edkv")?.receipt.history;
@@ -167,6 +165,27 @@ async fn prepare(args: &Args, client: &Client) -> Result<Source> {
         );
     }
     Ok(source)
+}
+
+/// A user of an edkv who may not count the keys can still scan its own.
+async fn has_keys(source: &Source) -> Result<bool> {
+    if source.key_count() > 0 {
+        return Ok(true);
+    }
+    for master in source.masters.iter().filter(|master| master.features.is_edkv) {
+        let from = source.open(master, source.db()).await?;
+        for shard_key in master.scans() {
+            let mut cursor = Some(b"0".to_vec());
+            while let Some(at) = cursor {
+                let keys;
+                (cursor, keys) = from.scan(shard_key, &at, b"*").await?;
+                if !keys.is_empty() {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// How far edkv's clock is ahead of this machine's.
@@ -188,7 +207,7 @@ async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &
     }
     // The cluster stays in use while any of its own writes is left.
     if policy.undo_later_writes && is_last && policy.pattern() == b"*" {
-        cutover.forget_use().await?;
+        cutover.begin_undoing().await?;
     } else if cutover.is_in_use(target).await? {
         return run_passes(source, target, policy, !policy.undo_later_writes).await;
     } else {
@@ -197,6 +216,8 @@ async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &
     let summary = run_passes(source, target, policy, false).await?;
     if cutover.was_finished() || (is_last && summary.is_whole()) {
         cutover.finish().await?;
+    } else {
+        cutover.note_copy(target).await?;
     }
     Ok(summary)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::RangeInclusive;
 
 use anyhow::Context;
@@ -22,10 +23,10 @@ const MOST_MISSING_IDLE_MS: i64 = 10_000;
 /// The fields of an entry that stands in for a deleted one, while that is made pending.
 const PLACEHOLDER: [&[u8]; 2] = [b"", b""];
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Id(u64, u64);
 
-#[derive(PartialEq)]
+#[derive(PartialEq, Hash)]
 pub(super) struct Stream {
     /// Each entry's fields and values.
     entries: BTreeMap<Id, Vec<Vec<u8>>>,
@@ -35,7 +36,7 @@ pub(super) struct Stream {
     groups: BTreeMap<Vec<u8>, Group>,
 }
 
-#[derive(PartialEq)]
+#[derive(PartialEq, Hash)]
 struct Group {
     last_delivered: Id,
     entries_read: Option<i64>,
@@ -55,6 +56,12 @@ struct Pending {
 impl PartialEq for Pending {
     fn eq(&self, other: &Self) -> bool {
         (&self.consumer, self.deliveries) == (&other.consumer, other.deliveries)
+    }
+}
+
+impl Hash for Pending {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.consumer, self.deliveries).hash(state);
     }
 }
 

@@ -15,7 +15,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::value::{Collection, Contents, NO_SUCH_KEY, ScanStep, Server, Value, batches, integer, scan_step};
-use super::{Fault, MAX_PASSES, list};
+use super::{Fault, list};
 
 /// Matches every temporary key.
 pub(super) const TEMPORARY_KEYS: &[u8] = b"{[0-9]*}edkv-import-in-progress:*";
@@ -170,22 +170,6 @@ impl Target {
     pub(super) async fn scan(&self, shard: u32, cursor: &[u8], pattern: &[u8]) -> Result<ScanStep, Fault> {
         let args = [cursor, b"MATCH", pattern, b"COUNT", b"1000"];
         scan_step(self.call("ED.SCAN", self.key_for(shard), &args).await?)
-    }
-
-    /// A step that a failover interrupts is taken again.
-    pub(super) async fn has_keys(&self) -> anyhow::Result<bool> {
-        let mut interruptions = 0;
-        for shard in 0..self.client.shard_count() {
-            let mut cursor = Some(b"0".to_vec());
-            while let Some(at) = &cursor {
-                match self.scan(shard, at, b"*").await {
-                    Ok((_, keys)) if !keys.is_empty() => return Ok(true),
-                    Err(Fault::Interrupted(_)) if interruptions < MAX_PASSES => interruptions += 1,
-                    step => cursor = step.map_err(Fault::into_error)?.0,
-                }
-            }
-        }
-        Ok(false)
     }
 
     pub(super) fn key_for(&self, shard: u32) -> &[u8] {

@@ -10,7 +10,7 @@ use edkv_wire::slot;
 
 use super::redis::{REDIS, Redis, Server, VALKEY};
 use super::{Import, key_count};
-use crate::support::{Router, bulk, is_refusal, losing, ok, ready_to_lose, single, small, start};
+use crate::support::{Router, bulk, losing, ok, ready_to_lose, single, small, start};
 
 fn keys_on(cluster: &Cluster, node: &str, pattern: &str) -> Result<usize> {
     Ok(cluster.node(node).connect()?.call(&["KEYS", pattern, "LOCAL"])?.as_array().context("KEYS was refused")?.len())
@@ -63,17 +63,9 @@ fn fits_after_filling(prefix: &str, flags: &[&str]) -> Result<bool> {
     let cluster = start(Options { shards: 1, max_memory: Some(128 << 20), ..single() })?;
     let (redis, value) = (Redis::single(&cluster, REDIS, &[])?, "x".repeat(100_000));
     (0..50).try_for_each(|n| redis.call(&["SET", &n.to_string(), &value]).map(drop))?;
-    // The keys are written as by an import that was then killed.
-    Import::start(&cluster, &redis, &["--match=nothing"])?.expect(0)?;
-    let mut importer = cluster.node("a0").connect()?;
-    importer.call(&["CLIENT", "SETNAME", edkv_wire::import::GUARDED])?;
+    let mut router = Router::new(&cluster);
     for n in 0.. {
-        let set = || {
-            Some(importer.call(&["SET", &format!("{prefix}{n}"), &value])?)
-                .filter(|it| !is_refusal(it))
-                .context("it is refused")
-        };
-        if edkv_lab::wait_for("an answer", set)? != ok() {
+        if router.call(&["SET", &format!("{prefix}{n}"), &value])? != ok() {
             break;
         }
     }

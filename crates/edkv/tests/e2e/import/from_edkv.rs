@@ -213,6 +213,21 @@ fn a_user_from_whom_scans_hide_keys_may_import_only_the_keys_that_it_names() -> 
 }
 
 #[test]
+fn a_user_who_may_not_count_keys_runs_the_last_import_unless_it_has_none() -> Result<()> {
+    let (source, cluster, records) = (start(single())?, start(single())?, Records::small(0..20));
+    change(&mut source.node("a0").connect()?, "SETUSER import on >pw +@all ~record:*")?;
+    log_in(source.node("a0"), "import")?;
+    let last = || {
+        let flags = ["--match=record:*", "--replace", "--delete", "--from-user=import"];
+        Import::spawn(Import::command(&cluster, &address(&source, "a0"), &flags)?.env("EDKV_FROM_PASSWORD", "pw"))
+    };
+    last()?.expect(1)?.says("the source is empty");
+    Router::new(&source).save(&records)?;
+    last()?.expect(0)?;
+    Router::new(&cluster).check(&records)
+}
+
+#[test]
 fn a_claim_that_was_renewed_or_given_up_between_two_imports_is_copied() -> Result<()> {
     let (source, cluster) = (start(single())?, start(single())?);
     let (mut old, mut new) = (source.node("a0").connect()?, cluster.node("a0").connect()?);

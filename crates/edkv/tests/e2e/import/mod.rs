@@ -5,6 +5,7 @@ mod faults;
 mod from_edkv;
 mod queues;
 pub(crate) mod redis;
+mod unseen_writes;
 
 use std::fs;
 use std::process::{Command, Stdio};
