@@ -77,10 +77,13 @@ pub fn open_with(
     }
     let mut displaced = marker.displaced();
     let spared = spared(&scan, &displaced).unwrap_or_default();
+    let was_displaced = marker.read().is_some_and(|record| record.run != last_record(&scan).run);
     let verdict = match Verdict::reach(&scan, marker.read()) {
         Verdict::Current if is_doubtful => Verdict::Unconfirmed,
         // The disks in this one's place stored only minor records, which a reboot may forget too.
-        Verdict::Lost(_) if spared.first().is_some_and(|loss| loss.written.is_empty()) => Verdict::Unconfirmed,
+        Verdict::Lost(_) if was_displaced && spared.first().is_some_and(|loss| loss.written.is_empty()) => {
+            Verdict::Unconfirmed
+        }
         verdict => verdict,
     };
     let mut rng = Rng::with_seed(entropy);
