@@ -14,3 +14,5 @@ Counting late votes alone was tried first, and did not pass the test: the pre-vo
 **The test.** `a_failover_takes_under_five_seconds_although_both_remaining_disks_are_slow`
 
 **The cost.** None is known. A failover still takes three writes to the log in a row, of two flushes for data and one for a vote.
+
+**What is left.** Independent testing still measured 5.5 to 8.3 s on real nodes, with flushes of 800 and 1,000 ms. The test charges one flush for each write, so it shows the fix only for half those times.

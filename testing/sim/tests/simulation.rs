@@ -260,5 +260,6 @@ fn a_link_test_that_an_earlier_fault_held_up_keeps_no_sick_leader() {
 #[should_panic(expected = "known issue: the outage is too long")]
 fn a_wait_for_a_followers_credit_counts_against_a_sick_leader() {
     let report = run(Target::Feed, 7_000_001_902, false);
-    assert!(!report.to_string().contains("[Outage]"), "known issue: the outage is too long: {report}");
+    assert_eq!(report.to_string().matches("[Outage]").count(), report.violations.len(), "{report}");
+    assert!(report.violations.is_empty(), "known issue: the outage is too long: {report}");
 }

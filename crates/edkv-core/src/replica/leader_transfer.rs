@@ -266,7 +266,7 @@ impl LeaderTransfer {
             blocks_move_since.is_some()
                 || (!is_catching_up(gate, home)
                     && !would_be_outrun(replica, gate.reports.loads(home)[1])
-                    && self.flushes_promptly(now, replica, home))
+                    && self.flushes_promptly(gate, home))
         })
     }
 
@@ -327,10 +327,14 @@ impl LeaderTransfer {
 
     /// Whether `home` has just flushed an entry within half a lease of its commit. A successor must flush its own vote
     /// about that fast. Otherwise the old leader is elected again, and the shard has paused for no gain.
-    fn flushes_promptly(&mut self, now: Time, replica: &Replica, home: NodeId) -> bool {
+    fn flushes_promptly(&mut self, gate: &Gate, home: NodeId) -> bool {
+        let Gate { now, replica, .. } = *gate;
         let flushed = replica.followers().find(|it| it.id == home).map(|it| it.flushed);
         let lag = self.home_flush_check.lag(now, replica.committed_meta().last().index, flushed);
-        lag.is_some_and(|lag| lag < replica.config().lease / 2)
+        // An entry takes a second flush, which a vote does not.
+        let half_a_lease = replica.config().lease / 2;
+        let second_flush = (gate.reports.loads(home)[1].slow_flushes() / 2).min(half_a_lease);
+        lag.is_some_and(|lag| lag < half_a_lease + second_flush)
     }
 }
 

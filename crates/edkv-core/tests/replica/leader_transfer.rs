@@ -283,6 +283,21 @@ fn a_home_whose_writes_take_over_half_a_lease_leads_in_the_end() {
     assert!(leads_among_five(Duration::from_millis(120)));
 }
 
+/// A write makes two flushes, and a vote only one.
+#[test]
+fn a_busy_shard_goes_to_a_home_whose_flushes_take_under_half_a_lease() {
+    let (mut group, write) = (Group::new(), 2 * Duration::from_millis(60));
+    group.slow_disks.insert(1, write);
+    group.shards[1].set_load(Load::new(Duration::ZERO, write, 0));
+    write_for(&mut group, 1000);
+    group.shards.iter_mut().for_each(|shard| shard.set_home(NodeId(1)));
+    let goes_home = (0..2000).any(|_| {
+        write_for(&mut group, 10);
+        is_home(&group)
+    });
+    assert!(goes_home);
+}
+
 /// A write makes two flushes.
 #[test]
 #[should_panic(expected = "known issue: the slow home never leads")]
@@ -290,16 +305,26 @@ fn a_home_whose_flushes_take_over_half_a_lease_leads_in_the_end() {
     assert!(leads_among_five(2 * Duration::from_millis(120)), "known issue: the slow home never leads");
 }
 
+/// Whether a failover ends within 5 s, if each write to the remaining logs takes `millis`.
+fn fails_over_in_time(millis: u64) -> bool {
+    let mut group = Group::new();
+    group.slow_disks = [1, 2].map(|node| (node, Duration::from_millis(millis))).into();
+    group.cut_off.insert(0);
+    (0..5_000).any(|_| {
+        group.tick();
+        group.serving().iter().any(|&node| node != 0)
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue: the failover takes over 5 s")]
+fn a_failover_takes_under_five_seconds_although_each_write_makes_two_slow_flushes() {
+    assert!(fails_over_in_time(2 * 1000), "known issue: the failover takes over 5 s");
+}
+
 #[test]
 fn a_failover_takes_under_five_seconds_although_both_remaining_disks_are_slow() {
     for millis in [1000, 800, 600, 400] {
-        let mut group = Group::new();
-        group.slow_disks = [1, 2].map(|node| (node, Duration::from_millis(millis))).into();
-        group.cut_off.insert(0);
-        let is_served = (0..5_000).any(|_| {
-            group.tick();
-            group.serving().iter().any(|&node| node != 0)
-        });
-        assert!(is_served, "the failover takes over 5 s with flushes of {millis} ms");
+        assert!(fails_over_in_time(millis), "the failover takes over 5 s with flushes of {millis} ms");
     }
 }

@@ -173,6 +173,18 @@ fn a_busy_shard_splits_although_flushes_take_two_leases() {
     }
 }
 
+/// Nodes hold a request for 5 s, which is two and a half leases of 2 s.
+#[test]
+#[should_panic(expected = "known issue: the split pauses the shard for too long")]
+fn a_split_beside_a_slow_disk_pauses_for_less_than_a_hold_with_a_long_lease() {
+    let mut group = ordered_to_split(&[2], 2);
+    let lease = group.shards[0].replica().config().lease;
+    group.slow_disks.insert(2, lease * 14 / 5);
+    let paused_ms = group.put_until_split(15) as u128;
+    assert!(!group.shards[0].owns(SLOTS - 1));
+    assert!(paused_ms < lease.as_millis() * 5 / 2, "known issue: the split pauses the shard for too long");
+}
+
 #[test]
 fn a_split_pauses_no_put_beside_a_disk_that_is_hung_or_nearly_so() {
     for leases in [4, 1000] {
