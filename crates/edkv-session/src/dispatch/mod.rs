@@ -170,7 +170,7 @@ fn reject<N: Node>(call: &mut Call<N>, args: Args, error: ErrorReply) -> ErrorRe
     }
     // A forwarding node has sent the transaction's commands too, and those must not run by themselves.
     let is = |name: &[u8]| args[0].eq_ignore_ascii_case(name);
-    if is(b"ed.heir") || (is(b"multi") && call.transaction.heir.is_stand_in()) {
+    if !call.transaction.is_open() && (is(b"ed.heir") || (is(b"multi") && call.transaction.heir.is_stand_in())) {
         call.close_after_reply();
     }
     call.transaction.mark_failed();
