@@ -169,6 +169,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2002 [A lifetime that began in doubt was too long](2002-a-lifetime-began-in-doubt.md)
 - 2003 [A small step of every clock was believed at once](2003-a-small-step-was-believed-at-once.md)
 - 2040 [A node that was away published past a new one](2040-a-node-that-was-away-published-past-a-new-one.md)
+- 1892 [A damaged end passed for a displaced disk](1892-a-damaged-end-passed-for-a-displaced-disk.md)
+- 1893 [The second flush kept a shard from its home](1893-a-second-flush-kept-a-home-away.md)
 
 ## Hangs, and shards that stopped
 
@@ -370,6 +372,16 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2026 [phpredis misread its replies after a refused `EXEC`](2026-phpredis-misread-its-replies-after-a-refused-exec.md)
 - 2027 [A forwarded write ignored its deadline](2027-a-forwarded-write-ignored-its-deadline.md)
 - 2028 [A sync that met a handover got no reply](2028-a-sync-that-met-a-handover-got-no-reply.md)
+- 2060 [A recipe could not drain a full node](2060-a-recipe-could-not-drain-a-full-node.md)
+- 2061 [A pop kept no copy if its user lacked `SET`](2061-a-pop-kept-no-copy-without-set.md)
+- 2062 [Live watches aborted forwarded transactions](2062-live-watches-aborted-forwarded-transactions.md)
+- 2063 [A `WATCH` erased an unread abort](2063-a-watch-erased-an-unread-abort.md)
+- 2064 [A forwarded transaction ran in pieces](2064-a-forwarded-transaction-ran-in-pieces.md)
+- 2065 [A silent write was not forwarded](2065-a-silent-write-was-not-forwarded.md)
+- 2066 [A forwarded write outlived `CLIENT KILL`](2066-a-forwarded-write-outlived-client-kill.md)
+- 2080 [The note of a write was trusted too far](2080-the-note-of-a-write-was-trusted-too-far.md)
+- 2081 [`edkv status` called healthy nodes down](2081-status-called-healthy-nodes-down.md)
+- 2082 [A source looked empty to a limited user](2082-a-source-looked-empty-to-a-limited-user.md)
 
 ## Security
 
