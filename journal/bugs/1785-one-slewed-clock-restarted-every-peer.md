@@ -10,6 +10,6 @@
 
 **The tests.** `a_clock_that_a_time_daemon_has_slewed_restarts_no_peer` and `a_connected_peer_whose_clock_is_a_tenth_fast_stops_nobody`. A preloaded library stands in for the daemon.
 
-**What is left.** A boot clock that jumps ahead still restarts its peers, as does a fast counter after a gap. Two nodes that agree could outvote the third, but two machines that were restored together agree too. [A majority can](2000-one-boot-clock-restarted-every-peer.md).
+**What is left.** A boot clock that jumps ahead still restarts its peers, as does a fast counter after a gap. Two nodes that agree could outvote the third, but two machines that were restored together agree too.
 
 **The cost.** Up to five handshakes a second on a node with under 240 peers, even if idle.

@@ -6,15 +6,17 @@
 
 **The cause.** Two clocks cannot show which of them has moved, and each node believed any one peer.
 
-**The fix.** A node that one peer's clock accuses first compares clocks with its other peers. It goes on if a majority of each of its groups, itself included, has kept pace over the whole time in question. Two restored machines of five cannot clear each other.
-Those comparisons allow for no drift, since a long gap would hide the loss. The node then tells the overruled peer to forget their last exchange.
+**Not fixed.** `a_peer_whose_boot_clock_jumps_ahead_stops_nobody` is expected to fail.
 
-**The tests.** `a_peer_whose_boot_clock_jumps_ahead_stops_nobody`, `no_minority_and_no_peer_that_missed_the_loss_wins_an_appeal`, and `a_boot_clock_that_jumps_ahead_restarts_no_peer`.
+## An attempt that failed
 
-**The cost.** A restored machine starts again up to 2 s later. If most of each of its groups were restored to the same moment, only a witness can now accuse it. Before, those machines counted as rebooted, and served once every replica was up.
+In the commit "lost time: let a majority outvote one boot clock that has jumped", an accused node went on if it had kept pace with a majority of each of its groups. Independent testing found two faults, and we removed the rule:
 
-## What is left
+- Two machines of three that were restored together cleared each other, where the third had stopped them before. That could lose synced puts. `two_machines_of_three_that_were_restored_together_do_not_clear_each_other` failed with the rule.
+- A second accuser ended the appeal at once. So one machine with two nodes still restarted every peer.
 
-**With the third node of three down, the accused node still starts again.** Run 1: a is dead, and c's clock jumps ahead. Run 2: a and b sync a put, a dies, and b is restored to before the put. b and c read the same clocks in both, and to go on would lose a synced put in run 2. So b waits in both.
+## What the clocks cannot show
 
-**A peer that was first met after the last good exchange vouches for nothing,** since the restore may have come before that meeting. This lasts for one comparison after a reboot.
+**With one node of three down.** Run 1: a is dead, and c's clock jumps ahead. Run 2: a and b sync a put, a dies, and b is restored to before the put. b and c read the same clocks in both, and to go on would lose a synced put in run 2. So b waits in both. A second reader found that this holds.
+
+**With all three up.** Run 1: c's clock jumps ahead. Run 2: a and b are restored to the same moment. Again the clocks read the same, and a restart of sound nodes is the lesser harm. No second reader has checked this case.

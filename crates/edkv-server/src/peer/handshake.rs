@@ -171,12 +171,10 @@ fn show_clock(cluster: &Cluster, peer: NodeId) -> io::Result<String> {
 
 /// Judges the clock that `peer` has `shown` since `began`.
 fn hear_clock(cluster: &Cluster, peer: NodeId, shown: &str, began: Time) -> io::Result<()> {
-    if cluster.peer_clocks.hear(peer, serde_json::from_str(shown)?, began, clock::unslewed_boot_time()) {
-        return Ok(());
-    }
-    stop_unless(cluster, cluster.peer_clocks.loss().is_none())?;
-    cluster.must_appeal.notify_one();
-    Err(io::Error::other("this node may have gone back in time"))
+    stop_unless(
+        cluster,
+        cluster.peer_clocks.hear(peer, serde_json::from_str(shown)?, began, clock::unslewed_boot_time()),
+    )
 }
 
 fn stop_unless(cluster: &Cluster, is_current: bool) -> io::Result<()> {
@@ -187,24 +185,12 @@ fn stop_unless(cluster: &Cluster, is_current: bool) -> io::Result<()> {
     Ok(())
 }
 
-/// Repeats the handshake with each witness now and then, so that their last exchange of clocks is recent, and for each appeal.
+/// Repeats the handshake with each witness now and then, so that their last exchange of clocks is recent.
 pub(crate) async fn compare_clocks_for_ever(cluster: &'static Cluster) {
     loop {
-        let pause = compare_every(Witnesses::of(&cluster.placement(), cluster.id()).len());
-        drop(timeout(pause, cluster.must_appeal.notified()).await);
-        let (placement, is_appealing) = (cluster.placement(), cluster.peer_clocks.is_appealing());
-        let shake_hands = |peer| tokio::spawn(timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, peer, USERS)));
-        let handshakes = Vec::from_iter(Witnesses::of(&placement, cluster.id()).into_iter().map(shake_hands));
-        if is_appealing {
-            for handshake in handshakes {
-                drop(handshake.await);
-            }
-            let members = |group| placement.holders(group).map(|it| it.number).collect();
-            cluster.peer_clocks.end_appeal(cluster.id(), placement.groups_on(cluster.me.number).map(members));
-            match cluster.peer_clocks.loss() {
-                Some(_) => cluster.accused.notify_one(),
-                None => tracing::warn!("a peer's boot clock has run ahead of the other nodes' clocks"),
-            }
+        sleep(compare_every(Witnesses::of(&cluster.placement(), cluster.id()).len())).await;
+        for peer in Witnesses::of(&cluster.placement(), cluster.id()) {
+            tokio::spawn(timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, peer, USERS)));
         }
     }
 }

@@ -66,8 +66,6 @@ pub(crate) struct Cluster {
     pub(crate) peer_clocks: Late<PeerClocks>,
     /// Notified when a witness has accused this node, or a peer's clock shows that this machine has lost time.
     pub(crate) accused: Notify,
-    /// Notified when the node [is appealing](PeerClocks::is_appealing).
-    pub(crate) must_appeal: Notify,
     /// Notified when a node turns out to be of another cluster, which may be a refounding of this one.
     pub(crate) met_other_cluster: Notify,
     pub(crate) desk: Desk,
@@ -123,7 +121,6 @@ impl Cluster {
             witnesses: Late::new(),
             peer_clocks: Late::new(),
             accused: Notify::new(),
-            must_appeal: Notify::new(),
             met_other_cluster: Notify::new(),
             desk: Desk::new(required_id, 0, clock::entropy(), move || on_work.notify_one()),
             desk_work,

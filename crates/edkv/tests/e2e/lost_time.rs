@@ -133,24 +133,6 @@ fn a_clock_that_a_time_daemon_has_slewed_restarts_no_peer() -> Result<()> {
 }
 
 #[test]
-fn a_boot_clock_that_jumps_ahead_restarts_no_peer() -> Result<()> {
-    let cluster = start(led_by_a0())?;
-    let c0 = cluster.node("c0");
-    // Its peers have then met each other before they last met it.
-    c0.restart().and_then(|()| cluster.wait_ready()).and_then(|()| c0.stop())?;
-    c0.set_lost_time(-60)?;
-    c0.start()?;
-    for peer in &cluster.nodes()[..2] {
-        wait_until("a verdict", || {
-            Ok([LOST_TIME, "boot clock has run ahead"].iter().any(|it| peer.log().contains(it)))
-        })?;
-    }
-    cluster.wait_ready()?;
-    assert!(cluster.nodes().iter().all(|node| !node.log().contains(LOST_TIME)));
-    Ok(())
-}
-
-#[test]
 fn a_step_of_the_wall_clock_holds_no_put_for_the_age_of_replica_reads() -> Result<()> {
     let cluster = start(Options { has_replica_addresses: true, ..led_by_a0() })?;
     let a0 = cluster.node("a0");
