@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Superseded in part: [skipped deadlines](bugs/2001-a-key-was-shown-past-a-skipped-deadline.md), [new lifetimes](bugs/2002-a-lifetime-began-in-doubt.md) and [small steps](bugs/2003-a-small-step-was-believed-at-once.md).
+Superseded in part: [skipped deadlines](bugs/2001-a-key-was-shown-past-a-skipped-deadline.md) and [new lifetimes](bugs/2002-a-lifetime-began-in-doubt.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Two faults of most clocks still delete keys early. No second reader has checked these arguments yet.
+Three faults of most clocks still delete keys early. A second reader found that the arguments hold for drift, and for all clocks booting ahead. The one for a small step does not, so that is a known issue.
 
 ## A boot with clocks ahead
 
@@ -19,5 +19,5 @@ A minority's fault must not stop a shard, so the next commit removed the rule.
 
 A time daemon that slews the wall clock slews the boot clock with it. Run 1: the source of time is wrong, and draws every clock ahead. Run 2: the clocks were behind, and the source draws them right. The nodes read the same, and run 2 is ordinary use.
 
-A step shows, but not whether it was right. Time daemons step each clock soon after a boot, by what it lost without power. To wait for an operator in both runs would again stop a cluster after a power cut. So a small step is [taken up like a slew](bugs/2003-a-small-step-was-believed-at-once.md).
+A step shows, but not whether it was right. Time daemons step each clock soon after a boot, by what it lost without power. To wait for an operator in both runs would again stop a cluster after a power cut. But that is no proof, since the shard could refuse for a time and need no operator. [One such attempt failed](bugs/2003-a-small-step-was-believed-at-once.md).
 The limit of 10 s is a choice. To move each earlier lifetime by the step would be exact, but the store would have to tell lifetimes from absolute deadlines, which needs a new format.

@@ -2,7 +2,7 @@
 
 2027-01-09
 
-We looked again at four faults, and fixed none. No second reader has checked these arguments yet.
+We looked again at four faults, and fixed none. A second reader found that the argument for a mistaken recovery holds. The one for a small restore justifies only an allowance for rate, and not the fixed half second, so that stays a known issue.
 
 ## Witnesses lag by three seconds
 

@@ -6,9 +6,13 @@
 
 **The cause.** All voters together confirmed any step of up to 10 s, so that an ordinary correction needed no operator.
 
-**The fix.** The shard takes such a step up by a sixteenth of the time that passes. That is the drift which it must allow each clock anyway, and less than chrony's slewing. So the lock loses at most a sixteenth of its life, and the last second, which any step is granted.
-A key that outlives the whole process still loses the step, [as it would to a slew](../2004-what-the-clocks-cannot-show.md#drift-and-small-steps).
+**Not fixed.** `a_small_step_of_every_clock_expires_nothing_early` is expected to fail.
 
-**The tests.** `a_small_step_forward_is_taken_up_slowly_once_every_voter_has_made_it`, which replaces a test that required the early delete, and `a_sleeping_shard_takes_up_a_small_step`.
+## An attempt that failed
 
-**The cost.** New lifetimes and deadlines in doubt are refused for 16 s after a step of 2 s, and for 144 s after one of 10 s.
+In the commit "clocks: guess no skipped deadline or new lifetime, and take up a small step slowly", the shard took such a step up by a sixteenth of the time that passed, and refused new lifetimes meanwhile. Independent testing found that the refusal could last for ever, so we removed the rule:
+
+- The count began again whenever a follower was silent for a lease, or the leader changed. Test: `a_follower_that_pauses_now_and_then_keeps_no_small_step_in_doubt`.
+- Two steps of 6 s added up to a large one, which needed an operator. Test: `two_small_steps_within_a_minute_need_no_operator`.
+
+Another attempt would have to keep its progress in each replica, and not in the leader's count.

@@ -146,6 +146,7 @@ fn seeds_that_once_failed_pass() {
     pass(Target::FieldExpiry, 4_410_000_382, 1);
     pass(Target::Node, 5_291, 1);
     pass(Target::Node, 5_582, 1);
+    pass(Target::Node, 8_000_000_141, 1);
     pass(Target::Recovery, 3_021, 1);
     pass(Target::Recovery, 12_231, 1);
     pass(Target::Feed, 1_700_000_397, 1);

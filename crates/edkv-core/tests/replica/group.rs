@@ -28,6 +28,8 @@ pub(crate) struct Group {
     pub(crate) held: Option<Vec<PeerMessage>>,
     /// How many milliseconds ahead a wall clock is, on the nodes where it is wrong.
     pub(crate) skews: BTreeMap<u32, i64>,
+    /// How far both clocks have jumped ahead together, on the nodes where they have.
+    pub(crate) jumps: BTreeMap<u32, Duration>,
     pub(crate) rate: Option<u64>,
     /// How long a flush takes, on the nodes where it takes any time.
     pub(crate) slow_disks: BTreeMap<u32, Duration>,
@@ -110,6 +112,7 @@ impl Group {
             held: None,
             undelivered: None,
             skews: BTreeMap::new(),
+            jumps: BTreeMap::new(),
             rate: None,
             slow_disks: BTreeMap::new(),
             disk_rates: BTreeMap::new(),
@@ -202,7 +205,9 @@ impl Group {
 
     pub(crate) fn clocks_of(&self, node: u32) -> Now {
         let skew = self.skews.get(&node).copied().unwrap_or(0);
-        Now { unix_ms: self.now.unix_ms.saturating_add_signed(skew), ..self.now }
+        let jump = self.jumps.get(&node).copied().unwrap_or_default();
+        let unix_ms = self.now.unix_ms.saturating_add_signed(skew) + jump.as_millis() as u64;
+        Now { time: self.now.time + jump, unix_ms }
     }
 
     fn is_due_after_heartbeats(&mut self, node: u32) -> bool {

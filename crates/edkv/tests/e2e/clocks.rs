@@ -38,12 +38,12 @@ fn assert_an_hour_is_left(cluster: &Cluster, keys: &[String]) -> Result<()> {
     Ok(())
 }
 
-/// Waits until each key's reply to `EXISTS` is the expected one.
-fn wait_for_all(cluster: &Cluster, keys: &[String], is_expected: impl Fn(&Reply) -> bool) -> Result<()> {
+/// Waits until each key's reply to `command` is the expected one.
+fn wait_for_all(cluster: &Cluster, command: &str, keys: &[String], is_expected: impl Fn(&Reply) -> bool) -> Result<()> {
     let mut router = Router::new(cluster);
     wait_for("the expected replies", || {
         keys.iter().try_for_each(|key| {
-            let reply = router.call(&["EXISTS", key])?;
+            let reply = router.call(&[command, key])?;
             ensure!(is_expected(&reply), "{key} gives {reply:?}");
             Ok(())
         })
@@ -52,7 +52,8 @@ fn wait_for_all(cluster: &Cluster, keys: &[String], is_expected: impl Fn(&Reply)
 
 /// Only a key that has not been deleted can be in doubt.
 fn wait_for_doubt(cluster: &Cluster, keys: &[String]) -> Result<()> {
-    wait_for_all(cluster, keys, |reply| format!("{reply:?}").contains("in doubt"))
+    let is_refused = |reply: &Reply| format!("{reply:?}").contains("in doubt");
+    ["EXISTS", "TTL"].into_iter().try_for_each(|command| wait_for_all(cluster, command, keys, is_refused))
 }
 
 fn wait_for_skew(node: &Node, seconds: i64) -> Result<()> {
@@ -92,7 +93,7 @@ fn a_restart_after_most_clocks_have_stepped_forward_erases_no_key() -> Result<()
     wait_for_skew(a0, -TWO_HOURS)?;
     wait_for_doubt(&cluster, &keys)?;
     [b0, c0].into_iter().try_for_each(|node| node.set_clock_offset(0))?;
-    wait_for_all(&cluster, &keys, |reply| *reply == Reply::Int(1))
+    wait_for_all(&cluster, "EXISTS", &keys, |reply| *reply == Reply::Int(1))
 }
 
 #[test]
@@ -120,11 +121,14 @@ fn a_jump_of_every_clock_erases_no_key_through_restarts_until_it_is_confirmed() 
         let status = Command::new(EDKV).args(["status", "--addr", &address(&cluster, "c0")]).output()?;
         assert!(String::from_utf8(status.stdout)?.contains("edkv node confirm-clocks"));
 
-        let wait_for_count = |count| wait_for_all(&cluster, &keys, |reply| *reply == Reply::Int(count));
+        let wait_for_count = |count| wait_for_all(&cluster, "EXISTS", &keys, |reply| *reply == Reply::Int(count));
         set_clocks(0).and_then(|()| wait_for_step(0.0)).and_then(|()| wait_for_count(1))?;
+        let is_an_hour = |reply: &Reply| reply.as_int().is_some_and(|ttl: i64| (3600 - SLACK..=3604).contains(&ttl));
+        wait_for_all(&cluster, "TTL", &keys, is_an_hour)?;
         set_clocks(TWO_HOURS).and_then(|()| wait_for_doubt(&cluster, &keys))?;
         edkv(&cluster, &["node", "confirm-clocks"], "", 0)?;
         wait_for_step(0.0).and_then(|()| wait_for_count(0))?;
+        wait_for_all(&cluster, "TTL", &keys, |reply| *reply == Reply::Int(-2))?;
     }
     Ok(())
 }

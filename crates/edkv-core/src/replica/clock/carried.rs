@@ -4,6 +4,8 @@
 //! time still does, if it is widened for drift. A clock that is far outside that range is the wrong one. Otherwise the
 //! doubt grows by an eighth of the time for which it lasts, and is not the wrong clock's whole error at once.
 
+use std::time::Duration;
+
 use super::WallTime;
 use super::bounds::{ClockBounds, drift_in};
 use crate::replica::Now;
@@ -25,6 +27,13 @@ impl Carried {
             earliest: (time.earliest_ms, now.monotonic_ms()),
             latest: (time.latest_ms, now.monotonic_ms()),
             is_in_doubt: time.is_in_doubt(),
+        }
+    }
+
+    /// A long gap between two readings may be a jump of the monotonic clock, so it does not advance the earlier end.
+    pub(super) fn doubt_gap(&mut self, from: Now, to: Now, lease: Duration) {
+        if to.time - from.time > lease.max(Duration::from_millis(edkv_store::TOLERATED_DOUBT_MS)) {
+            self.earliest = (self.read(from).earliest_ms, to.monotonic_ms());
         }
     }
 

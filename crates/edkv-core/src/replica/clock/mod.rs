@@ -121,6 +121,7 @@ impl Clock {
 
     /// Call this with every input's time.
     pub(super) fn note_time(&mut self, now: Now) {
+        self.carried.doubt_gap(self.own.latest, now, self.longest_lease);
         self.own.note_time(now, self.longest_lease);
     }
 
@@ -247,15 +248,15 @@ impl Clock {
             let (earliest_ms, latest_ms) =
                 (at(bounds.low).saturating_sub(before), at(bounds.high).saturating_add(after));
             self.carried = self.carried.succeeded_by(now, WallTime { earliest_ms, latest_ms });
+            self.carried.doubt_gap(now, self.own.latest, lease);
             self.own.compare(WallTime { earliest_ms, latest_ms });
         }
     }
 
-    /// Whether a leader knows a majority's time, and waits for no report. A step is not taken up in sleep.
+    /// Whether a leader knows a majority's time, and waits for no report.
     pub(super) fn is_settled(&self) -> bool {
-        let MajorityClock { has_majority, is_held, awaits_reports, without_steps, .. } = self.majority;
-        let doubts_a_step = without_steps.is_some() && self.carried.is_in_doubt;
-        has_majority && !is_held && !awaits_reports && !self.is_awaited && !doubts_a_step
+        let MajorityClock { has_majority, is_held, awaits_reports, .. } = self.majority;
+        has_majority && !is_held && !awaits_reports && !self.is_awaited
     }
 
     /// Recomputes the majority clock. Call this after every change of role, membership or reports.
@@ -399,11 +400,8 @@ impl Clock {
                 clock.latest.low = clock.latest.low.max(bounds.low);
             }
         }
-        let last_step =
-            known.clone().map(|it| it.stepped_at.max(Some(it.first_at))).fold(own_clock.stepped_at, Ord::max);
-        let all_steady_for = last_step.max(self.leading_since).filter(|_| is_everyone).map(|it| now - it);
         let clocks = known.map(SteppedClock::heard).chain([SteppedClock::own(own_clock, reading, lease, own)]);
-        clock.without_steps = without_steps(clocks, majority, all_steady_for);
+        clock.without_steps = without_steps(clocks, majority, is_everyone);
         MajorityClock { at_ms: self.own.latest.monotonic_ms(), good_until, own_when_heard, awaits_reports, ..clock }
     }
 }

@@ -1,16 +1,14 @@
 //! How far keys may expire while some wall clock has stepped forward.
 //!
-//! A time is *confirmed* if a checked clock has reached it without a step. A new process cannot know of a step before its
-//! start, so clocks that the shard has not checked confirm a time only as a majority.
-//!
-//! A step of every clock may come from one bad source, so [an operator](super::confirming) must confirm a large one. A small
-//! one is taken up bit by bit, no faster than the clocks could have drifted unseen.
+//! A time is *confirmed* if every voter's clock has reached it by small steps, or a checked clock has reached it without a step. A new
+//! process cannot know of a step before its start, so clocks that the shard has not checked confirm a time only as a majority.
+//! A large step of every clock may come from one bad source, so [an operator](super::confirming) must confirm it.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::bounds::{ClockBounds, drift_in};
+use super::bounds::ClockBounds;
 use super::majority::MajorityClock;
 use super::own::OwnClock;
 use super::peers::HeardClock;
@@ -44,18 +42,16 @@ impl SteppedClock {
         self.bounds.less(self.unconfirmed_ms)
     }
 
-    fn after_being_steady_for(&self, time: Duration) -> ClockBounds {
-        let taken_up_ms = if self.unconfirmed_ms > SMALL_STEP_MS { 0 } else { drift_in(time.as_millis() as u64) };
-        self.bounds.less(self.unconfirmed_ms.saturating_sub(taken_up_ms))
+    fn before_large_steps(&self) -> ClockBounds {
+        if self.unconfirmed_ms > SMALL_STEP_MS { self.before_steps() } else { self.bounds }
     }
 }
 
-/// The latest time that `clocks` confirm. `None` if no clock has an unconfirmed step. `all_steady_for` is how long
-/// every voter has been heard with no further step.
+/// The latest time that `clocks` confirm. `None` if no clock has an unconfirmed step.
 pub(super) fn without_steps(
     clocks: impl Iterator<Item = SteppedClock> + Clone,
     majority: usize,
-    all_steady_for: Option<Duration>,
+    is_everyone: bool,
 ) -> Option<ClockBounds> {
     if clocks.clone().all(|it| it.unconfirmed_ms == 0) || mutant::on("believe-a-step") {
         return None;
@@ -64,7 +60,7 @@ pub(super) fn without_steps(
     let voters = clocks.iter().filter(|it| it.is_voter).map(SteppedClock::before_steps);
     let by_a_majority = MajorityClock::of(false, voters, majority).earliest;
     let by_one = clocks.iter().filter(|it| it.is_checked).map(SteppedClock::before_steps);
-    let by_all = all_steady_for
-        .and_then(|time| clocks.iter().map(|it| it.after_being_steady_for(time)).reduce(ClockBounds::earlier));
+    let by_all =
+        clocks.iter().map(SteppedClock::before_large_steps).reduce(ClockBounds::earlier).filter(|_| is_everyone);
     Some(by_one.chain(by_all).fold(by_a_majority, ClockBounds::later))
 }
