@@ -8,7 +8,7 @@
 
 **The fix** has two parts.
 
-- A clock that is over half a second outside the shard's last known time must be wrong. Only a minority may be wrong, so each such clock leaves one fewer to outvote. One wrong clock and one absent replica now leave no doubt. At first this [trusted a jump of the boot clock](2100-one-machines-jump-deleted-synced-keys.md).
+- A clock that is over half a second ahead of the shard's last known time must be wrong. Only a minority may be wrong, so each such clock leaves one fewer to outvote. One wrong clock and one absent replica now leave no doubt. At first this [trusted a jump of the boot clock](2100-one-machines-jump-deleted-synced-keys.md).
 - Where doubt remains, a new lifetime is refused. The limit is half a second and three leases, since a leader whose own clock is wrong knows the others only so well.
 
 **The tests.** `a_lifetime_that_began_in_doubt_ends_on_time_once_the_doubt_is_over`, `no_lifetime_begins_while_a_jump_is_in_doubt`, and `one_wrong_clock_refuses_no_lifetime_under_any_lease`.

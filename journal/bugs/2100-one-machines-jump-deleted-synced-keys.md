@@ -7,8 +7,8 @@
 **The cause.** The shard's last known time is carried forward by the node's own boot clock, so it jumped too. It then ruled out a right clock, and the wrong one alone made a majority.
 
 **The fix.** A gap between two readings does not advance the earlier end of that time, if the gap is over both a lease and half a second. The range then holds both clocks, so it rules neither out, and narrows no doubt towards the wrong one.
-To delete the rule that rules clocks out would have left that narrowing, and refused every new lifetime beside one wrong clock and an absent replica.
+That alone still lost keys in one run of seven on real nodes, by a path that we did not trace. So a clock that is behind is no longer ruled out at all.
 
 **The test.** `a_jump_of_both_clocks_of_one_machine_erases_no_key`.
 
-**The cost.** After a pause or a sleep, a clock that is behind by less than that time is not ruled out. If a replica is absent too, new lifetimes are then refused.
+**The cost.** Beside a clock that is behind and an absent replica, new lifetimes are refused after about 15 s, or at once after a pause or a sleep.

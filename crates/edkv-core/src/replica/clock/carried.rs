@@ -1,7 +1,7 @@
 //! The shard's time as it was last known, carried forward by the monotonic clock.
 //!
 //! A leader that hears two clocks which differ cannot tell from them which is wrong. But a range that once held the true
-//! time still does, if it is widened for drift. A clock that is far outside that range is the wrong one. Otherwise the
+//! time still does, if it is widened for drift. A clock that is far ahead of that range is the wrong one. Otherwise the
 //! doubt grows by an eighth of the time for which it lasts, and is not the wrong clock's whole error at once.
 
 use std::time::Duration;
@@ -37,12 +37,11 @@ impl Carried {
         }
     }
 
-    /// Whether a clock with these `bounds` is so far outside the range that it must be wrong.
+    /// Whether a clock with these `bounds` is so far ahead of the range that it must be wrong. One that is behind is never
+    /// ruled out, since keys would then expire by a time that no majority has reached.
     pub(super) fn rules_out(self, now: Now, bounds: ClockBounds) -> bool {
-        let WallTime { earliest_ms, latest_ms } = self.read(now);
-        let ClockBounds { low, high } = bounds.widened(edkv_store::TOLERATED_DOUBT_MS);
-        let at = |offset| now.monotonic_ms().saturating_add_signed(offset);
-        at(high) < earliest_ms || latest_ms < at(low)
+        let low = bounds.widened(edkv_store::TOLERATED_DOUBT_MS).low;
+        self.read(now).latest_ms < now.monotonic_ms().saturating_add_signed(low)
     }
 
     /// The part of `heard` that the carried range allows. If there is none, the clocks that were heard overrule the range.
