@@ -171,6 +171,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2040 [A node that was away published past a new one](2040-a-node-that-was-away-published-past-a-new-one.md)
 - 1892 [A damaged end passed for a displaced disk](1892-a-damaged-end-passed-for-a-displaced-disk.md)
 - 1893 [The second flush kept a shard from its home](1893-a-second-flush-kept-a-home-away.md)
+- 2100 [One machine's jump deleted synced keys](2100-one-machines-jump-deleted-synced-keys.md)
 
 ## Hangs, and shards that stopped
 
