@@ -170,7 +170,6 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2003 [A small step of every clock was believed at once](2003-a-small-step-was-believed-at-once.md)
 - 2040 [A node that was away published past a new one](2040-a-node-that-was-away-published-past-a-new-one.md)
 - 1892 [A damaged end passed for a displaced disk](1892-a-damaged-end-passed-for-a-displaced-disk.md)
-- 1893 [The second flush kept a shard from its home](1893-a-second-flush-kept-a-home-away.md)
 - 2100 [One machine's jump deleted synced keys](2100-one-machines-jump-deleted-synced-keys.md)
 
 ## Hangs, and shards that stopped
@@ -253,6 +252,8 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1923 [A link rested into the next fault](1923-a-link-rested-into-the-next-fault.md)
 - 1924 [Each term forgave a hung disk](1924-each-term-forgave-a-hung-disk.md)
 - 1925 [A wait for credit hid a sick leader](1925-a-wait-for-credit-hid-a-sick-leader.md)
+- 1893 [The second flush kept a shard from its home](1893-a-second-flush-kept-a-home-away.md)
+- 1894 [A sick leader's late probes held up an election](1894-late-probes-held-up-an-election.md)
 
 ## The clients and the import
 

@@ -260,7 +260,17 @@ fn a_link_test_that_an_earlier_fault_held_up_keeps_no_sick_leader() {
 #[test]
 #[should_panic(expected = "known issue: the outage is too long")]
 fn a_wait_for_a_followers_credit_counts_against_a_sick_leader() {
-    let report = run(Target::Feed, 7_000_001_902, false);
+    assert_no_long_outage(Target::Feed, 7_000_001_902);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the outage is too long")]
+fn a_sick_leaders_late_probes_hold_up_no_election() {
+    assert_no_long_outage(Target::Raft, 257_769_594_429_414);
+}
+
+fn assert_no_long_outage(target: Target, seed: u64) {
+    let report = run(target, seed, false);
     assert_eq!(report.to_string().matches("[Outage]").count(), report.violations.len(), "{report}");
     assert!(report.violations.is_empty(), "known issue: the outage is too long: {report}");
 }
