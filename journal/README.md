@@ -319,6 +319,7 @@ These four are running records, and are long.
 - 2005 [Witnesses, small restores and pending recoveries](2005-witnesses-small-restores-and-pending-recoveries.md)
 - 2020 [Forwarding transactions](2020-forwarding-transactions.md)
 - 2041 [Scans that no node can mend](2041-scans-that-no-node-can-mend.md)
+- 2120 [What the third fixes cost](2120-what-the-third-fixes-cost.md)
 
 ## Bugs
 
