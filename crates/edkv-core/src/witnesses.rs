@@ -25,7 +25,7 @@ use crate::rebalance::{Host, neighbours};
 const FILE: &str = "sightings";
 /// How long a node whose disk is in doubt waits for witnesses that do not answer.
 pub const LISTEN_FOR: Duration = Duration::from_secs(1);
-/// The shortest time between two reports on one connection.
+/// The shortest time between two reports that ride on other messages of one connection.
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 /// For how many disks of one node a sighting is kept. A disk that was replaced may yet come back as an older copy.
 const MAX_DISKS: usize = 4;
@@ -34,6 +34,8 @@ const MAX_DISKS: usize = 4;
 pub struct Witnesses {
     standing: Standing,
     state: Mutex<State>,
+    /// Held throughout a save, so that a stop waits for one that is under way.
+    saving: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -68,7 +70,7 @@ impl Witnesses {
     pub fn load(disk: &dyn Disk, me: NodeId, standing: Standing) -> io::Result<Self> {
         let saved = load_hint_despite_bad_sector::<Seen>(disk, FILE)?.filter(|seen| seen.by == me.0);
         let seen = saved.unwrap_or(Seen { by: me.0, of: BTreeMap::new() });
-        Ok(Self { standing, state: Mutex::new(State { seen, ..State::default() }) })
+        Ok(Self { standing, state: Mutex::new(State { seen, ..State::default() }), saving: Mutex::new(()) })
     }
 
     /// The witnesses of node `me`.
@@ -152,8 +154,14 @@ impl Witnesses {
         }
     }
 
-    /// Saves any new sightings of the members of `placement`. Call this every few seconds, and at a clean stop.
+    /// Whether a crash would forget some sighting.
+    pub fn is_unsaved(&self) -> bool {
+        self.state.lock().is_unsaved
+    }
+
+    /// Saves any new sightings of the members of `placement`. Call this often, and at a clean stop.
     pub fn save(&self, disk: &dyn Disk, placement: &Placement) -> io::Result<()> {
+        let _saving = self.saving.lock();
         let mut state = self.state.lock();
         if !std::mem::take(&mut state.is_unsaved) || mutant::on("keep-sightings-in-memory") {
             return Ok(());
@@ -168,9 +176,11 @@ impl Witnesses {
 impl Reporter {
     /// The report that is due on a connection to `witness`, if any. The handshake must have been [heard](Witnesses::hear).
     pub fn next(&mut self, witnesses: &Witnesses, witness: NodeId, now: Time) -> Option<Frame> {
-        if now < self.due {
-            return None;
-        }
+        if now < self.due { None } else { self.latest(witnesses, witness, now) }
+    }
+
+    /// Like [`Self::next`], however recent the last report is.
+    pub fn latest(&mut self, witnesses: &Witnesses, witness: NodeId, now: Time) -> Option<Frame> {
         let sighting = witnesses.standing.show(witness.0).filter(|latest| self.last.as_ref() != Some(latest))?;
         (self.last, self.due) = (Some(sighting.clone()), now + REPORT_EVERY);
         Some(Frame::Sighting(sighting))

@@ -7,20 +7,26 @@ use std::time::Duration;
 use edkv_log::{MemberFile, Reserve};
 use edkv_secure::{PeerTls, SealingKey};
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::membership::{id_in_force, note_saved};
 use crate::clock;
 use crate::state::LocalHost;
 
-/// How often new sightings and watchwords are saved. A crash of this node forgets the later ones.
+/// How often the small files are saved, if they have changed. A crash of this node forgets the later changes.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
+/// The shortest pause between two saves of the sightings. An old disk passes for current if it lacks only the flushes that
+/// its witnesses have forgotten.
+const SIGHTINGS_PAUSE: Duration = Duration::from_millis(200);
+/// That pause is also so many times as long as the last save took, so that a slow disk is left to the log.
+const PAUSE_PER_SAVE: u32 = 4;
 /// How often a node whose disk is in doubt looks whether its replicas have been verified.
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
 /// Renews the node's watchword after each removal, and saves what the node knows of others. A failed write is tried
 /// again, and the log thread reports a disk that has failed.
 pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file: MemberFile) {
+    tokio::spawn(keep_sightings(host, disk.clone()));
     let mut placements = host.cluster.placements();
     let key = || sealing_key(host.cluster.peer_tls.as_ref());
     let mut last_key = key();
@@ -40,6 +46,16 @@ pub(super) async fn keep_small_files(host: LocalHost, disk: Reserve, member_file
         drop(spawn_blocking(move || save_small_files(host, &disk)).await);
         let news = placements.wait_for(|it| it.removed.len() > placement.removed.len() || id_in_force(it) != id);
         tokio::select! { _ = news => {}, () = host.cluster.imported.offered.notified() => {}, () = sleep(SAVE_EVERY) => {} }
+    }
+}
+
+async fn keep_sightings(host: LocalHost, disk: Reserve) {
+    loop {
+        let (began, disk) = (Instant::now(), disk.clone());
+        if host.cluster.witnesses.is_unsaved() {
+            drop(spawn_blocking(move || host.cluster.witnesses.save(&disk, &host.cluster.placement())).await);
+        }
+        sleep((began.elapsed() * PAUSE_PER_SAVE).max(SIGHTINGS_PAUSE)).await;
     }
 }
 

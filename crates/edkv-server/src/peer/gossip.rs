@@ -17,7 +17,7 @@ use edkv_core::rebalance::{Availability, GossipCursor, neighbours, routes};
 use edkv_core::witnesses::Reporter;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::handshake::{dial, dial_once};
 use super::liveness::{self, Connected, SILENT_AFTER};
@@ -31,6 +31,9 @@ const DEBOUNCE: Duration = Duration::from_millis(50);
 /// A split pauses half of a shard until its news has gone round. So for this long after a split has been ordered or has
 /// ended, the pause after an update is the second.
 const HURRY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(1));
+/// How often a neighbour, as a [witness](edkv_core::witnesses), is told of this node's latest flush, if that is news. No old
+/// disk is accused for lacking a later one.
+const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// How long a former neighbour still gets updates. It may have been removed from the cluster, and should learn that.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a node may take to answer before the next node is tried as a substitute.
@@ -147,6 +150,11 @@ async fn send_updates(
 ) -> io::Result<Infallible> {
     let (mut table, mut placements) = (host.cluster.leader_changes.subscribe(), host.cluster.placements());
     let (mut gossip_cursor, mut reporter) = (GossipCursor::new(their_version), Reporter::default());
+    let mut report = || {
+        let mut packet = Vec::new();
+        reporter.latest(&host.cluster.witnesses, to, clock::now().time).inspect(|it| it.encode(&mut packet));
+        packet
+    };
     let splits_in = |placement: &Placement| (placement.splitting, placement.slots_revision);
     let (mut watchword_cursor, mut splits, mut hurry_until) = (0, splits_in(&host.cluster.placement()), Instant::now());
     loop {
@@ -160,7 +168,7 @@ async fn send_updates(
         host.cluster.availability.note(host.cluster.me.number, clock::now().time, Duration::ZERO);
         Frame::Served(host.cluster.availability.ages(clock::now().time)).encode(&mut packet);
         Frame::Gossip(gossip_cursor.next(&host)).encode(&mut packet);
-        reporter.next(&host.cluster.witnesses, to, clock::now().time).inspect(|report| report.encode(&mut packet));
+        packet.extend(report());
         let placement = host.cluster.placement();
         if !watchwords.is_empty() && placement.node(to.0).is_some() {
             Frame::Watchwords(watchwords).encode(&mut packet);
@@ -169,14 +177,20 @@ async fn send_updates(
             Frame::ClusterVersion(placement.cluster_version).encode(&mut packet);
         }
         send(&mut stream, &packet).await?;
-        let pause = if Instant::now() < hurry_until { HURRY.1 } else { DEBOUNCE };
+        let (sent_at, mut report_at) = (Instant::now(), Instant::now() + REPORT_EVERY);
+        let pause = if sent_at < hurry_until { HURRY.1 } else { DEBOUNCE };
         if timeout(pause, host.cluster.placements().wait_for(|it| splits_in(it) != splits)).await.is_ok() {
             continue;
         }
-        tokio::select! {
-            changed = table.changed() => changed.map_err(io::Error::other)?,
-            changed = placements.changed() => changed.map_err(io::Error::other)?,
-            () = sleep(Availability::GOSSIP_EVERY - DEBOUNCE) => {}
+        loop {
+            tokio::select! {
+                biased;
+                changed = table.changed() => break changed.map_err(io::Error::other)?,
+                changed = placements.changed() => break changed.map_err(io::Error::other)?,
+                () = sleep_until(sent_at + Availability::GOSSIP_EVERY) => break,
+                () = sleep_until(report_at) => send(&mut stream, report()).await?,
+            }
+            report_at = Instant::now() + REPORT_EVERY;
         }
     }
 }

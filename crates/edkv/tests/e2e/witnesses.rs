@@ -1,6 +1,7 @@
 //! Disks that go back in time, and the other nodes that notice.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use edkv_lab::{Cluster, Node, Options};
@@ -120,4 +121,20 @@ fn the_right_disk_has_lost_nothing_when_it_replaces_an_accused_copy() {
         Ok(node.status()?.replicas.iter().any(|it| it.has_lost_data))
     };
     assert!(!has_lost_data().unwrap(), "the right disk counts as an old copy");
+}
+
+/// A witness that crashes forgets what it has not saved. A busy machine may be slow at times, so once is enough.
+#[test]
+fn a_witness_saves_its_sightings_several_times_in_two_seconds() -> Result<()> {
+    let cluster = start(small())?;
+    let (mut router, file) = (Router::new(&cluster), cluster.node("c0").data_dir().join("sightings"));
+    let (mut last, mut saved_at) = (None, Vec::new());
+    wait_until("three saves in two seconds", || {
+        router.save(&Records::small(0..1))?;
+        let saved = fs::read(&file).ok();
+        if std::mem::replace(&mut last, saved) != last {
+            saved_at.push(Instant::now());
+        }
+        Ok(matches!(saved_at[..], [.., first, _, third] if third - first < Duration::from_secs(2)))
+    })
 }
