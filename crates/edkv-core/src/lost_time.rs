@@ -6,7 +6,8 @@
 //! [witness](crate::witnesses), the peer need not have heard of anything that the node has forgotten.
 //!
 //! Each comparison sets the least time that has passed on one clock against the most that has passed on the other. So no
-//! delay, partition or pause of a process looks like lost time.
+//! delay, partition or pause of a process looks like lost time. A node that has rebooted cannot tell how long it was down,
+//! so it counts only the time since its start.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -52,7 +53,8 @@ pub struct ShownClock {
 /// A peer's reading, which was taken between two times on this node's clock.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Exchange {
-    began: Time,
+    /// `None` if an earlier incarnation made the exchange, by another clock.
+    began: Option<Time>,
     theirs: Reading,
     ended: Time,
 }
@@ -60,7 +62,7 @@ struct Exchange {
 /// The contents of [`FILE`].
 #[derive(Clone, Serialize, Deserialize)]
 struct Exchanges {
-    /// This node's. Another incarnation's exchanges may be by another clock.
+    /// This node's, whose clock the exchanges go by.
     incarnation: u64,
     /// The latest with each peer, by node number.
     with: BTreeMap<u32, Exchange>,
@@ -87,11 +89,15 @@ impl Reading {
 }
 
 impl PeerClocks {
-    /// Takes up what this `incarnation` has saved on `disk`.
-    pub fn load(disk: &dyn Disk, incarnation: u64) -> io::Result<Self> {
-        let saved = load_hint_despite_bad_sector::<Exchanges>(disk, FILE)?.filter(|it| it.incarnation == incarnation);
-        let exchanges = saved.unwrap_or(Exchanges { incarnation, with: BTreeMap::new() });
-        Ok(Self(Mutex::new(State { exchanges, is_unsaved: false, loss: None })))
+    /// Takes up what is saved on `disk`. Of another incarnation's exchanges, this one knows only that they ended by `now`.
+    pub fn load(disk: &dyn Disk, incarnation: u64, now: Time) -> io::Result<Self> {
+        let saved = load_hint_despite_bad_sector::<Exchanges>(disk, FILE)?;
+        let mut exchanges = saved.unwrap_or(Exchanges { incarnation, with: BTreeMap::new() });
+        let has_rebooted = std::mem::replace(&mut exchanges.incarnation, incarnation) != incarnation;
+        if has_rebooted {
+            exchanges.with.values_mut().for_each(|it| (it.began, it.ended) = (None, now));
+        }
+        Ok(Self(Mutex::new(State { exchanges, is_unsaved: has_rebooted, loss: None })))
     }
 
     /// What to tell `peer` at `now`.
@@ -108,7 +114,7 @@ impl PeerClocks {
         let own_at = |time| Reading { incarnation: *incarnation, time };
         let last = with.get(&peer.0).copied().filter(|last| last.theirs.incarnation == shown.own.incarnation);
         // The peer may have forgotten the last exchange in a crash, and this node may have forgotten it in the restore.
-        let by_own_record = last.map(|last| own_at(last.began).after(shown.own.time - last.theirs.time));
+        let by_own_record = last.and_then(|last| Some(own_at(last.began?).after(shown.own.time - last.theirs.time)));
         let lost = own_at(ended).lag_behind(by_own_record).max(own_at(ended).lag_behind(shown.expected));
         if lost > TOLERATED_LOSS {
             loss.get_or_insert((peer, lost));
@@ -116,9 +122,9 @@ impl PeerClocks {
         // An exchange that shows either end's loss is kept, in case that end dies before it has acted.
         let their_lag = shown.own.lag_behind(last.map(|last| last.theirs.after(began - last.ended)));
         if loss.is_none() && their_lag <= TOLERATED_LOSS {
-            with.insert(peer.0, Exchange { began, theirs: shown.own, ended });
+            with.insert(peer.0, Exchange { began: Some(began), theirs: shown.own, ended });
             let period = |time: Time| (time - Time::ZERO).as_secs() / SAVE_EVERY.as_secs();
-            *is_unsaved |= last.is_none_or(|last| period(last.ended) != period(ended));
+            *is_unsaved |= last.is_none_or(|last| last.began.is_none() || period(last.ended) != period(ended));
         }
         loss.is_none()
     }
@@ -150,7 +156,15 @@ mod tests {
     const PEER: NodeId = NodeId(0);
 
     fn node(incarnation: u64) -> PeerClocks {
-        PeerClocks::load(&MemDisk::new(), incarnation).unwrap()
+        PeerClocks::load(&MemDisk::new(), incarnation, Time::ZERO).unwrap()
+    }
+
+    /// `node`, once it has started again as `incarnation`, at these milliseconds of its new clock.
+    fn rebooted(node: &PeerClocks, incarnation: u64, at: u64) -> PeerClocks {
+        let file = "name='t'\nshards=1\nreplicas=1\n[[node]]\nid='a0'\nzone='a'\nclient='a0:1'\npeer='a0:2'\n";
+        let disk = MemDisk::new();
+        node.save(&disk, &Placement::initial(&file.parse().unwrap())).unwrap();
+        PeerClocks::load(&disk, incarnation, ms(at)).unwrap()
     }
 
     fn ms(millis: u64) -> Time {
@@ -214,7 +228,19 @@ mod tests {
         for at in [0, 1 << 30] {
             let (b, c) = (node(1), node(2));
             meet((&b, 50_000), (&c, 90_000));
-            assert_eq!(meet((&node(3), at), (&c, 100_000)), [true; 2]);
+            assert_eq!(meet((&rebooted(&b, 3, at), at), (&c, 100_000)), [true; 2]);
+        }
+    }
+
+    #[test]
+    fn a_peer_that_has_rebooted_counts_the_time_since_its_start() {
+        for started_at in [0, 1 << 30] {
+            for (at_b, is_current) in [(59_000, false), (60_000, true), (1 << 40, true)] {
+                let (b, c) = (node(1), node(2));
+                meet((&b, 50_000), (&c, 90_000));
+                let c = rebooted(&c, 3, started_at);
+                assert_eq!(meet((&b, at_b), (&c, started_at + 10_000)), [is_current, true]);
+            }
         }
     }
 

@@ -184,7 +184,7 @@ fn load_small_files(options: &Options, host: LocalHost, log: &Log, recovered: &R
     cluster.heard_of.set(HeardOf::load(&disk, directories.member_file, &placement, options.listed_nodes())?);
     cluster.watchwords.set(Watchwords::load(&disk, me.number, |sealed| key.as_ref()?.open(sealed))?);
     cluster.witnesses.set(Witnesses::load(&disk, NodeId(me.number), log.standing())?);
-    cluster.peer_clocks.set(PeerClocks::load(&disk, recovered.incarnation)?);
+    cluster.peer_clocks.set(PeerClocks::load(&disk, recovered.incarnation, clock::unslewed_boot_time())?);
     cluster.desk.set_disk_incarnation(recovered.incarnation);
     cluster.clock_record.load(host, &disk)?;
     cluster.detector.silences.load(&disk)?;

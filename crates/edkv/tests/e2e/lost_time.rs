@@ -75,6 +75,23 @@ fn a_restored_machine_makes_no_majority_with_a_replica_that_missed_a_synced_put(
     Router::new(&cluster).check(&records)
 }
 
+/// `c0` has rebooted since it last met `b0`, whose clock is now behind what it showed then.
+#[test]
+fn a_peer_that_has_rebooted_notices_a_machine_that_has_lost_time() -> Result<()> {
+    let (began, cluster) = (Instant::now(), start(led_by_a0())?);
+    let [b0, c0] = ["b0", "c0"].map(|id| cluster.node(id));
+    wait_until("c0 to meet b0", || Ok(fs::read_to_string(c0.data_dir().join("clocks"))?.contains("\"1\":")))?;
+    cluster.stop_all()?;
+    c0.delete_marker()?;
+    c0.start()?;
+    wait_until("c0 to load", || Ok(c0.status().is_ok_and(|it| it.meta_group.is_some())))?;
+    b0.set_lost_time((began.elapsed().as_secs() + LOST_SECONDS) as i64)?;
+    b0.start()?;
+    wait_until("b0 to notice", || Ok(b0.log().contains(LOST_TIME)))?;
+    cluster.node("a0").start()?;
+    cluster.wait_ready()
+}
+
 /// Pauses `a0` with its boot clock, until another leader has replaced a value. Returns what `a0` then answers to a get,
 /// once `leave_sign` has been given the seconds that were lost.
 pub(crate) fn get_after_a_pause(cluster: &Cluster, leave_sign: impl FnOnce(i64) -> Result<()>) -> Result<Reply> {
