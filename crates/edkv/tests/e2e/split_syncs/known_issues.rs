@@ -100,3 +100,23 @@ fn a_sync_reports_no_loss_for_a_shard_that_was_down_before_its_mark() {
     };
     assert!(!is_lost(&mark_and_sync().unwrap()), "known issue: the sync reports a loss");
 }
+
+/// The cluster has the version of `8d601802`, so a node of that build may lead next. It syncs only from a place in its log.
+#[test]
+#[should_panic(expected = "known issue: the last release would reject the mark")]
+fn a_mark_of_a_split_shard_is_a_receipt_that_the_last_release_accepts() {
+    let marks = || {
+        let (cluster, [key, ..]) = (start(Options { shards: 1, ..single() })?, quarters());
+        split(&cluster, &["0"])?;
+        let mut node = cluster.node("a0").connect()?;
+        let mut mark = |command: &[&str]| -> Result<Receipt> {
+            Ok(receipt(&crate::masters::lasting_answer(&mut node, command)?)?.parse()?)
+        };
+        anyhow::Ok((mark(&["ED.MARK", &key])?, mark(&["ED.MARK", &key, "SHARD"])?))
+    };
+    let (mark, end) = marks().unwrap();
+    assert!(
+        mark.history == end.history && mark.index <= end.index,
+        "known issue: the last release would reject the mark"
+    );
+}
