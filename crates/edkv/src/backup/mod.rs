@@ -116,12 +116,12 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
     manifest::save(&temp_dir, None)?;
 
     // In case the whole cluster goes down before the backup ends.
-    let before = placement::latest(&client, &args.remote.addr, args.remote.timeout).await;
+    let before = placement::latest(&client, &args.remote.addr, args.remote.timeout).await.ok();
     let Copied { copies, failures, unix_ms } =
         copy_all(&client, &temp_dir, args.rate.as_u64(), args.remote.timeout).await;
     let missing: Vec<u32> = failures.keys().copied().collect();
     let why = gather(failures.into_iter()).map(|why| format!("cannot back up {why}")).collect::<Vec<_>>().join("\n");
-    let after = placement::latest(&client, &args.remote.addr, args.remote.timeout).await;
+    let after = placement::latest(&client, &args.remote.addr, args.remote.timeout).await.ok();
     let is_split =
         !missing.is_empty() && after.as_ref().is_some_and(|it| it.shards.len() != copies.len() + missing.len());
     if copies.is_empty() || is_split {

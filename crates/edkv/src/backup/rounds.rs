@@ -352,7 +352,7 @@ impl Copier<'_> {
             sleep(FOLLOW_EVERY).await;
             let status = self.status().await;
             if status.nodes.iter().flat_map(|node| node.replicas()).any(|replica| replica.shard >= self.shards)
-                && let Some(placement) = placement::latest(self.client, &[], self.timeout).await
+                && let Ok(placement) = placement::latest(self.client, &[], self.timeout).await
                 && placement.slots.shard_count() > self.shards
             {
                 return;

@@ -13,7 +13,6 @@ use std::ffi::OsString;
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use edkv_client::Client;
 use edkv_cluster::{AdminOp, NodeEntry};
 
@@ -138,8 +137,8 @@ pub(crate) fn home(HomeArgs { zone, shards, key, watch }: HomeArgs) -> anyhow::R
     watch.carry_out(async |client| {
         if let Some(key) = key {
             // The client's own map may be from before a split that has just ended.
-            let placement = placement::latest(client, &watch.remote.addr, watch.remote.timeout).await;
-            shards.push(placement.context("no node answers")?.slots.shard_of_key(key.as_encoded_bytes()));
+            let placement = placement::latest(client, &watch.remote.addr, watch.remote.timeout).await?;
+            shards.push(placement.slots.shard_of_key(key.as_encoded_bytes()));
         }
         Ok(Some(AdminOp::Home { shards, zone }))
     })

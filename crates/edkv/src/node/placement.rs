@@ -22,18 +22,18 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// whole time limit.
 const LEAST_ASKED: usize = 5;
 
-/// The latest placement that `seeds` and the meta group's nodes know, or `None` if no node answers. A node that was long
+/// The latest placement that `seeds` and the meta group's nodes know. A node that was long
 /// away may know none of the others, and while the meta group is down, the placement may have none of the nodes' addresses.
-pub(crate) async fn latest(client: &Client, seeds: &[String], time_limit: Duration) -> Option<Placement> {
+pub(crate) async fn latest(client: &Client, seeds: &[String], time_limit: Duration) -> Result<Placement, Failure> {
     let mut cluster = PlacementClient::new(client.clone(), time_limit);
     let told = join_all(seeds.iter().map(|seed| cluster.ask_at(seed, read_placement))).await;
     let has_our_id = |it: &Placement| it.ids.iter().any(|id| Some(id.to_string()) == client.cluster_id());
     let found = match told.into_iter().flatten().max_by_key(|it| (has_our_id(it), it.version)) {
         Some(found) => found,
-        None => cluster.fetch().await.ok()?.0,
+        None => cluster.fetch().await?.0,
     };
     let told = join_all(found.holders(META_GROUP).map(|node| cluster.ask_at(&node.client, read_placement))).await;
-    Some(told.into_iter().flatten().fold(found.clone(), |latest, told| latest.replaced_by(told).unwrap_or(latest)))
+    Ok(told.into_iter().flatten().fold(found.clone(), |latest, told| latest.replaced_by(told).unwrap_or(latest)))
 }
 
 pub(crate) struct PlacementClient {
@@ -96,6 +96,9 @@ impl PlacementClient {
                 Ok(Reply::Error(error)) if !error.is_refusal() => return Err(Error::Rejected(error).into()),
                 // `PENDING`: the leader has accepted the operation, which is not durable yet.
                 Ok(Reply::Simple(_)) => {}
+                Err(error) if after.is_none() && is_forbidden(&error) => {
+                    return Err(Failure::forbidden(&error.to_string()));
+                }
                 Ok(_) | Err(_) => self.addresses.rotate_left(1),
             }
             sleep(RETRY_PAUSE).await;
@@ -123,7 +126,7 @@ impl PlacementClient {
 
     /// Fetches the placement, and the leader of each shard.
     pub(crate) async fn fetch(&mut self) -> Result<(Placement, Vec<ShardInfo>), Failure> {
-        let (deadline, mut asked) = (self.deadline(), 0);
+        let (deadline, mut asked, mut refusal) = (self.deadline(), 0, None);
         while asked < LEAST_ASKED || Instant::now() < deadline {
             asked += 1;
             let fetch = async |node: &mut Connection| Ok((read_placement(node).await?, node.shards().await?));
@@ -135,17 +138,19 @@ impl PlacementClient {
                     self.addresses.rotate_left(fastrand::usize(..placement.nodes.len()));
                     return Ok((placement, shards));
                 }
-                _ => self.addresses.rotate_left(1),
+                outcome => refusal = outcome.err().filter(is_forbidden).or(refusal),
             }
+            self.addresses.rotate_left(1);
             sleep(RETRY_PAUSE).await;
         }
-        Err(match self.has_submitted {
-            true => Failure::new(
+        Err(match (self.has_submitted, refusal) {
+            (false, Some(refusal)) => Failure::forbidden(&refusal.to_string()),
+            (true, _) => Failure::new(
                 Exit::Unknown,
                 "the operation is in force, but no node answers, so how far its moves have got is unknown",
                 "They go on, and `edkv node progress` shows them. The opposite operation undoes them.",
             ),
-            false => {
+            (false, None) => {
                 Failure::new(Exit::Failed, "no node answers", "Any moves go on, and `edkv node progress` shows them.")
             }
         })
@@ -218,6 +223,12 @@ impl PlacementClient {
 }
 
 async fn read_placement(node: &mut Connection) -> io::Result<Placement> {
-    let reply = node.call(&["ED.PLACEMENT"]).await?;
-    Ok(serde_json::from_slice(reply.as_bytes().unwrap_or_default())?)
+    match node.call(&["ED.PLACEMENT"]).await? {
+        Reply::Error(error) => Err(io::Error::other(format!("ED.PLACEMENT was answered with \"{error}\""))),
+        reply => Ok(serde_json::from_slice(reply.as_bytes().unwrap_or_default())?),
+    }
+}
+
+fn is_forbidden(error: &io::Error) -> bool {
+    error.to_string().contains("\"NOPERM ")
 }

@@ -6,10 +6,10 @@ use std::io::{self, Write};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use edkv_client::{Client, Connection, NodeInfo};
 use edkv_cluster::{Node, Placement};
 use edkv_core::bootstrap;
@@ -89,13 +89,14 @@ struct Shell<'a> {
     /// Addresses from `--addr` that override the placement, keyed by node id. The placement cannot change while the
     /// meta group is down.
     given: BTreeMap<String, String>,
+    /// The first `NOPERM` of any node.
+    refusal: Arc<OnceLock<String>>,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let backup = args.from.as_deref().map(sources::verify).transpose()?.unwrap_or_default();
     args.remote.operate(async |client| {
-        let placement =
-            placement::latest(&client, &args.remote.addr, args.remote.timeout).await.context("no node answers")?;
+        let placement = placement::latest(&client, &args.remote.addr, args.remote.timeout).await?;
         let files = sources::assign(&backup, &placement)?;
         let source = match (&args.from, args.empty) {
             (Some(_), _) => Source::Backup,
@@ -109,7 +110,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         if args.remote.cluster_id.is_none() {
             check_no_other_cluster(&client, &placement, &given).await?;
         }
-        let (began, connections) = (Instant::now(), BTreeMap::new());
+        let (began, connections, refusal) = (Instant::now(), BTreeMap::new(), Arc::new(OnceLock::new()));
         let shell = Shell {
             args: &args,
             client: client.clone(),
@@ -118,12 +119,20 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             began,
             connections,
             given: given.clone(),
+            refusal: refusal.clone(),
         };
         let outcome = Command::new(shell, placement, options, args.remote.timeout, args.wait).recover().await;
         match &outcome {
             Ok(progress) => confirm_the_rest(&args, &client, &given, progress).await?,
             Err(recovery::Failure { problem: Problem::NothingToRecover, progress }) => {
                 confirm_the_rest(&args, &client, &given, progress).await?;
+            }
+            Err(recovery::Failure { problem: Problem::NoAnswer, progress })
+                if let Some(refusal) = refusal.get().filter(|_| {
+                    progress.adopted.is_empty() && progress.recovered.is_empty() && progress.pending.is_empty()
+                }) =>
+            {
+                return Err(Failure::forbidden(refusal));
             }
             Err(_) => {}
         }
@@ -231,11 +240,12 @@ impl Shell<'_> {
             let (client, permits, open) = (self.client.clone(), permits.clone(), open.remove(&address));
             let time_limit = self.args.remote.timeout.min(NODE_TIMEOUT);
             let request = postcard::to_stdvec(&request).expect("plain data can be written to memory");
+            let refusal = self.refusal.clone();
             calls.spawn(async move {
                 let _permit = permits.acquire().await;
                 let (connection, reply) = tokio::time::timeout(
                     time_limit,
-                    ask(&client, &address, open, [command.as_bytes(), id.as_bytes(), &request]),
+                    ask(&client, &address, open, [command.as_bytes(), id.as_bytes(), &request], &refusal),
                 )
                 .await
                 .ok()??;
@@ -298,6 +308,7 @@ async fn ask(
     address: &str,
     open: Option<Connection>,
     args: [&[u8]; 3],
+    refusal: &OnceLock<String>,
 ) -> Option<(Connection, Vec<u8>)> {
     let mut connection = match open {
         Some(connection) => connection,
@@ -307,6 +318,7 @@ async fn ask(
         resp::Reply::Bulk(reply) => Some((connection, reply)),
         resp::Reply::Error(error) if error.to_string().starts_with("NOPERM") => {
             eprintln!("{address}: {error}");
+            refusal.get_or_init(|| error.to_string());
             None
         }
         _ => None,

@@ -29,6 +29,13 @@ impl Failure {
     pub(crate) fn bad_input(message: &str) -> Self {
         Self::new(Exit::BadInput, message, "Nothing changed. The same request would fail again.")
     }
+
+    /// A node has answered `NOPERM`.
+    pub(crate) fn forbidden(message: &str) -> Self {
+        let next =
+            "Nothing changed. Give the cluster's other password with --password-file, or a --user who may do this.";
+        Self::new(Exit::BadInput, message, next)
+    }
 }
 
 impl From<Error> for Failure {
@@ -36,10 +43,9 @@ impl From<Error> for Failure {
         let (exit, next) = match &error {
             Error::Lost(lost) => return Self(explain_loss(lost)),
             Error::Rejected(ErrorReply::Err(why)) => return Self::bad_input(why),
-            Error::Rejected(reply) if reply.to_string().starts_with("NOPERM") => (
-                Exit::BadInput,
-                "Nothing changed. Give the cluster's other password with --password-file, or a --user who may do this.",
-            ),
+            Error::Rejected(reply) if reply.to_string().starts_with("NOPERM") => {
+                return Self::forbidden(&error.to_string());
+            }
             Error::Rejected(reply) => return Self::bad_input(&reply.to_string()),
             Error::Connect(why) => (Exit::Unavailable, how_to_connect(why)),
             Error::Unavailable { cause: edkv_client::Cause::Unreachable { .. }, .. } => (

@@ -282,3 +282,19 @@ fn a_user_that_both_clusters_have_changed_is_switched_off_and_a_new_one_is_kept(
     assert_eq!(["billing", "maps"].map(|name| users.get(name).map(|it| it.user.is_on)), [Some(false), Some(true)]);
     Ok(())
 }
+
+#[test]
+fn a_command_that_the_nodes_forbid_does_not_say_that_they_are_silent() -> Result<()> {
+    let cluster = start(single())?;
+    let mut admin = cluster.node("a0").connect()?;
+    change(&mut admin, "SETUSER ann on >pw +@all ~* -ed.recover")?;
+    change(&mut admin, "SETUSER bob on >pw +@all ~* -ed.placement")?;
+    let recover = &["recover", "--yes"][..];
+    for (user, command) in [("ann", recover), ("bob", recover), ("bob", &["node", "drain", "a0"])] {
+        let output = cluster.tool(command)?.args(["--user", user]).env("EDKV_PASSWORD", "pw").output()?;
+        let printed = String::from_utf8(output.stderr)?;
+        assert!(printed.contains("NOPERM") && !printed.contains("answers"), "{user}, {command:?}: {printed}");
+        assert_eq!(output.status.code(), Some(2));
+    }
+    Ok(())
+}
