@@ -36,10 +36,18 @@ pub use self::users::{ADMIN, DEFAULT, Entry, MAX_NAME_BYTES, Users, UsersChange,
 #[error("{0}")]
 pub struct BadRule(pub String);
 
+impl BadRule {
+    /// Whether the rule removes a password that the user lacks, as the repeat of a removal does.
+    pub fn is_of_absent_password(&self) -> bool {
+        self.0.ends_with(ABSENT_PASSWORD)
+    }
+}
+
 /// What is wrong with one rule.
 type Problem = &'static str;
 
 const SYNTAX: Problem = "Syntax error";
+const ABSENT_PASSWORD: Problem = "The password you are trying to remove from the user does not exist";
 
 /// A rule as text. Invisible characters are refused, since they could forge a line of a listing or a log.
 fn as_word(rule: &[u8]) -> Result<&str, Problem> {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AnyCommand, BadRule, Catalog, PasswordHash, Problem, Selector};
+use crate::{ABSENT_PASSWORD, AnyCommand, BadRule, Catalog, PasswordHash, Problem, Selector};
 
 /// The limits on one user's rules, and on those of one command. Each request of the user may be tried against them all.
 const MAX_BYTES: usize = 64 << 10;
@@ -90,7 +90,7 @@ impl User {
 
     fn remove_password(&mut self, hash: PasswordHash) -> Result<(), Problem> {
         let place = self.passwords.iter().position(|&known| known == hash);
-        self.passwords.remove(place.ok_or("The password you are trying to remove from the user does not exist")?);
+        self.passwords.remove(place.ok_or(ABSENT_PASSWORD)?);
         Ok(())
     }
 

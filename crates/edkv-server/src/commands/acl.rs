@@ -9,12 +9,15 @@ use edkv_acl::{
 use edkv_session::{Args, Denial, Flags, Grant, Node, Result, Stop, bad_input, quoted};
 use edkv_wire::ErrorReply;
 use edkv_wire::resp::Writer;
+use parking_lot::Mutex;
 
 use super::{Call, Command, Context};
+use crate::net::passwords::Logins;
 use crate::net::users::{Directory, Rights};
 use crate::observe::clients::Client;
 use crate::observe::denials::{self, Denied};
 use crate::peer;
+use crate::state::LocalHost;
 
 const DEFAULT_LOG_ENTRIES: i64 = 10;
 /// Listing more users than this needs a permit.
@@ -126,15 +129,10 @@ struct Plan {
 fn change_users(
     call: &mut Call,
     files_of: Option<&'static str>,
-    plan: impl Fn(&Directory, &[PasswordHash]) -> Result<Plan, BadRule> + Send + 'static,
+    plan: impl Fn(&Directory, &[PasswordHash]) -> Result<Plan, BadRule> + Send + Sync + 'static,
 ) -> Result<i64> {
     super::check_loaded(call)?;
     let (host, logins, main_thread) = (call.node.host, call.node.security.logins.clone(), &call.node.main_thread);
-    let plan = move |elsewhere: &[PasswordHash]| {
-        let directory = logins.directory();
-        let Plan { entries, is_removal } = plan(&directory, elsewhere)?;
-        Ok((UsersChange { base: directory.stored.version, entries: entries.into_iter().collect() }, is_removal))
-    };
     let asker = call.caller.client.permissions.grant();
     call.caller.client.is_changing_users.store(true, SeqCst);
     let outcome = call.await_host(|verdict, waker| {
@@ -143,7 +141,7 @@ fn change_users(
                 Some(name) => peer::passwords_elsewhere(host.cluster, asker.name(), name).await,
                 None => (Vec::new(), Ok(())),
             };
-            let changed = peer::change_users(host, move || plan(&elsewhere)).await;
+            let changed = carry_out(host, &logins, |directory| plan(directory, &elsewhere)).await;
             _ = verdict.set(match (changed, is_complete) {
                 (Ok(_) | Err(ErrorReply::Unknown(_)), Err(incomplete)) => Err(incomplete),
                 (changed, _) => changed.map(|change| change.entries.len() as i64),
@@ -158,6 +156,40 @@ fn change_users(
         }
     }
     outcome
+}
+
+/// Makes the change that `plan` gives for the latest users.
+///
+/// The error that a password does not exist tells an operator that the password logs in nowhere. This node may be behind,
+/// or an earlier try may have removed the password only here. So the error waits until every node has the same users.
+async fn carry_out(
+    host: LocalHost,
+    logins: &Logins,
+    plan: impl Fn(&Directory) -> Result<Plan, BadRule>,
+) -> Result<UsersChange, ErrorReply> {
+    let withheld = Mutex::new(None);
+    let next_change = || {
+        let (directory, mut withheld) = (logins.directory(), withheld.lock());
+        *withheld = None;
+        let Plan { entries, is_removal } = match plan(&directory) {
+            Err(why) if why.is_of_absent_password() && directory.stored.version > 0 => {
+                *withheld = Some(why);
+                Plan { entries: Vec::new(), is_removal: true }
+            }
+            planned => planned?,
+        };
+        Ok((UsersChange { base: directory.stored.version, entries: entries.into_iter().collect() }, is_removal))
+    };
+    let changed = peer::change_users(host, next_change).await;
+    match (changed, withheld.into_inner()) {
+        (changed, None) => changed,
+        (Ok(_), Some(BadRule(why))) => Err(ErrorReply::Err(why.into())),
+        (Err(_), Some(_)) => Err(ErrorReply::Unknown(
+            "this command changed nothing, since the user lacks a password that it removes, but that password may still \
+             log in on a node that has not answered; send the command again when every node answers"
+                .into(),
+        )),
+    }
 }
 
 /// The rules of a user, with the limits of a built-in one spelt out.

@@ -118,3 +118,26 @@ fn resetpass_ends_a_password_that_is_only_in_another_nodes_file() -> Result<()> 
     expect(&mut old, "PING", "closed");
     Ok(())
 }
+
+#[test]
+fn the_repeat_of_a_change_of_password_does_not_call_the_old_one_gone_while_it_logs_in() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let (a0, c0) = (cluster.node("a0"), cluster.node("c0"));
+    change(&mut a0.connect()?, "SETUSER eve on >pw +@all")?;
+    log_in(c0, "eve")?;
+    cluster.change_network(|network| network.isolate(&["c0"]));
+    let rotate = || say(&mut a0.connect()?, "ACL SETUSER eve >new <pw");
+    wait_until("the change to be stored", || {
+        assert!(rotate()?.starts_with("UNKNOWN"));
+        Ok(say(&mut a0.connect()?, "AUTH eve new")? == "OK")
+    })?;
+    let repeat = rotate()?;
+    assert!(repeat.starts_with("UNKNOWN"), "{repeat}");
+    // This node cannot know that the user has the new password.
+    expect(&mut c0.connect()?, "ACL SETUSER eve <new", "UNKNOWN");
+
+    cluster.heal();
+    wait_until("the error", || Ok(rotate()?.ends_with("does not exist")))?;
+    expect(&mut c0.connect()?, "AUTH eve pw", "WRONGPASS");
+    Ok(())
+}
