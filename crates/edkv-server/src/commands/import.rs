@@ -15,7 +15,8 @@ pub(super) fn rows() -> Vec<Command> {
 /// `ED.IMPORTED serial digest` offers this node a record of the last import. The reply is the greatest record on its disk.
 fn imported(call: &mut Call, args: Args) -> Result {
     super::check_loaded(call)?;
-    let saved = call.node.host.cluster.imported.offer([number(args[1])?, number(args[2])?]);
+    let cluster = call.node.host.cluster;
+    let saved = cluster.imported.offer([number(args[1])?, number(args[2])?], &cluster.placement());
     call.out().array(saved.len());
     saved.into_iter().for_each(|part| call.out().int(part as i64));
     Ok(())
@@ -27,8 +28,12 @@ pub(super) fn announce_write(record: &Imported, client: &[u8], command: &str) ->
     if client != GUARDED.as_bytes() {
         return Ok(!record.watches_writes() || client == UNDOING.as_bytes() || command == COMMAND || record.note_use());
     }
-    if command != COMMAND && record.is_used() {
+    if command == COMMAND {
+        return Ok(true);
+    }
+    let has_checked_leads = record.has_checked_leads();
+    if record.is_used() {
         return Err(bad_input("another client has written during the import; only --undo-later-writes may undo that"));
     }
-    Ok(true)
+    Ok(has_checked_leads)
 }

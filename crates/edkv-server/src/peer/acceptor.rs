@@ -9,9 +9,9 @@ use std::sync::Arc;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
-use super::handshake::{self, BACKUP_POINTS, CONTROL_THREAD, Caller, FORWARDING, MESSAGES, USERS};
+use super::handshake::{self, BACKUP_POINTS, CONTROL_THREAD, Caller, FORWARDING, IMPORTS, MESSAGES, USERS};
 use super::placement_query::MemberQueries;
-use super::{backup_points, forwarding, users};
+use super::{backup_points, forwarding, imports, users};
 use crate::net::accept::accept_each;
 use crate::net::limiter::Place;
 use crate::net::security::Port;
@@ -53,6 +53,9 @@ pub(crate) async fn accept_peers(
                     drop(backup_points::answer_all(host, stream).await)
                 }
                 Ok(Some((stream, Caller { worker: USERS, .. }))) => drop(users::answer_call(host, stream).await),
+                Ok(Some((stream, Caller { worker: IMPORTS, .. }))) => {
+                    drop(imports::answer_call(host.cluster, stream).await)
+                }
                 Ok(Some((stream, Caller { worker: FORWARDING, .. }))) => {
                     forwarding::answer(stream, admit_forwarded).await
                 }

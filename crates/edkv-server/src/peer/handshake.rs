@@ -60,9 +60,12 @@ pub(super) const BACKUP_POINTS: usize = 254;
 pub(super) const MESSAGES: usize = 250;
 /// Likewise, for a [change of the users](super::users).
 pub(super) const USERS: usize = 251;
-/// Likewise, for [a client's commands](super::forwarding). It is sent as (below) a word, so that an earlier build refuses it.
+/// Likewise, for [a client's commands](super::forwarding).
 pub(super) const FORWARDING: usize = 249;
-const FORWARDING_WORD: &str = "forwarding";
+/// Likewise, for [the record of an import](super::imports).
+pub(super) const IMPORTS: usize = 248;
+/// These are sent as words, so that an earlier build refuses them.
+const WORDS: [(usize, &str); 2] = [(FORWARDING, "forwarding"), (IMPORTS, "imports")];
 
 /// The dialler of an accepted connection.
 #[derive(Clone, Copy, Debug)]
@@ -197,7 +200,7 @@ pub(crate) async fn compare_clocks_for_ever(cluster: &'static Cluster) {
 
 /// The handshake's second line, for a connection from `worker`.
 pub(super) fn details(cluster: &Cluster, worker: usize) -> String {
-    let worker = if worker == FORWARDING { FORWARDING_WORD.to_owned() } else { worker.to_string() };
+    let worker = WORDS.iter().find(|it| it.0 == worker).map_or_else(|| worker.to_string(), |it| it.1.to_owned());
     format!("{} {worker} {} {REVISION}", cluster.placement().cluster_id, cluster.me.number)
 }
 
@@ -269,6 +272,6 @@ async fn welcome(cluster: &Cluster, stream: &mut Stream, lines: LineCheck, calle
 
 fn parse_details(details: &str) -> Option<(ClusterId, usize, u32)> {
     let [id, worker, number] = details.split(' ').collect::<Vec<_>>()[..] else { return None };
-    let worker = if worker == FORWARDING_WORD { FORWARDING } else { worker.parse().ok()? };
+    let worker = WORDS.iter().find(|it| it.1 == worker).map(|it| it.0).or_else(|| worker.parse().ok())?;
     Some((id.parse().ok()?, worker, number.parse().ok()?))
 }

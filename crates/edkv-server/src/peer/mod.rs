@@ -6,7 +6,7 @@
 //! do not grow with the cluster. Only counts of bytes go the other way, which show that a connection works (`liveness`).
 //!
 //! If the node crashes, its `watchdog` process sends each follower a `death_notice`. A backup has connections of
-//! its own (`backup_points`), and so have published messages (`push`), changes of the `users`, and clients' commands (`forwarding`).
+//! its own (`backup_points`), and so have published messages (`push`), changes of the `users`, the record of `imports`, and clients' commands (`forwarding`).
 
 mod acceptor;
 mod addresses;
@@ -20,6 +20,7 @@ mod forwarding;
 mod frozen;
 mod gossip;
 mod handshake;
+mod imports;
 mod introduction;
 mod line_check;
 mod links;
@@ -40,6 +41,7 @@ pub(crate) use self::file_passwords::passwords_elsewhere;
 pub(crate) use self::forwarding::dial_as;
 pub(crate) use self::gossip::gossip;
 pub(crate) use self::handshake::{CONTROL_THREAD, compare_clocks_for_ever};
+pub(crate) use self::imports::exchange_import_records;
 pub(crate) use self::links::Links;
 pub(crate) use self::placement_query::{PlacementQuery, Replies, ask_for_leaders, follow_refoundings};
 pub(crate) use self::preamble::is_addressed_to;

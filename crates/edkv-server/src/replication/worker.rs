@@ -220,6 +220,7 @@ impl Worker {
         if after.leading != before.leading {
             if after.leads_here() && shard != edkv_wire::META_GROUP {
                 self.shared.cluster.covered.note_lead(shard);
+                self.shared.cluster.imported.note_lead();
             }
             // A new leader's first command may take the lock before the control thread next looks.
             self.shared.replicas.keep_lease(shard);

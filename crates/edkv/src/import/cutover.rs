@@ -4,6 +4,7 @@
 //! client has written, before it takes that write, and then refuses the import's writes. The cluster is *in use* unless every
 //! node shows that there was no such write. A node that is down or has restarted cannot, and then only a [`fingerprint`] can.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -13,7 +14,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
-use super::fingerprint::{self, Fingerprint};
+use super::fingerprint::{self, Fingerprint, hash_of};
 use super::target::Target;
 use crate::cluster_status::{MAX_ASKING, NODE_TIMEOUT};
 
@@ -67,7 +68,7 @@ impl Stage {
 }
 
 fn checksum_of_nodes(client: &Client) -> u32 {
-    client.nodes().iter().map(|node| crc32fast::hash(node.id.as_bytes())).fold(0, u32::wrapping_add)
+    hash_of(BTreeSet::from_iter(client.nodes().into_iter().map(|node| node.id))) as u32
 }
 
 pub(super) struct Cutover<'a> {
@@ -121,9 +122,9 @@ impl<'a> Cutover<'a> {
                 let Fingerprint { sum, has_expiries } = fingerprint::of(target).await?;
                 then != sum || has_expiries
             }
+            // If nothing is left that expires, that may still be the work of a delete.
             Stage::CopiedWithExpiries(then) => {
-                let Fingerprint { sum, has_expiries } = fingerprint::of(target).await?;
-                then != sum.wrapping_add(nodes) || (has_expiries && self.has_restarted)
+                self.has_restarted || then != fingerprint::of(target).await?.sum.wrapping_add(nodes)
             }
             Stage::Finished(digest) => digest != self.digest().await?,
             Stage::Undoing | Stage::Used => true,

@@ -2,11 +2,12 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::hash::Hash;
+use std::hash::{Hash, Hasher};
 use std::ops::ControlFlow;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use siphasher::sip::SipHasher;
 use tokio::sync::Semaphore;
 
 use super::target::{Target, looks_temporary};
@@ -16,6 +17,13 @@ use super::{Fault, MAX_PASSES};
 /// How many keys are read at a time, and (below) how many of those may be collections, whose size has no limit.
 const KEYS_IN_FLIGHT: usize = 64;
 const COLLECTIONS_IN_FLIGHT: usize = 16;
+
+/// No CRC would do. CRCs are linear, so two changes of one kind, such as a swap of values, can cancel each other.
+pub(super) fn hash_of(value: impl Hash) -> u64 {
+    let mut hasher = SipHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
 
 /// Temporary keys do not count, since every import may delete those.
 pub(super) async fn has_keys(target: &Target) -> Result<bool> {
@@ -45,7 +53,7 @@ pub(super) async fn of(target: &Target) -> Result<Fingerprint> {
         Ok(ControlFlow::Continue(()))
     };
     _ = scan(target, add).await?;
-    Ok(Fingerprint { sum: checksums.into_iter().fold(0, u32::wrapping_add), has_expiries: has_expiries.get() })
+    Ok(Fingerprint { sum: hash_of(checksums) as u32, has_expiries: has_expiries.get() })
 }
 
 async fn checksum(
@@ -53,7 +61,7 @@ async fn checksum(
     key: &[u8],
     collections: &Semaphore,
     has_expiries: &Cell<bool>,
-) -> Result<Option<u32>, Fault> {
+) -> Result<Option<u64>, Fault> {
     let Some(of_type) = Type::of(target, key).await? else { return Ok(None) };
     let _turn = collections.acquire_many(u32::from(of_type != Type::String)).await;
     let value = Value::read(target, key, of_type).await?;
@@ -65,9 +73,7 @@ async fn checksum(
     if let Contents::Collection(_, elements) = &mut contents {
         elements.retain(|name, _| !element_expiries.contains_key(name));
     }
-    let mut hasher = crc32fast::Hasher::new();
-    (key, contents).hash(&mut hasher);
-    Ok(Some(hasher.finalize()))
+    Ok(Some(hash_of((key, contents))))
 }
 
 /// Gives `visit` every key, some at a time. A step that a failover interrupts is taken again.

@@ -3,12 +3,12 @@
 use std::process::Stdio;
 
 use anyhow::{Context, Result};
-use edkv_lab::{Cluster, Options, wait_for, wait_until};
+use edkv_lab::{Cluster, Node, Options, wait_for, wait_until};
 use edkv_wire::resp::Reply;
 
 use crate::backup_evidence::{restore, with_records};
 use crate::backups::edkv;
-use crate::support::{Process, Router, address, is_refusal, receipt, single, small, start};
+use crate::support::{Process, Router, address, is_refusal, led_by_a0, receipt, single, small, start};
 
 #[test]
 fn the_last_import_undoes_no_write_in_a_restored_cluster() {
@@ -70,23 +70,32 @@ fn a_plain_import_brings_no_deleted_key_back_to_a_cluster_with_no_record() {
     assert_eq!(router.call(&["GET", "record:0"]).unwrap(), Reply::Nil, "the deleted key is back");
 }
 
-#[test]
-fn a_write_after_a_plain_import_counts_as_use_and_an_expiry_or_an_election_does_not() -> Result<()> {
+/// `event` follows the import of a key `brief` with this `expiry`.
+fn check_is_no_use_and_a_write_is(expiry: &[&str], event: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     let ((source, _), cluster) = (with_records(single())?, start(single())?);
     let (mut router, from) = (Router::new(&cluster), format!("--from={}", address(&source, "a0")));
-    Router::new(&source).call(&["SET", "brief", "1", "EX", "1000"])?;
+    Router::new(&source).call(&[&["SET", "brief", "1"], expiry].concat())?;
     edkv(&cluster, &["import", &from], "", 0)?;
-    // Under an import's name, so that only the expiry can count.
-    let mut hastener = cluster.node("a0").connect()?;
-    hastener.call(&["CLIENT", "SETNAME", edkv_wire::import::GUARDED])?;
-    assert_eq!(hastener.call(&["PEXPIRE", "brief", "1"])?, Reply::Int(1));
-    cluster.node("a0").restart().and_then(|()| cluster.wait_ready())?;
+    event(&cluster)?;
+    Router::new(&source).call(&["ED.SET", "late", "1", "DURABLE"])?;
     edkv(&cluster, &["import", "--replace", &from], "", 0)?;
 
     router.call(&["ED.SET", "record:0", "paid", "DURABLE"])?;
     assert!(edkv(&cluster, &["import", "--replace", "--delete", &from], "", 1)?.contains("record:0"));
     assert_eq!(router.call(&["STRLEN", "record:0"])?, Reply::Int(4));
     Ok(())
+}
+
+#[test]
+fn a_write_after_a_plain_import_counts_as_use_and_an_expiry_or_an_election_does_not() -> Result<()> {
+    check_is_no_use_and_a_write_is(&["EX", "1000"], |cluster| {
+        // Under an import's name, so that only the expiry can count.
+        let mut hastener = cluster.node("a0").connect()?;
+        hastener.call(&["CLIENT", "SETNAME", edkv_wire::import::GUARDED])?;
+        assert_eq!(hastener.call(&["PEXPIRE", "brief", "1"])?, Reply::Int(1));
+        wait_until("the expiry", || Ok(hastener.call(&["EXISTS", "brief"])? == Reply::Int(0)))
+    })?;
+    check_is_no_use_and_a_write_is(&[], |cluster| cluster.node("a0").restart().and_then(|()| cluster.wait_ready()))
 }
 
 /// Starts the import `command`, and returns once it has read a key of `cluster`.
@@ -163,24 +172,56 @@ fn a_write_to_a_key_that_expires_counts_as_use_although_its_node_crashes_at_once
     Ok(())
 }
 
-/// The connections stand for an import that began before the write.
+/// The reply of the leader to the delete of an import that began before the write.
+fn reply_to_a_running_import(cluster: &Cluster) -> Result<Reply> {
+    wait_for("the next leader to answer", || {
+        let mut import = cluster.leader(0).context("there is none")?.connect()?;
+        import.call(&["CLIENT", "SETNAME", edkv_wire::import::GUARDED])?;
+        Some(import.call(&["DEL", "fare"])?).filter(|it| !is_refusal(it)).context("it waits")
+    })
+}
+
+/// Returns the leader that took the write.
+fn pay_fare(cluster: &Cluster) -> Result<&Node> {
+    wait_for("a leader to take the write", || {
+        let leader = cluster.leader(0).context("there is none")?;
+        receipt(&leader.connect()?.call(&["ED.SET", "fare", "paid", "DURABLE"])?).map(|_| leader)
+    })
+}
+
+#[test]
+fn a_running_import_undoes_no_write_that_only_an_earlier_leader_took() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(Options { shards: 1, ..small() })?);
+    edkv(&cluster, &["import", "--from", &address(&source, "a0")], "", 0)?;
+    pay_fare(&cluster)?.stop()?;
+    assert!(format!("{:?}", reply_to_a_running_import(&cluster)?).contains("another client has written"));
+    Ok(())
+}
+
+#[test]
+fn a_running_import_undoes_no_write_through_a_leader_that_was_down_at_that_write() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(Options { shards: 1, ..led_by_a0() })?);
+    edkv(&cluster, &["import", "--from", &address(&source, "a0")], "", 0)?;
+    cluster.node("a0").stop()?;
+    let writer = pay_fare(&cluster)?;
+    cluster.node("a0").start()?;
+    wait_until("a0 to lead", || Ok(cluster.leader(0).is_some_and(|leader| leader.id() == "a0")))?;
+    writer.stop()?;
+    assert!(format!("{:?}", reply_to_a_running_import(&cluster)?).contains("another client has written"));
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "known issue: the import may delete the write")]
-fn a_running_import_undoes_no_write_that_only_an_earlier_leader_took() {
+fn a_running_import_undoes_no_write_on_a_node_that_missed_its_beginning() {
     let is_deleted = || -> Result<bool> {
-        let (source, cluster) = (start(single())?, start(Options { shards: 1, ..small() })?);
-        edkv(&cluster, &["import", "--from", &address(&source, "a0")], "", 0)?;
-        let writer = wait_for("a leader to take the write", || {
-            let leader = cluster.leader(0).context("there is none")?;
-            receipt(&leader.connect()?.call(&["ED.SET", "fare", "paid", "DURABLE"])?).map(|_| leader)
-        })?;
-        writer.stop()?;
-        wait_for("the next leader to answer", || {
-            let mut import = cluster.leader(0).context("there is none")?.connect()?;
-            import.call(&["CLIENT", "SETNAME", edkv_wire::import::GUARDED])?;
-            let reply = Some(import.call(&["DEL", "fare"])?).filter(|it| !is_refusal(it)).context("it waits")?;
-            Ok(reply == Reply::Int(1))
-        })
+        let (source, cluster) = (start(single())?, start(Options { shards: 1, ..led_by_a0() })?);
+        let a0 = cluster.node("a0");
+        a0.stop()?;
+        wait_for("an import", || edkv(&cluster, &["import", "--from", &address(&source, "a0")], "", 0))?;
+        a0.start()?;
+        wait_for("a0 to take the write", || receipt(&a0.connect()?.call(&["ED.SET", "fare", "paid", "DURABLE"])?))?;
+        Ok(reply_to_a_running_import(&cluster)? == Reply::Int(1))
     };
     assert!(!is_deleted().unwrap(), "known issue: the import may delete the write");
 }

@@ -3,13 +3,14 @@
 use std::fs;
 
 use anyhow::{Context, Result};
+use edkv_cluster::AdminOp;
 use edkv_lab::{Cluster, Options, wait_for, wait_until};
 use edkv_wire::import::{FRESH_START, USED};
 use edkv_wire::resp::Reply;
 
 use crate::backup_evidence::with_records;
 use crate::backups::edkv;
-use crate::support::{Process, Router, address, receipt, single, small, start};
+use crate::support::{Process, Router, address, led_by_a0, receipt, single, small, start};
 use crate::users::say;
 
 /// Offers `record` to the node `id`, and returns its copy once that has the serial number or a later one.
@@ -138,16 +139,49 @@ fn the_last_import_of_keys_that_expire_completes_with_a_node_down() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the deleted key is back")]
-fn an_import_notices_that_every_key_that_expires_was_deleted_unseen() {
-    let is_back = || -> Result<bool> {
-        let (source, cluster) = (start(single())?, start(single())?);
-        let plain = ["import", "--from", &address(&source, "a0")];
-        Router::new(&source).call(&["ED.SET", "offer", "7", "EX", "9000", "DURABLE"])?;
-        edkv(&cluster, &plain, "", 0)?;
-        write_unseen(&cluster, &["DEL", "offer"])?;
-        cluster.tool(&plain)?.output()?;
-        Ok(Router::new(&cluster).call(&["GET", "offer"])? != Reply::Nil)
-    };
-    assert!(!is_back().unwrap(), "known issue: the deleted key is back");
+fn an_import_notices_that_every_key_that_expires_was_deleted_unseen() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    let plain = ["import", "--from", &address(&source, "a0")];
+    Router::new(&source).call(&["ED.SET", "offer", "7", "EX", "9000", "DURABLE"])?;
+    edkv(&cluster, &plain, "", 0)?;
+    write_unseen(&cluster, &["DEL", "offer"])?;
+    assert!(edkv(&cluster, &plain, "", 1)?.contains("may have been deleted"));
+    assert_eq!(Router::new(&cluster).call(&["GET", "offer"])?, Reply::Nil);
+    Ok(())
+}
+
+/// The swap leaves the sum of the two keys' CRCs as it was.
+#[test]
+fn an_import_notices_that_two_values_were_swapped_unseen() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    let import = ["import", "--replace", "--from", &address(&source, "a0")];
+    for (key, value) in [("fare:1099", "1728"), ("fare:7431", "5641")] {
+        Router::new(&source).call(&["ED.SET", key, value, "DURABLE"])?;
+    }
+    edkv(&cluster, &import, "", 0)?;
+    write_unseen(&cluster, &["SET", "fare:1099", "5641"])?;
+    write_unseen(&cluster, &["SET", "fare:7431", "1728"])?;
+    assert!(edkv(&cluster, &import, "", 1)?.contains("would be overwritten"));
+    assert_eq!(Router::new(&cluster).call(&["GET", "fare:1099"])?.as_str(), Some("5641"));
+    Ok(())
+}
+
+/// The key expires, so only the nodes can tell.
+#[test]
+fn an_import_undoes_no_write_that_a_node_took_which_has_come_and_gone() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(Options { shards: 1, spares_per_zone: 1, ..led_by_a0() })?);
+    let import = ["import", "--replace", "--delete", "--from", &address(&source, "a0")];
+    Router::new(&source).call(&["ED.SET", "fare", "due", "EX", "9000", "DURABLE"])?;
+    edkv(&cluster, &["import", import[3], import[4]], "", 0)?;
+    let a1 = cluster.add_node("a")?;
+    cluster.admin(&AdminOp::Drain("a0".into()))?;
+    let pay = ["ED.SET", "fare", "paid", "EX", "9000", "DURABLE"];
+    wait_until("a1 to lead", || Ok(cluster.leader(0).is_some_and(|leader| leader.id() == "a1")))?;
+    wait_for("a1 to take the write", || receipt(&a1.connect()?.call(&pay)?))?;
+    cluster.admin(&AdminOp::Undrain("a0".into()))?;
+    cluster.admin(&AdminOp::Remove("a1".into()))?;
+    a1.wait_for_exit().and_then(|_| cluster.wait_ready())?;
+    assert!(edkv(&cluster, &import, "", 1)?.contains("would be overwritten"));
+    assert_eq!(Router::new(&cluster).call(&["GET", "fare"])?.as_str(), Some("paid"));
+    Ok(())
 }
