@@ -60,20 +60,14 @@ struct OpenWatch {
     suspected_at: Option<Time>,
 }
 
-/// A transaction that its own watch has aborted.
-struct Abort {
-    watched_since: Time,
-    /// The connection has watched the slot again. Unless several callers share it, the abort has been read.
-    is_likely_read: bool,
-}
-
 /// What a leader knows of watches, in one term. `open` is bounded by the connections, and the rest by the shard's slots.
 #[derive(Default)]
 pub(super) struct Orphans {
     term: Option<Term>,
     open: BTreeMap<SlotWatch, OpenWatch>,
-    /// The aborts that their clients may not have read, with the digests of their commands. Bounded by [`MOST_ABORTS`].
-    unread: BTreeMap<(SlotWatch, u32), Abort>,
+    /// The aborts that their clients may not have read, with the digests of their commands, and when their watches began.
+    /// Bounded by [`MOST_ABORTS`].
+    unread: BTreeMap<(SlotWatch, u32), Time>,
     /// When a watch last began or ended in each slot, if that was lately.
     lingering: BTreeMap<u16, Time>,
     /// When to look for slots that can leave the logged set.
@@ -109,25 +103,32 @@ impl Orphans {
     pub(super) fn open(&mut self, watch: SlotWatch, keys: &[Watch], now: Time) {
         let open = self.open.entry(watch).or_insert(OpenWatch { since: now, keys: Vec::new(), suspected_at: None });
         open.keys.extend_from_slice(keys);
-        self.unread.range_mut((watch, 0)..=(watch, u32::MAX)).for_each(|(_, abort)| abort.is_likely_read = true);
     }
 
     /// The open `watch` has aborted the transaction with this `digest`.
     pub(super) fn note_abort(&mut self, watch: SlotWatch, digest: u32) {
         let Some(open) = self.open.get(&watch) else { return };
         if self.unread.len() >= MOST_ABORTS
-            && let Some((&oldest, _)) = self.unread.iter().min_by_key(|(_, it)| (!it.is_likely_read, it.watched_since))
+            && let Some((&oldest, _)) = self.unread.iter().min_by_key(|&(_, since)| since)
         {
             self.unread.remove(&oldest);
         }
-        self.unread.insert((watch, digest), Abort { watched_since: open.since, is_likely_read: false });
+        self.unread.insert((watch, digest), open.since);
     }
 
-    /// Whether a transaction of `heir` that has no watch may be an aborted one. Each abort is repeated once.
-    pub(super) fn repeats_abort(&mut self, heir: &Heir, slot: u16, digest: impl FnOnce() -> u32) -> bool {
+    pub(super) fn forget_aborts(&mut self, watch: SlotWatch) {
+        self.unread.extract_if((watch, 0)..=(watch, u32::MAX), |_, _| true).for_each(drop);
+    }
+
+    /// Whether a transaction of `heir` that has no watch may be an aborted one. Each abort is repeated once, and
+    /// a library sends its unanswered transaction before any other in the slot.
+    pub(super) fn repeats_abort(&mut self, heir: &Heir, shard: u32, slot: u16, digest: impl FnOnce() -> u32) -> bool {
         let digest = LazyCell::new(digest);
-        let is_repeated = |&(_, aborted): &(SlotWatch, u32), abort: &mut Abort| {
-            abort.watched_since < heir.inherits_before() && heir.unwatched_at.is_none() && aborted == *digest
+        let is_repeated = |&(_, aborted): &(SlotWatch, u32), &mut since: &mut Time| {
+            since < heir.inherits_before()
+                && !heir.has_unwatched()
+                && !heir.has_settled(shard, slot..=slot, since)
+                && aborted == *digest
         };
         let (first, last) = in_slot(slot).into_inner();
         self.unread.extract_if((first, 0)..=(last, u32::MAX), is_repeated).next().is_some()

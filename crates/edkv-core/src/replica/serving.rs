@@ -397,12 +397,13 @@ impl Shard {
         self.orphans.note_abort(watch, digest);
     }
 
-    /// Whether a transaction of `heir` that has no watch must be aborted, since it may be one that [was aborted](Self::note_abort).
-    pub fn repeats_abort(&mut self, heir: &Heir, slot: u16, digest: impl FnOnce() -> u32) -> bool {
-        self.orphans.repeats_abort(heir, slot, digest)
+    /// Notes that the client of `watch` has read each of its [aborts](Self::note_abort).
+    pub fn forget_aborts(&mut self, watch: SlotWatch) {
+        self.orphans.forget_aborts(watch);
     }
 
     /// Whether a transaction of `heir` in `slot` may have other watches than its `own`. Unless it `may_wait`, a doubt aborts it.
+    /// So does a `digest` of its commands that [was aborted](Self::note_abort) before.
     pub fn judge_transaction(
         &mut self,
         now: Now,
@@ -410,9 +411,12 @@ impl Shard {
         slot: u16,
         own: &[Watch],
         may_wait: bool,
+        digest: impl FnOnce() -> u32,
     ) -> Result<Inheritance, Refusal> {
-        let shard = self.number;
-        if self.orphans(now)?.aborts(heir, shard, slot, now.time) {
+        let (shard, orphans) = (self.number, self.orphans(now)?);
+        let is_repeated = own.is_empty() && orphans.repeats_abort(heir, shard, slot, digest);
+        if orphans.aborts(heir, shard, slot, now.time) || is_repeated {
+            heir.settle(shard, slot, now.time);
             return Ok(Inheritance::Broken);
         }
         let is_unchanged = |watch: &Watch| self.store.is_unchanged(watch, self.wall_time(now).earliest_ms);

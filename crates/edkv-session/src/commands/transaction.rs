@@ -67,6 +67,8 @@ pub(crate) struct Transaction {
     watches: Vec<Watch>,
     /// The shard that has the watches, and its term at the first. A split may give their slot to another shard.
     watched_on: Option<(u32, Term)>,
+    /// When the first of them began.
+    watched_at: Option<Time>,
     /// Lost watches have made way for those of another slot, so `EXEC` must abort.
     has_dropped_watches: bool,
     /// The work budget left for watches. `EXEC` checks every watch under the shard lock.
@@ -81,8 +83,10 @@ pub(crate) struct Transaction {
     slot_watch: Option<SlotWatch>,
     /// When `EXEC` first came to a shard that served.
     judged_at: Option<Time>,
-    /// This field and the next outlast each transaction.
+    /// This field and the next two outlast each transaction.
     pub(crate) heir: Heir,
+    /// The last watch that has aborted its transaction, and its shard, unless the client is known to have read the nil.
+    unread_abort: Option<(SlotWatch, u32)>,
     /// Whether the last `EXEC` may have failed at its shard. phpredis then sends `DISCARD`. It would read only one byte
     /// of an error, and take the rest for its next reply.
     may_discard: bool,
@@ -150,8 +154,9 @@ impl Transaction {
 
     /// Drops the queued commands, and ends the watches.
     pub(crate) fn end(&mut self, node: &impl Node) {
-        let Self { watches, watched_on, slot_watch, mut queued, heir, may_discard, .. } = std::mem::take(self);
-        (self.heir, self.may_discard) = (heir, may_discard);
+        let Self { watches, watched_on, slot_watch, mut queued, heir, unread_abort, may_discard, .. } =
+            std::mem::take(self);
+        (self.heir, self.unread_abort, self.may_discard) = (heir, unread_abort, may_discard);
         if queued.memory() <= KEPT_BYTES {
             queued.clear();
             self.queued = queued;
@@ -195,6 +200,7 @@ fn multi<N: Node>(call: &mut Call<N>, _: Args) -> Result {
         return Err(call.transaction.refuse("multi"));
     }
     (call.transaction.is_open, call.transaction.may_discard) = (true, false);
+    forget_read_abort(call);
     forwarding::note_multi(call);
     call.ok()
 }
@@ -210,10 +216,22 @@ fn discard<N: Node>(call: &mut Call<N>, _: Args) -> Result {
 fn unwatch<N: Node>(call: &mut Call<N>, _: Args) -> Result {
     // A queued `UNWATCH` has nothing to do: its `EXEC` ends the watches, and needs them until then.
     if !call.is_in_exec() {
+        forget_read_abort(call);
         call.transaction.heir.note_unwatch(call.now.time);
         call.transaction.end(call.node);
     }
     call.ok()
+}
+
+/// Call at the `MULTI` or `UNWATCH` that follows a `WATCH`. A client that has awaited the reply to that has read all earlier
+/// ones. The `WATCH` alone shows nothing, since it may be that of another caller on the same connection.
+fn forget_read_abort<N: Node>(call: &mut Call<N>) {
+    let is_awaited = call.transaction.watched_at.is_some_and(|at| Some(at) < call.routing.batch.began());
+    if let Some((watch, number)) = call.transaction.unread_abort.take_if(|_| is_awaited)
+        && let Some(mut shard) = call.node.lock(number)
+    {
+        shard.forget_aborts(watch);
+    }
 }
 
 fn watch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
@@ -245,6 +263,7 @@ fn watch<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     let watches = route::leave(call, shard, slot, watches)?;
     call.transaction.watches.extend(watches);
     call.transaction.watched_on.get_or_insert(watched_on);
+    call.transaction.watched_at.get_or_insert(call.now.time);
     call.transaction.watch_work = work;
     call.ok()
 }
@@ -492,6 +511,7 @@ fn serve<N: Node>(
         && matches!(call.out().as_bytes().get(start..), Some(b"*-1\r\n" | b"_\r\n"))
     {
         shard.note_abort(watch, digest(steps));
+        call.transaction.unread_abort = Some((watch, shard.number()));
     }
     route::leave(call, shard, slot, served)
 }
@@ -526,9 +546,8 @@ fn check_other_watches<N: Node>(
     // A forwarding node asks for brief holds because it deals with refusals. An abort would reach its client.
     let is_patient = heir.is_stand_in() && !call.routing.is_stopping;
     let until = (since + LONGEST_DOUBT).min(if is_patient { Time::NEVER } else { held_until });
-    let judged = shard.judge_transaction(now, heir, slot, watches, now.time < until).expect("the shard serves");
-    let is_repeated = watches.is_empty() && shard.repeats_abort(heir, slot, || digest(steps));
-    match if is_repeated { Inheritance::Broken } else { judged } {
+    let judged = shard.judge_transaction(now, heir, slot, watches, now.time < until, || digest(steps));
+    match judged.expect("the shard serves") {
         Inheritance::InDoubt => {
             Err(route::suspend(call, shard, Awaited::Deadline, route::next_look(since, now.time).min(until)))
         }

@@ -172,6 +172,35 @@ fn an_unread_abort_outlasts_its_connection_s_next_watch() {
     }
 }
 
+/// A connection whose `MULTI; SET seat mine; EXEC` has just got nil.
+fn aborted(node: &LoneNode) -> Client<'_> {
+    let mut watcher = Client::watching(node, "seat");
+    Client::new(node).say("SET seat taken");
+    assert!(watcher.say("MULTI; SET seat mine; EXEC").ends_with("*-1\r\n"));
+    watcher
+}
+
+#[test]
+fn an_abort_that_its_client_has_read_fails_nobody() {
+    for (key, rest) in [("seat", "MULTI; SET seat other; EXEC"), ("seat", "UNWATCH"), ("a", "MULTI; SET a 1; EXEC")] {
+        let node = LoneNode::start();
+        let mut watcher = aborted(&node);
+        watcher.say(&format!("WATCH {key}"));
+        node.run_round(1);
+        watcher.say(rest);
+        assert!(!Client::new(&node).is_aborted("seat"), "{rest}");
+    }
+}
+
+#[test]
+fn a_connection_fails_only_once_for_many_aborts_that_may_be_unread() {
+    let node = LoneNode::start();
+    let _watchers = [(); 3].map(|()| aborted(&node));
+    for mut heir in [(); 3].map(|()| Client::new(&node)) {
+        assert_eq!([heir.is_aborted("seat"), heir.is_aborted("seat")], [true, false]);
+    }
+}
+
 #[test]
 fn a_forwarded_transaction_waits_as_long_as_any_for_another_client_s_watch() {
     let node = LoneNode::start();
