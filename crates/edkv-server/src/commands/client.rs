@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ed_raft::Time;
 use edkv_session::{Args, Flags, Greeting, Result, bad_input, number, quoted};
+use edkv_wire::ErrorReply;
 
 use super::{Call, Caller, Command, counting};
 use crate::clock;
@@ -102,7 +103,8 @@ fn list_clients(call: &mut Call, args: Args) -> Result {
 }
 
 /// `CLIENT KILL address`, or `CLIENT KILL [ID id] [ADDR address] [LADDR address] [USER user] [TYPE type] [SKIPME
-/// yes|no]`. The reply waits until no forwarded write of those connections can land any more.
+/// yes|no]`. The reply waits until no forwarded write can land any more: of those connections, or of any that has
+/// closed, since the filters may mean that one.
 fn kill_clients(call: &mut Call, args: Args) -> Result {
     let (filters, is_old_form) = match args[2..] {
         [address] => (vec![[&b"addr"[..], address], [b"skipme", b"no"]], true),
@@ -123,21 +125,27 @@ fn kill_clients(call: &mut Call, args: Args) -> Result {
     }
     clients.retain(|client| !skips_me || client.id != call.caller.client.id);
     let (me, may_wait, main_thread) = (call.caller.client.id, !call.is_in_exec(), &call.node.main_thread);
+    let closed_until = *call.node.metrics.clients.closed_forwarded_until.lock();
     let killed = call.await_host(|verdict, waker| {
         let kill = |client: &Arc<Client>| {
             client.kill();
-            *client.forwarded_until.lock() - clock::boot_time()
+            *client.forwarded_until.lock()
         };
-        let (wait, count) = (clients.iter().filter(|client| client.id != me).map(kill).max(), clients.len() as i64);
-        let Some(wait) = wait.filter(|wait| may_wait && !wait.is_zero()) else {
+        let until = clients.iter().filter(|client| client.id != me).map(kill).fold(closed_until, Ord::max);
+        let (wait, count) = (until - clock::boot_time(), clients.len() as i64);
+        if wait.is_zero() {
             _ = verdict.set(Ok(count));
-            return;
-        };
-        main_thread.spawn(async move {
-            tokio::time::sleep(wait).await;
-            _ = verdict.set(Ok(count));
-            drop(waker);
-        });
+        } else if may_wait {
+            main_thread.spawn(async move {
+                tokio::time::sleep(wait).await;
+                _ = verdict.set(Ok(count));
+                drop(waker);
+            });
+        } else {
+            let words = "the other connections were closed, but a forwarded write may still land; \
+                         send CLIENT KILL outside MULTI to wait for that";
+            _ = verdict.set(Err(ErrorReply::Unknown(words.into())));
+        }
     })?;
     // This connection still has to send its reply.
     if clients.iter().any(|client| client.id == me) {

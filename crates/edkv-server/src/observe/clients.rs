@@ -21,6 +21,8 @@ const MAX_LABEL_BYTES: usize = 64;
 pub(crate) struct Clients {
     /// By id. Bounded by `max_clients`, and by the clients' share of memory.
     open: Mutex<BTreeMap<u64, Arc<Client>>>,
+    /// Until when a forwarded write of a connection that is no longer listed may land. Read this after the list.
+    pub(crate) closed_forwarded_until: Mutex<Time>,
     /// How many connections have been admitted, and so the latest id.
     pub(crate) received: AtomicU64,
     /// How many were turned away for lack of room.
@@ -145,6 +147,8 @@ impl Clients {
     }
 
     pub(crate) fn remove(&self, client: &Client) {
+        let mut until = self.closed_forwarded_until.lock();
+        *until = (*until).max(*client.forwarded_until.lock());
         self.open.lock().remove(&client.id);
     }
 

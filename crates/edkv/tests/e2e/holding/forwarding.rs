@@ -168,6 +168,21 @@ fn no_forwarded_write_lands_after_client_kill() -> Result<()> {
 }
 
 #[test]
+fn client_kill_does_not_succeed_early_inside_multi_or_the_second_time() -> Result<()> {
+    let (cluster, mut library) = forwarded(Options { shards: 1, ..losing() })?;
+    let (mut killer, kill) = (cluster.node("a0").connect()?, ["CLIENT", "KILL", "TYPE", "normal"]);
+    let began = Instant::now();
+    let has_waited = || began.elapsed() >= Duration::from_secs(1);
+    assert_eq!(library.call(&["SET", "trip", "booked"])?, ok());
+    killer.call(&["MULTI"]).and_then(|_| killer.call(&kill))?;
+    let first = killer.call(&["EXEC"])?;
+    assert!(matches!(first.as_array(), Some([Reply::Error(ErrorReply::Unknown(_))])) || has_waited(), "{first:?}");
+    wait_until("a kill that finds nobody", || Ok(killer.call(&kill)? == Reply::Int(0)))?;
+    assert!(has_waited(), "the reply came before the write's deadline");
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "known issue: a write lands after its client has left")]
 fn no_forwarded_write_lands_after_its_client_has_left() {
     let (cluster, _) = forwarded(Options { shards: 1, ..losing() }).unwrap();
