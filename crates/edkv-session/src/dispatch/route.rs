@@ -26,6 +26,9 @@ use crate::{Call, Caller, Node, Result, Stop, Suspended};
 /// How soon a command first looks again whether the node has heard of a split. No placement wakes it.
 const SPLIT_POLL: Duration = Duration::from_millis(1);
 
+/// Why a write is refused after its `ED.DEADLINE`. A forwarding node knows the refusal by these words.
+pub(crate) const PAST_DEADLINE: &str = "the write came after its deadline";
+
 /// What a session remembers of its commands' ways to their shards.
 #[derive(Default)]
 pub(crate) struct Routing {
@@ -283,7 +286,7 @@ fn refuse_late<N: Node>(call: &mut Call<N>, shard: N::Locked<'_>, slot: u16, why
         Late::GivenUp => refuse(call, slot, Refusal::Settling),
         Late::PastDeadline => {
             note_missed_deadline(call, slot);
-            ErrorReply::TryAgain(refusal_text(number, "the write came after its deadline").into()).into()
+            ErrorReply::TryAgain(refusal_text(number, PAST_DEADLINE).into()).into()
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! - After `ED.RESUME`, a refusal stands until the line has had every reply, and resumes.
 //! - After `ED.TICKET`, no write lands in a term that began after it was sent.
-//! - `ED.DEADLINE` lets no write land after this node has called it unknown.
+//! - `ED.DEADLINE` lets no write land after this node has called it unknown. A write that the network holds for longer than
+//!   [`BRIEF_HOLD`] comes back, so that it can be dropped if its client has left.
 //! - `ED.HEIR` keeps a transaction from committing without a `WATCH` that its client sent on another connection.
 
 use std::collections::VecDeque;
@@ -16,10 +17,11 @@ use edkv_wire::ErrorReply;
 use edkv_wire::resp::{Protocol, Stop, Token, Tokens, encode_request};
 
 use super::Request;
-use crate::{Call, Caller, Node};
+use crate::dispatch::route;
+use crate::{BRIEF_HOLD, Call, Caller, Node};
 
-/// How far ahead each deadline is set. A new one is sent when half of that has passed.
-const DEADLINE: Duration = Duration::from_secs(2);
+/// How far ahead the deadline is set for a request that may wait for data, or has missed a brief one.
+const LONG_DEADLINE: Duration = Duration::from_secs(2);
 /// Allows for the rates of two clocks.
 const CLOCK_SLACK: Duration = Duration::from_millis(100);
 /// One poll reads about this much, and then lets other connections run.
@@ -49,7 +51,11 @@ pub(super) struct Line {
     clock: Option<(u64, Time)>,
     /// When the last deadline passes at the latest.
     deadline: Time,
+    /// A time by which every deadline has passed, whatever the clocks' rates.
+    settled_at: Time,
     has_refusal: bool,
+    /// A write has missed its deadline since the line last resumed.
+    is_slow: bool,
     /// When the line was last used or answered.
     pub(super) active_at: Time,
     /// When the other node was last known to lead the shard of the oldest request.
@@ -83,7 +89,9 @@ impl Line {
             missing,
             clock,
             deadline,
+            settled_at: Time::ZERO,
             has_refusal,
+            is_slow: false,
             active_at,
             led_at,
         };
@@ -139,13 +147,17 @@ impl Line {
             self.active_at = now;
         }
         if std::mem::take(&mut self.has_refusal) {
+            self.is_slow = false;
             self.say(&["ED.RESUME"]);
         }
-        if let Some(ms) = self.time_there(now + DEADLINE).filter(|_| now + DEADLINE / 2 > self.deadline) {
-            self.deadline = now + DEADLINE;
+        let ahead = if request.blocks || request.was_late { LONG_DEADLINE } else { BRIEF_HOLD };
+        if !(now + ahead * 3 / 4..=now + ahead).contains(&self.deadline)
+            && let Some(ms) = self.time_there(now + ahead)
+        {
+            (self.deadline, self.settled_at) = (now + ahead, now + LONG_DEADLINE + CLOCK_SLACK);
             self.say(&["ED.DEADLINE", &ms.to_string()]);
         }
-        if request.writes && !call.caller.may_forward_until(self.deadline + CLOCK_SLACK) {
+        if request.writes && !call.caller.may_forward_until(self.settled_at) {
             self.hang_up();
         }
         if request.is_transaction() {
@@ -189,7 +201,7 @@ impl Line {
             Some(consumed) => self.input = if consumed == 0 { input } else { input.split_off(consumed) },
             None => self.hang_up(),
         }
-        if self.is_broken() && (call.now.time >= self.deadline + CLOCK_SLACK || call.node.has_died(self.leader)) {
+        if self.is_broken() && (call.now.time >= self.settled_at || call.node.has_died(self.leader)) {
             // A read that went again could see a later write.
             let mut precedes_write = false;
             ended.extend(self.sent.drain(..).flatten().rev().map(|request| {
@@ -221,6 +233,7 @@ impl Line {
                 }
                 (Some(request), Token::Error(text)) if is_first && request.is_refused_by(&ErrorReply::parse(text)) => {
                     (self.has_refusal, outcome) = (true, Outcome::NotApplied);
+                    self.is_slow |= text.ends_with(route::PAST_DEADLINE.as_bytes());
                 }
                 (Some(request), token) => {
                     if is_first
@@ -235,7 +248,10 @@ impl Line {
             self.missing = self.missing.saturating_sub(1) + if let Token::Array(len) = token { len } else { 0 };
             if self.missing == 0 {
                 self.queued = 0;
-                ended.extend(self.sent.pop_front().flatten().map(|request| (request, outcome)));
+                if let Some(mut request) = self.sent.pop_front().flatten() {
+                    request.was_late |= self.is_slow;
+                    ended.push((request, outcome));
+                }
             }
             start = tokens.position();
         }

@@ -163,7 +163,7 @@ impl Queue {
                 }
                 Outcome::NotApplied => {
                     // A wait that the client has asked for is no hold.
-                    if request.may_take_long && has_waited {
+                    if request.may_take_long && has_waited && (request.blocks || !request.was_late) {
                         request.held_since = now;
                     }
                     call.replies.reply_in(request.gap).clear();

@@ -25,6 +25,8 @@ pub(crate) struct Request {
     pub(super) may_take_long: bool,
     pub(super) follows_write: bool,
     is_script: bool,
+    /// The request has come too late to a leader, so the way there is slow.
+    pub(super) was_late: bool,
     /// The gap for the reply.
     pub(super) gap: u64,
     /// Since when no leader has taken the command.
@@ -50,6 +52,7 @@ impl Request {
             may_take_long: blocks || (matches!(command.handler, Handler::Function(_)) && !call.transaction.is_open()),
             follows_write: super::follows_write_to(call, shard),
             is_script: matches!(command.handler, Handler::Script(_)),
+            was_late: false,
             gap: 0,
             held_since: call.now.time,
         };

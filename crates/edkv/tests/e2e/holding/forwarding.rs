@@ -145,6 +145,7 @@ fn outlasts_a_forwarded_write(cluster: &Cluster, end: impl Fn(Connection) -> Res
     library.call(&["SET", "trip", "booked"])?;
     cluster.change_network(|network| network.partition_one_way("a0", "b0"));
     library.send_raw(b"SET trip stale\r\n")?;
+    await_blocked_clients(cluster, 1.0)?;
     thread::sleep(Duration::from_millis(300));
     end(library)?;
     assert_eq!(Router::new(cluster).call(&["SET", "trip", "paid"])?, ok());
@@ -159,7 +160,7 @@ fn no_forwarded_write_lands_after_client_kill() -> Result<()> {
     let kill = |_open| cluster.node("a0").connect()?.call(&["CLIENT", "KILL", "TYPE", "normal"]).map(drop);
     assert!(outlasts_a_forwarded_write(&cluster, kill)?);
 
-    // A proxy may deliver a write even after a reset. Each write leaves with a deadline that is a second away at least.
+    // A proxy may deliver a write even after a reset. The reply waits for the longest deadline.
     let (mut library, began) = (connect_as_fred(&cluster)?, Instant::now());
     library.call(&["SET", "trip", "booked"])?;
     kill(library)?;
@@ -183,10 +184,46 @@ fn client_kill_does_not_succeed_early_inside_multi_or_the_second_time() -> Resul
 }
 
 #[test]
+fn no_forwarded_write_lands_after_its_client_has_left() -> Result<()> {
+    let (cluster, _) = forwarded(Options { shards: 1, ..losing() })?;
+    for _ in 0..20 {
+        assert!(outlasts_a_forwarded_write(&cluster, |_closed| Ok(()))?, "a write lands after its client has left");
+    }
+    Ok(())
+}
+
+/// Each write takes longer to reach the leader than its first deadline allows.
+fn forwarded_from_afar() -> Result<(Cluster, Connection)> {
+    let (cluster, library) = forwarded(Options { shards: 1, ..losing() })?;
+    cluster.change_network(|network| network.set_round_trip("a", "b", Duration::from_millis(600)));
+    Ok((cluster, library))
+}
+
+#[test]
+fn a_pipeline_is_forwarded_once_and_in_order_to_a_leader_that_is_far_away() -> Result<()> {
+    let (_cluster, mut library) = forwarded_from_afar()?;
+    library.send_raw(&b"INCR trips\r\nGET trips\r\n".repeat(100))?;
+    for count in 1..=100 {
+        assert_eq!([library.receive()?, library.receive()?], [Reply::Int(count), bulk(&count.to_string())]);
+    }
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "known issue: a write lands after its client has left")]
-fn no_forwarded_write_lands_after_its_client_has_left() {
-    let (cluster, _) = forwarded(Options { shards: 1, ..losing() }).unwrap();
-    let is_dropped = (0..20).all(|_| outlasts_a_forwarded_write(&cluster, |_closed| Ok(())).unwrap());
+fn no_write_that_is_forwarded_again_lands_after_its_client_has_left() {
+    let lands_late = |cluster: &Cluster, key: &str| {
+        let (mut library, mut leader) = (connect_as_fred(cluster)?, cluster.node("b0").connect()?);
+        library.call(&["GET", key])?;
+        library.send(&["SET", key, "stale"])?;
+        thread::sleep(Duration::from_millis(750));
+        drop(library);
+        leader.call(&["SET", key, "paid"])?;
+        thread::sleep(Duration::from_millis(750));
+        anyhow::Ok(leader.call(&["GET", key])? == bulk("stale"))
+    };
+    let (cluster, _) = forwarded_from_afar().unwrap();
+    let is_dropped = (0..20).all(|round| !lands_late(&cluster, &format!("trip:{round}")).unwrap());
     assert!(is_dropped, "known issue: a write lands after its client has left");
 }
 
