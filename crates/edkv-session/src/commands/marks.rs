@@ -23,6 +23,11 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
 
 /// `ED.MARK key [SHARD]`
 pub(crate) fn mark<N: Node>(call: &mut Call<N>, args: Args) -> Result {
+    take(call, args).map(|mark| call.out().receipt(mark))
+}
+
+/// The reply to the `ED.MARK` with these `args`.
+pub(super) fn take<N: Node>(call: &mut Call<N>, args: Args) -> Result<Receipt> {
     let (slot, says_shard) = parse(args)?;
     let mut shard = route::enter(call, slot, false)?;
     splits::check_client(call, &shard)?;
@@ -35,11 +40,9 @@ pub(crate) fn mark<N: Node>(call: &mut Call<N>, args: Args) -> Result {
         coverage =
             Some(Coverage::of_mark(&shard, family, &counts).for_client(call.routing.generation.takes_any_history()));
     }
-    let mark = route::read_on(call, shard, slot, |shard, now| {
+    route::read_on(call, shard, slot, |shard, now| {
         shard.mark(now).map(|place| coverage.map_or(place, |it| it.at(place, shard.splits())))
-    })?;
-    call.out().receipt(mark);
-    Ok(())
+    })
 }
 
 /// Holds a command until the node has counted the cuts of `family`. With older counts, a sync would report an earlier cut.

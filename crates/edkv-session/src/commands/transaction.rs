@@ -12,13 +12,13 @@ use edkv_core::replica::{
     SlotWatch, Step, Steps, Wait,
 };
 use edkv_store::{Watch, Work};
-use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES};
+use edkv_wire::{ErrorReply, MAX_REQUEST_BYTES, Receipt};
 
 use super::data::{common_slot, cross_slot, slot_of, with_receipt, without_durable};
-use super::marks::Stamp;
+use super::marks::{self, Stamp};
 use super::scripts::{self, Queued};
 use super::withheld::{Answer, conclude, is_pop, note_pop};
-use crate::dispatch::{self, FirstKey, Handler, Keys, route};
+use crate::dispatch::{self, Dialect, FirstKey, Handler, Keys, route};
 use crate::push::publishing::{is_publish, with_drafts};
 use crate::{Args, BRIEF_HOLD, Call, Caller, Command, Flags, Node, Result, Stop, bad_input, forwarding};
 
@@ -336,7 +336,7 @@ fn check_for_queue<N: Node>(
         Handler::Data(data) if data.has_receipt && without_durable(data.spec, args)?.1 => return Err(cannot_wait()),
         Handler::Data(data) => (Action::Run(data), Some(slot_of(data, args, key)?)),
         Handler::Script(_) => (Action::Script, scripts::declared_slot(args)?),
-        Handler::Mark => (Action::Mark, Some(super::marks::parse(args)?.0)),
+        Handler::Mark => (Action::Mark, Some(marks::parse(args)?.0)),
         Handler::Function(_) if is_publish(command.name) => {
             call.transaction.messages += 1;
             if call.transaction.messages > MAX_MESSAGES {
@@ -416,8 +416,11 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
     let Some(slot) = call.transaction.slot else { return run_without_keys(call, steps, scripts) };
 
     let (start, refusals, mut blanks) = (call.out().len(), call.routing.batch.refusals(), Vec::new());
-    let mut stamp = None;
-    let prepared = needs_stamp(steps).then(|| Stamp::prepare(call, slot)).transpose().map(|it| stamp = it);
+    let (mut stamp, mut mark) = (None, None);
+    let prepared = match lone_mark(call, steps) {
+        Some(step) => marks::take(call, &step.args()).map(|it| mark = Some(it)),
+        None => needs_stamp(steps).then(|| Stamp::prepare(call, slot)).transpose().map(|it| stamp = it),
+    };
     let stop = match prepared.and_then(|()| serve(call, slot, steps, &mut scripts, &mut blanks)) {
         // A library sends a refused transaction again, but not its `WATCH`, and it would then commit unchecked.
         Err(Stop::Error(_)) if !call.transaction.watches.is_empty() => {
@@ -429,7 +432,7 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
         Ok(Outcome::Done) => {
             call.caller.count_lookups(call.ran.lookups);
             call.pushes.outbox.drafts = scripts.take_drafts();
-            fill_blanks(call, start, steps, &blanks, stamp);
+            fill_blanks(call, start, steps, &blanks, stamp, mark);
             let pops = |step: Step| matches!(step.action, Action::Run(command) if is_pop(command.spec.name));
             note_pop(call, || scripts.have_popped() || steps.iter().any(pops));
             // A command without a key may have done anything, and a watched transaction must never be refused.
@@ -455,6 +458,15 @@ fn needs_stamp(steps: &Steps) -> bool {
         |step: Step| matches!(step.action, Action::Mark | Action::Run(DataCommand { has_receipt: true, .. }));
     steps.iter().any(gives_one)
         && !steps.iter().any(|step| matches!(step.action, Action::Mark) && step.args().len() > 2)
+}
+
+/// The first mark of a transaction that uses no other key. Nothing shows that its key is whole, so it is taken like a mark
+/// outside `MULTI`. Beside a plain command, a key that [lacks its prefix](super::prefixes) would be of another slot.
+fn lone_mark<'a, N: Node>(call: &Call<N>, steps: &'a Steps) -> Option<Step<'a>> {
+    let first = steps.iter().find(|step| matches!(step.action, Action::Mark))?;
+    let is_lone = steps.iter().all(|step| matches!(step.action, Action::Mark | Action::Skip));
+    let is_of_library = call.routing.dialect != Dialect::Edkv && !call.is_on_replica();
+    (is_lone && is_of_library && needs_stamp(steps)).then_some(first)
 }
 
 /// What the transaction has seen, with the receipt that its client is given.
@@ -562,7 +574,14 @@ fn check_other_watches<N: Node>(
 }
 
 /// Completes the reply that begins at `start`, now that the shard's lock is free and the receipt is known.
-fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks: &[Blank], stamp: Option<Stamp>) {
+fn fill_blanks<N: Node>(
+    call: &mut Call<N>,
+    start: usize,
+    steps: &Steps,
+    blanks: &[Blank],
+    stamp: Option<Stamp>,
+    mark: Option<Receipt>,
+) {
     if blanks.is_empty() {
         return;
     }
@@ -577,7 +596,7 @@ fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks:
         copied = offset - start;
         match steps.at(step).action {
             Action::Run(_) => call.out().receipt(shown.receipt),
-            Action::Mark => call.out().receipt(shown.mark()),
+            Action::Mark => call.out().receipt(mark.unwrap_or(shown.mark())),
             Action::Script => unreachable!("a script writes its own reply"),
             Action::Skip => run_keyless(call, steps.at(step), step),
         }

@@ -51,6 +51,23 @@ fn a_mark_covers_every_shard_if_keys_like_its_own_are_stored_only_behind_a_prefi
 }
 
 #[test]
+fn a_mark_inside_multi_covers_every_shard_unless_a_plain_command_shares_its_slot() -> Result<()> {
+    let (cluster, [bare, .., prefixed]) = (two_shards()?, quarters());
+    let mark_before = |command: &[&str]| {
+        let mut node = connect_as(&cluster, "ioredis")?;
+        for queued in [&["MULTI"][..], &["ED.MARK", &bare], command] {
+            node.call(queued)?;
+        }
+        receipt(&node.call(&["EXEC"])?.as_array().context("the transaction has failed")?[0])
+    };
+    let (lone, beside_its_key) = (mark_before(&["PING"])?, mark_before(&["GET", &bare])?);
+    lose_a_put(&cluster, &prefixed, 1)?;
+    let mut node = connect_as(&cluster, "ioredis")?;
+    assert!(is_lost(&sync(&mut node, &bare, &lone)?), "the sync misses the prefixed key");
+    receipt(&sync(&mut node, &bare, &beside_its_key)?).map(drop)
+}
+
+#[test]
 fn a_sync_of_ioredis_depends_only_on_its_keys_shard() -> Result<()> {
     let (cluster, [key, next, _, other]) = (two_shards()?, quarters());
     let mut node = connect_as(&cluster, "ioredis")?;
