@@ -153,6 +153,7 @@ fn simulate(from: u64) -> Result<()> {
         ("ambush", 20_000),
         ("clock-steps", 10_000),
         ("forgotten-steps", 10_000),
+        ("clock-jumps", 10_000),
         ("sleep", 10_000),
         ("write-offs", 20_000),
         ("trials", 2_000),

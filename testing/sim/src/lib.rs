@@ -114,6 +114,8 @@ pub enum Target {
     ClockSteps,
     /// Like `clock-steps`, with restarts.
     ForgottenSteps,
+    /// Like `node`, with a minority of machines whose monotonic and wall clocks jump, alone and together.
+    ClockJumps,
     /// `node`, `long-faults`, `held-locks` and `clock-steps` in turn, with so few writes that faults find the shards asleep.
     Sleep,
 }
@@ -163,6 +165,7 @@ pub fn run(target: Target, seed: u64, trace: bool) -> Report {
         Target::BadDisks => World::<Node>::new(seed, trace, Scenario::with_damaged_disks).run(),
         Target::ClockSteps => World::<Node>::new(seed, trace, Scenario::with_clock_steps).run(),
         Target::ForgottenSteps => World::<Node>::new(seed, trace, Scenario::with_forgotten_steps).run(),
+        Target::ClockJumps => World::<Node>::new(seed, trace, |it| it.with_clock_jumps(seed)).run(),
         Target::Sleep => {
             let adapt = |it: Scenario| match seed % 8 {
                 0..5 => it,

@@ -24,7 +24,7 @@ const TARGETS: [(Target, u64); 13] = [
     (Target::Sleep, 400),
 ];
 /// These have not been swept for long enough to get seeds that are drawn from the commit.
-const NEW_TARGETS: [(Target, u64); 19] = [
+const NEW_TARGETS: [(Target, u64); 20] = [
     (Target::FeedKeys, 500),
     (Target::FieldExpiry, 1_000),
     (Target::Relapse, 100),
@@ -44,6 +44,7 @@ const NEW_TARGETS: [(Target, u64); 19] = [
     (Target::Trials, 100),
     (Target::LateThreads, 200),
     (Target::BadDisks, 200),
+    (Target::ClockJumps, 400),
 ];
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
@@ -118,7 +119,7 @@ fn must_reach(target: Target, count: Count) -> bool {
         Target::Trials => matches!(count, PlannedTrials | Handovers | CleanStops | SlowDisks | NarrowLinks),
         Target::LateThreads => matches!(count, StaleTimes | Partitions | Elections | Gets),
         Target::BadDisks => matches!(count, WritesWithoutRoom | PowerCuts | DamagedDisks | Syncs),
-        Target::ForgottenSteps => matches!(count, WallClockJumps | Crashes | Gets),
+        Target::ForgottenSteps | Target::ClockJumps => matches!(count, WallClockJumps | Crashes | Gets),
         Target::ClockSteps => matches!(count, WallClockJumps | Elections | Gets),
         Target::LongFaults => matches!(count, Moves | Deletions | Syncs | PutsLost | EmptyDisks),
         Target::Cluster => {

@@ -131,7 +131,7 @@ impl Asking {
         }
     }
 
-    fn begin_series(&mut self, rng: &mut Rng, poll: &mut Vec<u32>) {
+    pub(super) fn begin_series(&mut self, rng: &mut Rng, poll: &mut Vec<u32>) {
         self.roll.end_all(poll);
         (self.series, self.answer) = (rng.u64(..), None);
     }

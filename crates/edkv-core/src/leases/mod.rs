@@ -36,7 +36,7 @@ use self::retries::Retries;
 use self::roll::Ended;
 pub(crate) use self::roll::{Exchange, Ticket, View};
 use crate::node::Resources;
-use crate::replica::{Now, OwnClock, Shortage};
+use crate::replica::{Now, OwnClock, Shortage, longest_gap};
 
 /// With fewer replicas, busy shards keep their own leases. Their entries renew those anyway, and the nodes' heartbeats
 /// would add more packets than they could spare in probes.
@@ -222,7 +222,13 @@ impl Leases {
     pub fn review(&self, now: Now, node: NodeState) -> (Duties, Time) {
         let (state, mut duties) = (&mut *self.state.lock(), Duties::default());
         self.replicas.store(node.replicas, Relaxed);
-        state.clock.get_or_insert(OwnClock::new(now)).note_time(now, node.lease);
+        let clock = state.clock.get_or_insert(OwnClock::new(now));
+        // A gap may be a jump of both clocks, which followers would take for the shard's time. A longer one ends the lease.
+        let gap = now.time - clock.latest.time;
+        if gap > longest_gap(node.lease, node.heartbeat) && gap < node.lease {
+            state.asking.values_mut().for_each(|asking| asking.begin_series(&mut state.rng, &mut duties.poll));
+        }
+        clock.note_time(now, node.lease);
         let own = (node.shortage(), node.resources.memory.is_some_and(|it| it.retained.is_some()));
         let before = std::mem::replace(&mut state.own, own);
         if own.0.is_news_after(&before.0) || own.1 != before.1 {

@@ -75,7 +75,7 @@ pub use self::checkpoint::Checkpoint;
 use self::checkpoint::Checkpointing;
 use self::clock::Clock;
 pub use self::clock::WallTime;
-pub(crate) use self::clock::{OwnClock, has_stepped};
+pub(crate) use self::clock::{OwnClock, has_stepped, longest_gap};
 use self::committed_copy::CommittedCopy;
 use self::durable_keys::WantedRule;
 pub use self::feed::FeedError;

@@ -36,6 +36,7 @@ impl Shard {
         // its refusal.
         let receipt = self.replica.serving(now.time)?;
         match self.paused {
+            None if self.clock.may_have_jumped(now) => Err(Refusal::Settling),
             None => Ok(self.for_client(receipt)),
             Some(refusal) => Err(refusal),
         }

@@ -155,24 +155,6 @@ fn two_small_steps_within_a_minute_need_no_operator() {
     assert_eq!(group.call(0, "SET key 1 EX 600"), "OK");
 }
 
-/// As when a machine resumes from a suspension with a bad hardware clock.
-#[test]
-fn a_jump_of_both_clocks_of_one_machine_erases_no_key() {
-    for (jumper, absent) in [(0, None), (1, None), (0, Some(2)), (1, Some(2)), (1, Some(0)), (2, Some(0))] {
-        let mut group = Group::new();
-        group.call(0, "SET key 1 EX 3600");
-        group.wait();
-        group.cut_off.extend(absent);
-        group.jumps.insert(jumper, Duration::from_secs(7200));
-        (0..3).for_each(|_| group.wait());
-        group.cut_off.clear();
-        (0..3).for_each(|_| group.wait());
-        let serves = |&node: &u32| group.shards[node as usize].serving(group.clocks_of(node)).is_ok();
-        let leader = (0..3).find(serves).unwrap();
-        assert_eq!(group.call(leader, "EXISTS key"), "1", "node {jumper} jumped, without {absent:?}");
-    }
-}
-
 #[test]
 #[should_panic(expected = "known issue: the wrong clocks erase the key")]
 fn clocks_that_boot_wrong_together_beside_a_steady_one_expire_nothing_early() {

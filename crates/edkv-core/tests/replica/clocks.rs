@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ed_raft::{HistoryId, NodeId};
+use ed_raft::{HistoryId, NodeId, Refusal};
+use edkv_core::replica::WallTime;
 use edkv_log::Batch;
 use edkv_store::EXPIRY_IN_DOUBT;
 use edkv_wire::resp::Writer;
@@ -277,9 +278,13 @@ fn a_leader_that_wakes_under_a_long_lease_shortens_no_life() {
         group.now.time = group.now.time + Duration::from_secs(10);
         group.now.unix_ms += 10_000;
         group.skews.insert(0, skew);
-        assert!(group.shards[0].is_serving(group.now));
-        let time = group.shards[0].wall_time(group.clocks_of(0));
-        assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms), "skew {skew}");
+        assert_eq!(group.shards[0].serving(group.now), Err(Refusal::Settling), "the pause may be a jump");
+        for _ in 0..100 {
+            let time = group.shards[0].wall_time(group.clocks_of(0));
+            assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms), "skew {skew}");
+            group.tick();
+            assert!(group.shards[0].is_serving(group.now));
+        }
     }
 }
 
@@ -336,7 +341,8 @@ fn a_leader_that_knows_only_two_clocks_which_differ_expires_nothing_early() {
         group.wait();
         let time = group.shards[1].wall_time(group.clocks_of(1));
         assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms));
-        assert!(time.latest_ms - time.earliest_ms <= SLACK_MS);
+        // In those two seconds, the leader's monotonic clock may have run a tenth fast or slow.
+        assert!(time.latest_ms - time.earliest_ms <= 2000 / 9 + 35);
         group.call(1, "MSET during 1 doomed 1");
         group.call(1, "EXPIRE during 3600");
         group.call(1, "EXPIRE doomed 0");
@@ -566,7 +572,13 @@ fn right_clocks_agree_while_a_longer_lease_than_the_configured_one_runs_out() {
     // The followers' answers to the shorter lease would replace their longer grants.
     group.cut_off.insert(0);
     group.set_lease(200);
-    assert_exact_after(&group, 2000);
+    for drift in 1..=100 {
+        group.skews.extend([0, 1, 2].map(|node| (node, drift)));
+        group.pass(Duration::from_millis(20));
+        let now = group.clocks_of(0);
+        assert!(group.shards[0].is_serving(now));
+        assert_eq!(group.shards[0].wall_time(now), WallTime { earliest_ms: now.unix_ms, latest_ms: now.unix_ms });
+    }
 }
 
 impl Group {

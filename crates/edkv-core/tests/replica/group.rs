@@ -217,7 +217,8 @@ impl Group {
         let is_catching_up = self.catching_up.contains(&node);
         let state = NodeState { lease, heartbeat, version: 0, resources, replicas: 1, is_catching_up };
         self.carry_out(node, leases.review(self.clocks_of(node), state).0);
-        self.leases[node as usize].1 <= self.now.time || self.shards[node as usize].urgency() > Urgency::Idle
+        self.leases[node as usize].1 <= self.clocks_of(node).time
+            || self.shards[node as usize].urgency() > Urgency::Idle
     }
 
     fn carry_out(&mut self, node: u32, Duties { send, poll, poll_all }: Duties) {

@@ -2,6 +2,7 @@
 
 mod applying;
 mod backups;
+mod boot_clocks;
 mod budget;
 mod checkpoints;
 mod clock_jumps;

@@ -64,6 +64,8 @@ pub(crate) struct Scenario {
     pub(crate) has_small_clock_errors: bool,
     /// Whether those clocks are all but one, and are wrong only by steps forward.
     pub(crate) has_clock_steps: bool,
+    /// Whether those machines' monotonic clocks jump too. They then count as wild, but keep honest rates.
+    pub(crate) has_clock_jumps: bool,
     /// How long the faults continue.
     pub(crate) length: Duration,
     /// Whether monotonic clocks are *wild*: they may jump forwards, and run at any rate. Otherwise their rates differ
@@ -152,6 +154,7 @@ impl Scenario {
             wrong_wall_clocks: Vec::new(),
             has_small_clock_errors: false,
             has_clock_steps: false,
+            has_clock_jumps: false,
             shards: rng.u32(1..=max_shards as u32) as usize,
             length: lease * rng.u32(15..60),
             wild_clocks: rng.percent(20),
@@ -358,6 +361,19 @@ impl Scenario {
         let mut scenario = self.with_clock_steps();
         scenario.faults.push((Fault::Crash, 4));
         scenario
+    }
+
+    /// The monotonic and wall clocks of a minority jump. Some seeds have held locks, and some have sleeping shards.
+    pub(crate) fn with_clock_jumps(self, seed: u64) -> Self {
+        let mut scenario = self.with_clock_steps();
+        scenario.faults.push((Fault::Crash, 1));
+        scenario.wrong_wall_clocks.truncate(scenario.initial_voters as usize / 2);
+        let scenario = Self { has_clock_steps: false, has_clock_jumps: true, wild_clocks: true, ..scenario };
+        match seed % 4 {
+            0 => scenario.with_held_locks(),
+            1 => scenario.with_sleep(),
+            _ => scenario,
+        }
     }
 
     /// Locks are often held. That excuses an outage or an election, so there is no trial.

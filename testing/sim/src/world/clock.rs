@@ -1,5 +1,7 @@
 //! A machine's monotonic clock, which never goes back while the machine is up.
 
+use std::time::Duration;
+
 use ed_raft::Time;
 
 /// Rates are in thousandths of the true rate.
@@ -20,6 +22,10 @@ pub(super) struct Clock {
 impl Clock {
     pub(super) fn new(set_at: Time, set_to: Time, rate: u64) -> Self {
         Self { set_at, set_to, rate }
+    }
+
+    pub(super) fn jump(&mut self, by: Duration) {
+        self.set_to = self.set_to + by;
     }
 
     pub(super) fn is_wild(self) -> bool {

@@ -118,6 +118,9 @@ impl<H: Host> World<H> {
         if self.scenario.has_clock_steps && self.machines[id].process.is_none() {
             return;
         }
+        if self.scenario.has_clock_jumps && self.io.rng.percent(70) {
+            return self.jump_clocks(id);
+        }
         let halvings = if self.scenario.has_small_clock_errors { 26 } else { 14 };
         let error =
             self.io.rng.scaled(MAX_CLOCK_ERROR, halvings).as_millis() as i64 * self.io.rng.pick(&[1, 1, -1, -1, 0]);
@@ -125,6 +128,19 @@ impl<H: Host> World<H> {
         trace!(self, "  n{id}'s wall clock is set {error} ms ahead");
         self.io.stats.count(Count::WallClockJumps);
         self.machines[id].wall_clock_error_ms = error;
+    }
+
+    /// Moves a monotonic clock ahead, and mostly the wall clock with it, as a resume with a bad hardware clock does.
+    fn jump_clocks(&mut self, id: NodeId) {
+        let jump = self.io.rng.scaled(MAX_CLOCK_ERROR, 14);
+        // Two errors must not add up to one that is too small for a round trip to reveal.
+        let error_ms = self.machines[id].wall_clock_error_ms + jump.as_millis() as i64;
+        let is_both = self.io.rng.percent(70) && error_ms.abs() > 5000;
+        trace!(self, "  n{id}'s clock jumps {jump:.1?}{}", if is_both { ", with its wall clock" } else { "" });
+        self.io.stats.count(Count::WallClockJumps);
+        self.machines[id].clock.jump(jump);
+        self.machines[id].wall_clock_error_ms += if is_both { jump.as_millis() as i64 } else { 0 };
+        self.wake_by(id, self.event_queue.now);
     }
 
     /// Corrects the wall clock of a machine that is starting, if most machines would otherwise have started with clocks that

@@ -242,7 +242,7 @@ impl<H: Host> World<H> {
     }
 
     fn drift(&mut self, id: NodeId) {
-        let (rate, jump) = match self.scenario.wild_clocks {
+        let (rate, jump) = match self.scenario.wild_clocks && !self.scenario.has_clock_jumps {
             true if self.io.rng.percent(20) => {
                 (self.io.rng.pick(&WILD_RATES), self.io.rng.up_to(self.scenario.config.lease * 2))
             }

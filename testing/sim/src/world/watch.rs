@@ -165,7 +165,8 @@ impl<H: Host> World<H> {
     /// A leader's range must hold the true time, and while every clock is right it must be exactly the leader's own. A
     /// client would see a small error only if a key fell due within it, which takes hundreds of times as many seeds.
     pub(super) fn watch_wall_time(&mut self, id: NodeId) {
-        let is_checked = !self.scenario.wild_clocks && !self.scenario.has_small_clock_errors;
+        let has_honest_rates = !self.scenario.wild_clocks || self.scenario.has_clock_jumps;
+        let is_checked = has_honest_rates && !self.scenario.has_small_clock_errors;
         let Some(process) = self.machines[id].process.as_ref().filter(|_| is_checked) else { return };
         let now = self.io.clocks();
         for time in (0..self.scenario.shards).filter_map(|shard| process.host.wall_time(shard, now)) {

@@ -2,13 +2,14 @@
 //!
 //! A leader that hears two clocks which differ cannot tell from them which is wrong. But a range that once held the true
 //! time still does, if it is widened for drift. A clock that is far ahead of that range is the wrong one. Otherwise the
-//! doubt grows by an eighth of the time for which it lasts, and is not the wrong clock's whole error at once.
-
-use std::time::Duration;
+//! doubt grows by up to two ninths of the time for which it lasts, and is not the wrong clock's whole error at once.
 
 use super::WallTime;
-use super::bounds::{ClockBounds, drift_in};
+use super::bounds::ClockBounds;
 use crate::replica::Now;
+
+/// A lease lets clock rates differ by a tenth. If the other clock is right, this node's has all of that error.
+const DRIFT_PARTS: u64 = 9;
 
 /// Each end of the range, with the monotonic time in milliseconds at which that end was known.
 #[derive(Clone, Copy)]
@@ -31,10 +32,8 @@ impl Carried {
     }
 
     /// A long gap between two readings may be a jump of the monotonic clock, so it does not advance the earlier end.
-    pub(super) fn doubt_gap(&mut self, from: Now, to: Now, lease: Duration) {
-        if to.time - from.time > lease.max(Duration::from_millis(edkv_store::TOLERATED_DOUBT_MS)) {
-            self.earliest = (self.read(from).earliest_ms, to.monotonic_ms());
-        }
+    pub(super) fn doubt_gap(&mut self, from: Now, to: Now) {
+        self.earliest = (self.read(from).earliest_ms, to.monotonic_ms());
     }
 
     /// Whether a clock with these `bounds` is so far ahead of the range that it must be wrong. One that is behind is never
@@ -74,7 +73,8 @@ impl Carried {
     pub(super) fn read(self, now: Now) -> WallTime {
         let carry = |(unix_ms, then): (u64, u64)| {
             let now = now.monotonic_ms();
-            let slack = if mutant::on("carry-the-time-without-drift") { 0 } else { 2 + drift_in(now.abs_diff(then)) };
+            let drift = now.abs_diff(then) / DRIFT_PARTS;
+            let slack = if mutant::on("carry-the-time-without-drift") { 0 } else { 2 + drift };
             (unix_ms.saturating_add_signed(now.wrapping_sub(then) as i64), slack)
         };
         let ((earliest, early_slack), (latest, late_slack)) = (carry(self.earliest), carry(self.latest));

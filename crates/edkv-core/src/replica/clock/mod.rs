@@ -15,6 +15,9 @@
 //! majority. Meanwhile the leader keeps to the time on which a majority last agreed. A first report cannot show whether
 //! its clock has just been set, so it is treated likewise.
 //!
+//! All bounds are offsets from this node's monotonic clock, and so jump with it. A long gap between two readings may be such a
+//! jump. After one, a leader neither serves nor vouches for the time until a majority's reports show that it has passed.
+//!
 //! Even a majority may be wrong, as when clocks share a bad source. A step forward shows against the monotonic clock, and is
 //! not believed until it is [confirmed](steps).
 
@@ -51,6 +54,11 @@ const CALM_FOR: Duration = Duration::from_millis(20);
 /// A new leader does not wait for more clocks to narrow a range that is no wider than this.
 const HARMLESS_DOUBT_MS: u64 = 100;
 
+/// The longest time that a node's monotonic clock alone is trusted to have measured between two readings.
+pub(crate) fn longest_gap(lease: Duration, heartbeat: Duration) -> Duration {
+    lease.min(heartbeat + SILENCE).max(Duration::from_millis(edkv_store::TOLERATED_DOUBT_MS))
+}
+
 /// A range that contains the true Unix time, unless a majority of the clocks are wrong. The ends are usually equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct WallTime {
@@ -70,14 +78,18 @@ impl WallTime {
 /// One replica's knowledge of the time.
 #[repr(C)]
 pub(super) struct Clock {
-    /// First, as the only part that most commands read.
+    /// First, with the next field, as the only parts that most commands read.
     agreement: Agreement,
+    /// A leader's later reading comes after a [gap](longest_gap). Only a majority's reports can then extend this.
+    trusted_until: Time,
     own: OwnClock,
     peers: Peers,
     majority: MajorityClock,
     carried: Carried,
     /// The longest lease that this replica may be serving under. A lease outlasts a change to a shorter setting.
     longest_lease: Duration,
+    longest_gap: Duration,
+    gap_ended_at: Time,
     /// Since when this replica has been leading.
     leading_since: Option<Time>,
     is_awaited: bool,
@@ -89,11 +101,14 @@ impl Clock {
     pub(super) fn new(now: Now) -> Self {
         Self {
             agreement: Agreement::NONE,
+            trusted_until: Time::ZERO,
             own: OwnClock::new(now),
             peers: Peers::default(),
             majority: MajorityClock::OWN,
             carried: Carried::UNKNOWN,
             longest_lease: Duration::ZERO,
+            longest_gap: longest_gap(Duration::ZERO, Duration::ZERO),
+            gap_ended_at: Time::ZERO,
             leading_since: None,
             is_awaited: false,
             calm: None,
@@ -102,7 +117,8 @@ impl Clock {
 
     /// The clock of a child, whose members are on the same nodes.
     pub(super) fn for_child(&self) -> Self {
-        Self { own: self.own, peers: self.peers.clone(), carried: self.carried, ..Self::new(self.own.latest) }
+        let Self { own, carried, gap_ended_at, .. } = *self;
+        Self { own, peers: self.peers.clone(), carried, gap_ended_at, ..Self::new(own.latest) }
     }
 
     /// See [`OwnClock::inherit_steps`].
@@ -117,11 +133,15 @@ impl Clock {
     #[inline(always)]
     pub(super) fn prefetch_for_command(this: *const Self) {
         ed_raft::prefetch_at(ed_raft::field!(this.agreement));
+        ed_raft::prefetch_at(ed_raft::field!(this.trusted_until));
     }
 
     /// Call this with every input's time.
     pub(super) fn note_time(&mut self, now: Now) {
-        self.carried.doubt_gap(self.own.latest, now, self.longest_lease);
+        if now.time - self.own.latest.time > self.longest_gap {
+            self.carried.doubt_gap(self.own.latest, now);
+            self.gap_ended_at = now.time;
+        }
         self.own.note_time(now, self.longest_lease);
     }
 
@@ -133,6 +153,12 @@ impl Clock {
     /// Whether this is a new leader that must not serve yet, because it cannot tell the time.
     pub(super) fn is_awaited(&self) -> bool {
         self.is_awaited
+    }
+
+    /// Whether a leader must not serve at `now`, because its monotonic clock may have jumped.
+    #[inline(always)]
+    pub(super) fn may_have_jumped(&self, now: Now) -> bool {
+        now.time > self.trusted_until && !mutant::on("trust-a-gap")
     }
 
     /// The time by which `replica` expires keys while it leads.
@@ -182,7 +208,7 @@ impl Clock {
         let unix_ms = self.majority.corrected(now).max(earliest_ms).min(latest_ms);
         // Until the next review, a range that is not held counts this clock's vote, whatever the clock has been set to.
         let is_outdated = !self.majority.is_held && self.has_stepped_since_majority(now);
-        let knows_the_time = self.majority.has_majority && !is_outdated;
+        let knows_the_time = self.majority.has_majority && !is_outdated && !self.may_have_jumped(now);
         ClockReport {
             unix_ms,
             unconfirmed_ms: unix_ms.saturating_sub(now.unix_ms.saturating_sub(self.own.unconfirmed_ms)),
@@ -248,7 +274,9 @@ impl Clock {
             let (earliest_ms, latest_ms) =
                 (at(bounds.low).saturating_sub(before), at(bounds.high).saturating_add(after));
             self.carried = self.carried.succeeded_by(now, WallTime { earliest_ms, latest_ms });
-            self.carried.doubt_gap(now, self.own.latest, lease);
+            if self.own.latest.time - now.time > self.longest_gap {
+                self.carried.doubt_gap(now, self.own.latest);
+            }
             self.own.compare(WallTime { earliest_ms, latest_ms });
         }
     }
@@ -269,9 +297,15 @@ impl Clock {
             return;
         }
         self.longest_lease = if is_leading { self.longest_lease.max(lease) } else { lease };
+        self.longest_gap = longest_gap(self.longest_lease, replica.config().heartbeat);
         self.leading_since = is_leading.then(|| self.leading_since.unwrap_or(now.time));
         self.majority = self.combine(replica, now);
         self.agreement = self.majority.agreement(self.longest_lease);
+        self.trusted_until = match is_leading && (self.majority.has_majority || !self.may_have_jumped(now)) {
+            true if replica.membership().majority() == 1 => Time::NEVER,
+            true => now.time + self.longest_gap,
+            false => Time::ZERO,
+        };
         if self.majority.has_majority {
             let time = self.read(self.majority, now);
             self.carried.update(now, time);
@@ -341,6 +375,15 @@ impl Clock {
         membership.voters().filter(|it| it.vote == Vote::Whole).map(|it| it.id).chain(sharer).collect()
     }
 
+    /// Whether `count` of the other `voters` have been measured since the last gap, or have reported nearly every time that the
+    /// `silent` clocks allow. A lease keeper's probes bring such reports, and no measurement.
+    fn disproves_jump(&self, voters: &[NodeId], count: usize, silent: MajorityClock, now: Now) -> bool {
+        let is_measured = |&&id: &&NodeId| self.peers.clock_of(id).is_some_and(|it| it.since >= self.gap_ended_at);
+        let allowed_ms = now.monotonic_ms().saturating_add_signed(silent.earliest.high);
+        (now.time - self.own.latest.time <= self.longest_gap && voters.iter().filter(is_measured).count() >= count)
+            || allowed_ms.saturating_sub(self.peers.reached_by(voters, count)) <= self.longest_gap.as_millis() as u64
+    }
+
     fn combine(&self, replica: &Replica, now: Now) -> MajorityClock {
         if replica.leading().is_none() {
             return MajorityClock::OWN;
@@ -368,6 +411,7 @@ impl Clock {
         let awaits_reports = !heard.clone().all(|it| is_settled(&it));
         let last = MajorityClock { awaits_reports, ..self.majority };
         if (awaits_reports || !own_is_settled)
+            && !self.may_have_jumped(reading)
             && let Some(then) = last.own_when_heard.filter(|_| last.has_majority && now <= last.good_until)
         {
             return if own_is_settled || last.is_held { last } else { last.held(then, now, lease) };
@@ -399,6 +443,8 @@ impl Clock {
                 clock.earliest.high = clock.earliest.high.min(bounds.high);
                 clock.latest.low = clock.latest.low.max(bounds.low);
             }
+            clock.has_majority &= !self.may_have_jumped(reading)
+                || self.disproves_jump(&voters, majority - usize::from(own), clock, reading);
         }
         let clocks = known.map(SteppedClock::heard).chain([SteppedClock::own(own_clock, reading, lease, own)]);
         clock.without_steps = without_steps(clocks, majority, is_everyone);

@@ -14,7 +14,7 @@ const CONFIRMED_WITHIN_MS: u64 = 1000;
 #[derive(Clone, Copy)]
 pub(crate) struct OwnClock {
     /// The latest reading. Readings may arrive out of order.
-    pub(super) latest: Now,
+    pub(crate) latest: Now,
     /// When a reading last showed that the wall clock had been set.
     pub(super) stepped_at: Option<Time>,
     /// How far the wall clock has stepped forward, beyond what the shard has confirmed.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ed_raft::{NodeId, Replica, Term, Time};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::bounds::ClockBounds;
 use crate::replica::Now;
@@ -84,6 +85,8 @@ struct Peer {
     term: Term,
     at: Time,
     sent_ms: u64,
+    /// The wall clock that it gave, even if the report was too late for a measurement.
+    unix_ms: u64,
     /// The last measurement of that node's wall clock.
     clock: Option<HeardClock>,
 }
@@ -102,6 +105,13 @@ impl Peers {
         self.get(member)?.clock
     }
 
+    /// The latest time that `count` of these `members` have reached by their last reports. No clock of this node's affects it.
+    pub(super) fn reached_by(&self, members: &[NodeId], count: usize) -> u64 {
+        let mut times: SmallVec<[_; 8]> = members.iter().filter_map(|&id| self.get(id)).map(|it| it.unix_ms).collect();
+        times.sort_unstable();
+        times.len().checked_sub(count).map_or(0, |nth| times.get(nth).copied().unwrap_or(u64::MAX))
+    }
+
     /// What to echo in a report to `member`.
     pub(super) fn echo_for(&self, member: NodeId) -> Option<u64> {
         self.get(member).map(|peer| peer.sent_ms)
@@ -117,7 +127,7 @@ impl Peers {
 
     pub(super) fn record(&mut self, now: Now, lease: Duration, id: NodeId, term: Term, report: ClockReport) {
         let clock = HeardClock::after(self.clock_of(id), now, lease, report, now.time);
-        let peer = Peer { id, term, at: now.time, sent_ms: report.sent_ms, clock };
+        let peer = Peer { id, term, at: now.time, sent_ms: report.sent_ms, unix_ms: report.unix_ms, clock };
         match self.0.iter_mut().find(|it| it.id == id) {
             Some(earlier) => *earlier = peer,
             None => self.0.push(peer),
@@ -128,6 +138,7 @@ impl Peers {
     pub(super) fn record_watched(&mut self, now: Now, lease: Duration, id: NodeId, report: ClockReport, since: Time) {
         if let Some(peer) = self.0.iter_mut().find(|it| it.id == id && it.clock.is_none_or(|it| it.at < now.time)) {
             (peer.at, peer.clock) = (peer.at.max(now.time), HeardClock::after(peer.clock, now, lease, report, since));
+            peer.unix_ms = report.unix_ms;
         }
     }
 
