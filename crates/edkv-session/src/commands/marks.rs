@@ -36,7 +36,7 @@ pub(super) fn take<N: Node>(call: &mut Call<N>, args: Args) -> Result<Receipt> {
     let mut coverage = None;
     if let Some(family) = may_lack_prefix.and_then(|it| family_of_key(call.node, &shard, it)) {
         let counts;
-        (shard, counts) = await_counts(call, shard, slot, family)?;
+        (shard, counts) = await_counts(call, shard, slot, family, true)?;
         coverage =
             Some(Coverage::of_mark(&shard, family, &counts).for_client(call.routing.generation.takes_any_history()));
     }
@@ -51,10 +51,11 @@ fn await_counts<'a, N: Node>(
     mut shard: N::Locked<'a>,
     slot: u16,
     family: Family,
+    is_for_mark: bool,
 ) -> Result<(N::Locked<'a>, Counts), Stop> {
     let (now, since) = (call.now.time, call.routing.batch.began().unwrap_or(call.now.time));
-    // Among all shards, some failover is often under way, of which no news has come yet.
-    let counted_since = if family == Family::Cluster { since } else { Time::ZERO };
+    // A failover may be under way, of which no news has come yet.
+    let counted_since = if is_for_mark { since } else { Time::ZERO };
     match call.node.recent_counts(family, counted_since, call.now) {
         Some(counts) => Ok((shard, counts)),
         None if now < route::held_until(call) + BRIEF_HOLD => {
@@ -97,7 +98,7 @@ impl Stamp {
         if !shard.is_serving(call.now) {
             return Ok(Self(None));
         }
-        let (shard, counts) = await_counts(call, shard, slot, kin)?;
+        let (shard, counts) = await_counts(call, shard, slot, kin, false)?;
         Ok(Self(Some(Coverage::of_command(&shard, kin, &counts))))
     }
 
