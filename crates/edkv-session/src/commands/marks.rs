@@ -89,7 +89,9 @@ impl Stamp {
 
     #[inline(always)]
     fn may_be_due<N: Node>(call: &Call<N>) -> bool {
-        call.routing.generation == Generation::None && call.node.has_seen_split() && !call.is_on_replica()
+        matches!(call.routing.generation, Generation::None | Generation::Ids)
+            && call.node.has_seen_split()
+            && !call.is_on_replica()
     }
 
     #[inline(never)]
@@ -113,7 +115,8 @@ impl Stamp {
                 &call.node.recent_counts(kin, Time::ZERO, call.now).unwrap_or_default(),
             ))
         };
-        self.0.or_else(late).map_or(place, |it| it.at(place, &[]))
+        let coverage = self.0.or_else(late);
+        coverage.map_or(place, |it| it.for_client(call.routing.generation.takes_any_history()).at(place, &[]))
     }
 }
 

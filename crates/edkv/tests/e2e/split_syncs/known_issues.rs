@@ -73,7 +73,6 @@ fn a_scan_through_a_fixed_key_lists_both_halves_or_fails() {
 
 /// A scope of `8d601802` makes these calls, and syncs from its first receipt of each shard.
 #[test]
-#[should_panic(expected = "known issue: the scope's sync misses the other half")]
 fn an_old_scope_that_marks_after_its_put_covers_both_halves() {
     let put_and_mark = |node: &mut Connection, key: &str| {
         let put = greet_without_families(node).and_then(|()| node.call(&["ED.SET", key, "1"]))?;
