@@ -80,12 +80,7 @@ impl GossipUpdate {
         if self.cluster_id != host.placement().cluster_id {
             return;
         }
-        // One member's word adds no node here, if this node can read the meta group's log for itself.
-        let known = host.placement();
-        let has_log = known.holders(edkv_wire::META_GROUP).any(|it| it.number == host.id().0);
-        let is_credible =
-            |told: &edkv_cluster::Placement| !has_log || told.nodes.iter().all(|it| known.node(it.number).is_some());
-        if let Some(placement) = self.placement.and_then(|update| known.updated(update)).filter(is_credible) {
+        if let Some(placement) = self.placement.and_then(|update| host.placement().updated(update)) {
             host.learn(placement);
         }
         self.successor.into_iter().for_each(|heard| host.desk().hear_of(&host.placement(), &heard));

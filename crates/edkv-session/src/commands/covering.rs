@@ -49,7 +49,7 @@ fn scan<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     };
     if let Some(&shard) = shards.get(first).filter(|_| call.is_on_replica()) {
         let next = |within| cursor_at(first + usize::from(within == 0), within);
-        let step = replica::scan_shard(call, args, (node.first_slot(shard), None), within, &scan, next);
+        let step = replica::scan_shard(call, args, node.first_slot(shard), within, &scan, next);
         return step.map_err(|stop| replica::without_redirection(call, shard, stop));
     }
     let mut found = Found::for_reply_to(call, args);

@@ -11,7 +11,6 @@ use edkv_store::Scan;
 use edkv_wire::resp::Writer;
 use edkv_wire::{ErrorReply, is_feed_name, slot};
 
-use super::splits::Generation;
 use super::withheld::{conclude_on_shards, note_unsettled};
 use super::{feed, replica, splits};
 use crate::acl::KeyFilter;
@@ -81,22 +80,16 @@ impl Found {
     }
 }
 
-/// `ED.SCAN key cursor [SCAN's options] [FEED prefix ...] [SHARD]`: one step of a scan of the shard of `key`. Redirected
-/// like any keyed command. `FEED` leaves only the keys that a read of the feed with the same prefixes follows.
+/// `ED.SCAN key cursor [SCAN's options] [FEED prefix ...]`: one step of a scan of the shard of `key`. Redirected like any
+/// keyed command. `FEED` leaves only the keys that a read of the feed with the same prefixes follows.
 fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    // Each other option has two words.
-    let says_shard = args.len().is_multiple_of(2) && args[args.len() - 1].eq_ignore_ascii_case(b"shard");
-    let words = &args[2..args.len() - usize::from(says_shard)];
-    // The import of `8d601802` scans each shard in this way, and fails by itself if a split comes between.
-    let is_old_import = call.routing.generation == Generation::Ids && call.routing.generation.is_made_up(args[1]);
-    let key_in_doubt = Some(args[1]).filter(|_| !says_shard && !is_old_import);
     if call.is_on_replica() {
-        let (cursor, scan) = cursor_and_options(words)?;
+        let (cursor, scan) = cursor_and_options(&args[2..])?;
         call.routing.listed_by = None;
-        return replica::scan_shard(call, args, (slot(args[1]), key_in_doubt), cursor, &scan, |next| next);
+        return replica::scan_shard(call, args, slot(args[1]), cursor, &scan, |next| next);
     }
-    let (mut prefixes, mut others) = (Vec::new(), vec![words[0]]);
-    for option in words[1..].chunks(2) {
+    let (mut prefixes, mut others) = (Vec::new(), vec![args[2]]);
+    for option in args[3..].chunks(2) {
         match option {
             [name, prefix] if name.eq_ignore_ascii_case(b"feed") => prefixes.push(*prefix),
             _ => others.extend(option),
@@ -116,12 +109,10 @@ fn scan_shard<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     };
     let slot = slot(args[1]);
     let shard = route::enter(call, slot, false)?;
-    // A scan for a feed is held to the slots of its stream.
-    let is_for_feed = !prefixes.is_empty() || is_feed_name(args[1]);
     if shard.is_serving(call.now) {
-        splits::check_scan(call, &shard, cursor, key_in_doubt.filter(|_| !is_for_feed))?;
+        splits::check_scan(call, &shard, cursor)?;
     }
-    if is_for_feed {
+    if !prefixes.is_empty() || is_feed_name(args[1]) {
         feed::check_scan(&shard, call.now, args[1], cursor)?;
     }
     let (next, _) = read_whole_on(call, shard, slot, step)?;

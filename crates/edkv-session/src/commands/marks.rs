@@ -36,7 +36,7 @@ pub(super) fn take<N: Node>(call: &mut Call<N>, args: Args) -> Result<Receipt> {
     let mut coverage = None;
     if let Some(family) = may_lack_prefix.and_then(|it| family_of_key(call.node, &shard, it)) {
         let counts;
-        (shard, counts) = await_counts(call, shard, slot, family, true)?;
+        (shard, counts) = await_counts(call, shard, slot, family)?;
         coverage =
             Some(Coverage::of_mark(&shard, family, &counts).for_client(call.routing.generation.takes_any_history()));
     }
@@ -51,11 +51,10 @@ fn await_counts<'a, N: Node>(
     mut shard: N::Locked<'a>,
     slot: u16,
     family: Family,
-    is_for_mark: bool,
 ) -> Result<(N::Locked<'a>, Counts), Stop> {
     let (now, since) = (call.now.time, call.routing.batch.began().unwrap_or(call.now.time));
-    // A failover may be under way, of which no news has come yet.
-    let counted_since = if is_for_mark { since } else { Time::ZERO };
+    // Among all shards, some failover is often under way, of which no news has come yet.
+    let counted_since = if family == Family::Cluster { since } else { Time::ZERO };
     match call.node.recent_counts(family, counted_since, call.now) {
         Some(counts) => Ok((shard, counts)),
         None if now < route::held_until(call) + BRIEF_HOLD => {
@@ -89,9 +88,7 @@ impl Stamp {
 
     #[inline(always)]
     fn may_be_due<N: Node>(call: &Call<N>) -> bool {
-        matches!(call.routing.generation, Generation::None | Generation::Ids)
-            && call.node.has_seen_split()
-            && !call.is_on_replica()
+        call.routing.generation == Generation::None && call.node.has_seen_split() && !call.is_on_replica()
     }
 
     #[inline(never)]
@@ -100,7 +97,7 @@ impl Stamp {
         if !shard.is_serving(call.now) {
             return Ok(Self(None));
         }
-        let (shard, counts) = await_counts(call, shard, slot, kin, false)?;
+        let (shard, counts) = await_counts(call, shard, slot, kin)?;
         Ok(Self(Some(Coverage::of_command(&shard, kin, &counts))))
     }
 
@@ -115,8 +112,7 @@ impl Stamp {
                 &call.node.recent_counts(kin, Time::ZERO, call.now).unwrap_or_default(),
             ))
         };
-        let coverage = self.0.or_else(late);
-        coverage.map_or(place, |it| it.for_client(call.routing.generation.takes_any_history()).at(place, &[]))
+        self.0.or_else(late).map_or(place, |it| it.at(place, &[]))
     }
 }
 

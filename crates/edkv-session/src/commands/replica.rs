@@ -116,7 +116,7 @@ pub(super) fn shards_to_scan<N: Node>(call: &Call<N>) -> Result<Vec<u32>> {
 pub(super) fn scan_shard<N: Node>(
     call: &mut Call<N>,
     args: Args,
-    (slot, key_in_doubt): (u16, Option<&[u8]>),
+    slot: u16,
     cursor: u64,
     scan: &Scan,
     for_client: impl FnOnce(u64) -> u64,
@@ -131,7 +131,7 @@ pub(super) fn scan_shard<N: Node>(
         opened = Err(Unserved::ForLeader);
     }
     if opened.is_ok() {
-        splits::check_scan(call, &shard, cursor, key_in_doubt)?;
+        splits::check_scan(call, &shard, cursor)?;
     }
     let step = opened.map(|ran| (ran, shard.store().scan(cursor, scan, &mut work, |key| found.add(key))));
     let (ran, next) = route::leave(call, shard, slot, step)?;

@@ -6,7 +6,6 @@ use edkv_core::lineage;
 use edkv_core::replica::{Now, Shard};
 use edkv_wire::{ErrorReply, feed_name, history_of_feed, slot};
 
-use super::marks;
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result};
 
@@ -112,28 +111,10 @@ pub(super) fn names_stream(key: &[u8], shard: &Shard, now: Now) -> bool {
     history_of_feed(key).is_some_and(|era| present_era(shard, now) == Some(era))
 }
 
-/// Refuses a step of `ED.SCAN` whose scan would miss the keys that a split has taken away. `key_in_doubt` is for
-/// [`check_key`].
-pub(super) fn check_scan<N: Node>(
-    call: &Call<N>,
-    shard: &Shard,
-    cursor: u64,
-    key_in_doubt: Option<&[u8]>,
-) -> Result<(), ErrorReply> {
+/// Refuses a step of `ED.SCAN` whose scan would miss the keys that a split has taken away.
+pub(super) fn check_scan<N: Node>(call: &Call<N>, shard: &Shard, cursor: u64) -> Result<(), ErrorReply> {
     if shard.may_predate_split(cursor) {
         return Err(ErrorReply::Other("SPLIT the shard was split during this scan; scan each of its parts".into()));
     }
-    check_client(call, shard)?;
-    key_in_doubt.filter(|_| cursor == 0).map_or(Ok(()), |key| check_key(call, shard, key))
-}
-
-/// Refuses to begin a scan or a feed through `key`, if a program may let that key stand for more than the shard now has.
-/// Call this unless the client has said `SHARD`.
-pub(super) fn check_key<N: Node>(call: &Call<N>, shard: &Shard, key: &[u8]) -> Result<(), ErrorReply> {
-    if marks::kin_of(call.node, shard).is_none() || names_stream(key, shard, call.now) {
-        return Ok(());
-    }
-    let (first, last) = slots_of(call.node, shard).into_inner();
-    let why = format!("SPLIT the shard was split, and this key's part has only the slots {first} to {last}");
-    Err(ErrorReply::Other(format!("{why}; add SHARD to get that part, and visit the other parts too").into()))
+    check_client(call, shard)
 }

@@ -121,13 +121,7 @@ impl Pipeline {
             let count = count.to_string();
             let command: Vec<&[u8]> = shard_key.map_or(vec![b"SCAN"], |key| vec![b"ED.SCAN", key.as_bytes()]);
             let command = [&command[..], &[cursor, b"MATCH", pattern, b"COUNT", count.as_bytes()]].concat();
-            let [reply] = match self.send([&command]).await {
-                // Earlier builds lack the word, and never ask for it.
-                Err(Fault::Fatal(error)) if error.to_string().contains("\"SPLIT ") => {
-                    self.send([&[&command[..], &[b"SHARD"]].concat()]).await?
-                }
-                replies => replies?,
-            };
+            let [reply] = self.send([&command]).await?;
             scan_step(reply)
         };
         let (next, mut keys) = step.await.map_err(Fault::into_error)?;

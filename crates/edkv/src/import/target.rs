@@ -168,12 +168,8 @@ impl Target {
 
     /// One step of a scan of `shard`.
     pub(super) async fn scan(&self, shard: u32, cursor: &[u8], pattern: &[u8]) -> Result<ScanStep, Fault> {
-        let (key, args) = (self.key_for(shard), [cursor, b"MATCH", pattern, b"COUNT", b"1000", b"SHARD"]);
-        // Earlier builds lack the last word, and never ask for it.
-        scan_step(match self.command("ED.SCAN", key, &args[..5]).await {
-            Err(Error::Rejected(error)) if error.code() == "SPLIT" => self.call("ED.SCAN", key, &args).await?,
-            reply => reply?,
-        })
+        let args = [cursor, b"MATCH", pattern, b"COUNT", b"1000"];
+        scan_step(self.call("ED.SCAN", self.key_for(shard), &args).await?)
     }
 
     pub(super) fn key_for(&self, shard: u32) -> &[u8] {

@@ -17,14 +17,14 @@ pub(crate) use self::follow::{Following, stop_following};
 use self::reply::{News, SKIPS_WAIT};
 pub(super) use self::request::parse_prefixes;
 use self::request::{Request, parse_id};
-use super::{Progress, marks, splits};
+use super::{Progress, splits};
 use crate::dispatch::{Keys, route};
 use crate::{Args, Call, Command, Flags, Node, Result, Stop, Suspended, bad_input};
 
 pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
     let flags = Flags::DATA | Flags::NO_MULTI;
     vec![
-        Command::new("ed.feed", -2, flags, locate).keys(Keys::First).family("stream"),
+        Command::new("ed.feed", 2, flags, locate).keys(Keys::First).family("stream"),
         Command::new("ed.follow", -1, flags | Flags::SLOW, follow::follow).family("stream"),
     ]
 }
@@ -66,15 +66,11 @@ impl BlockedRead {
     }
 }
 
-/// `ED.FEED key [SHARD]`
+/// `ED.FEED key`
 fn locate<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    let (slot, says_shard) = marks::parse(args).map_err(|_| bad_input("syntax error: use ED.FEED key [SHARD]"))?;
+    let slot = slot(args[1]);
     let mut shard = route::enter(call, slot, false)?;
     splits::check_client(call, &shard)?;
-    // Our own clients check the slots afterwards.
-    if !says_shard && !call.routing.generation.is_made_up(args[1]) && shard.is_serving(call.now) {
-        splits::check_key(call, &shard, args[1])?;
-    }
     let (answer, slots) = (shard.locate_feed(call.now, slot), splits::slots_of(call.node, &shard));
     let (era, end) = leave_feed(call, shard, slot, answer)?;
     let (name, out) = (feed_name(&slots, era), call.out());
@@ -98,7 +94,7 @@ pub(super) fn check_scan(shard: &Shard, now: Now, key: &[u8], cursor: u64) -> Re
     match era {
         Some(era) if era.ended_by.is_none() => Ok(()),
         _ => Err(ErrorReply::Other(
-            "SPLIT the shard was split; begin again with ED.FEED key SHARD, for each of its parts".into(),
+            "SPLIT the shard was split; begin again with ED.FEED and this key, for each of its parts".into(),
         )),
     }
 }

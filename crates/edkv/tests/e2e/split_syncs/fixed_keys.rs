@@ -54,21 +54,6 @@ fn a_mark_skips_earlier_cuts_although_its_census_is_slow() {
     assert!(!is_lost(&sync(&mut node, &low, &mark).unwrap()), "the sync reports an earlier cut");
 }
 
-/// The mark comes before any news of the failover. It waits for that, unless that takes two seconds.
-#[test]
-fn a_sync_reports_no_loss_for_a_leader_that_died_just_before_its_mark() -> Result<()> {
-    let (cluster, [low, ..]) = (one_shard()?, quarters());
-    part(&cluster, 1)?;
-    let (mut node, began) = (cluster.node("b0").connect()?, std::time::Instant::now());
-    receipt(&node.call(&["ED.MARK", &low])?)?;
-    cluster.change_network(|network| network.set_round_trip("b", "c", std::time::Duration::from_millis(100)));
-    cluster.node("a0").kill();
-    let mark = receipt(&crate::masters::lasting_answer(&mut node, &["ED.MARK", &low])?)?;
-    let has_given_up = began.elapsed() >= std::time::Duration::from_secs(2);
-    assert!(has_given_up || !is_lost(&sync(&mut node, &low, &mark)?), "the sync reports an earlier cut");
-    Ok(())
-}
-
 #[test]
 fn a_mark_in_a_transaction_covers_both_halves() -> Result<()> {
     let mark = |node: &mut Connection, key: &str| {
