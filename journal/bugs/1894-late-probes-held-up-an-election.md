@@ -1,6 +1,6 @@
 # A sick leader's late probes held up an election
 
-**Found by** CI, in `raft` seed 257769594429414. It is open.
+**Found by** CI, in `raft` seed 257769594429414.
 
 **How it showed.** A leader on a very narrow link stopped its shard for over 3 s.
 
@@ -10,6 +10,4 @@
 - The fourth pre-vote won, but the voter then heard another probe, and gave no vote.
 - The candidate's term deposed the leader before its deadline. The leader had the longest log, so it campaigned at once and got the pre-votes, over the same narrow link.
 
-**Not yet tried.** A leader that is deposed after a follower has met its challenge could go on probation as if it had resigned.
-
-**The test.** `a_sick_leaders_late_probes_hold_up_no_election` is expected to fail.
+**The fix** and its test are in [a later page](2320-sick-leaders-that-outlasted-three-seconds.md).

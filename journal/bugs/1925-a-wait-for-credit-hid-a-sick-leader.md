@@ -9,6 +9,6 @@ Found by a sweep of the simulator, in `feed` seed 7000001902.
 **Cause.** Writers first waited seven leases for a follower's credit. The leader had no tail in that time, so its whole deadline began only at the next write.
 
 **What failed.** "Count a wait for a follower's credit against a sick leader" had the leader judge its next write sooner, and this outage took 2.6 s.
-But `a_stop_in_a_flood_loses_nothing_although_every_link_stalls_for_many_leases` then failed, so we took the change out. That failure was not traced. The bug is open.
+But `a_stop_in_a_flood_loses_nothing_although_every_link_stalls_for_many_leases` then failed, so we took the change out. That failure was not traced.
 
-**Test.** `a_wait_for_a_followers_credit_counts_against_a_sick_leader`, which is expected to fail.
+**The fix** and its test are in [a later page](2320-sick-leaders-that-outlasted-three-seconds.md).

@@ -305,7 +305,17 @@ impl Health {
         self.inquiry.iter_mut().for_each(|it| it.contest.outdone_until = now + lease * OUTDONE);
     }
 
-    /// Notes that a write has waited so long for other groups' tails. Its own wait is then part of the same outage.
+    /// Whether a follower has lately said so.
+    pub(crate) fn is_outdone(&self, now: Time) -> bool {
+        self.inquiry.is_some_and(|it| now < it.contest.outdone_until)
+    }
+
+    /// Whether the links crawl, and a follower's are beyond doubt better. The leader then waits only for its deadline.
+    pub(crate) fn has_lost_contest(&self, now: Time) -> bool {
+        self.inquiry.is_some_and(|it| it.is_crawling && it.contest.is_lost(now))
+    }
+
+    /// Notes that a write has been held back for so long. Its wait to commit is then part of the same outage.
     pub(crate) fn note_link_wait(&mut self, now: Time, wait: Duration, lease: Duration) {
         if wait >= lease * (DEADLINE - COUNTED) {
             self.suspect_until = self.suspect_until.max(now + lease * 2);

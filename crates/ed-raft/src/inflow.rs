@@ -117,9 +117,10 @@ impl RaftCore {
         true
     }
 
-    /// Puts off an election at another replica's request. Returns whether it did.
+    /// Puts off an election at another replica's request, unless this replica's links are better than the leader's.
+    /// Returns whether it did.
     pub(crate) fn on_congested(&mut self, now: Time) -> bool {
-        self.wait_for_leader(now, self.config.batch_limit()).is_some()
+        !self.tester.has_passed(now, &self.config) && self.wait_for_leader(now, self.config.batch_limit()).is_some()
     }
 
     /// Puts off an election for the length of `wait`, and returns the leader, unless that has been silent for too long.

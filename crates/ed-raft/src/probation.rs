@@ -28,7 +28,7 @@ pub(crate) enum Cause {
     Unknown,
     /// The replica has lost two terms in a row, or restarted as a leader with a tail.
     Suspected,
-    /// The replica's own [health](crate::health) made it resign.
+    /// The replica's own [health](crate::health) made it resign, or was about to.
     Resigned,
 }
 
@@ -169,10 +169,11 @@ impl RaftCore {
     }
 
     /// A rival asks for a pre-vote in the term that this replica lost over a lease ago. So the others could elect nobody either, and
-    /// the fault was not this replica's own.
+    /// the fault was not this replica's own. After a restart that takes longer: they may have been waiting for a queue.
     pub(crate) fn note_rival(&mut self, now: Time) {
-        let (has_led, limit) = (self.log.last().term == self.term() && self.is_claimant(), self.config.lease);
+        let has_led = self.log.last().term == self.term() && self.is_claimant();
         let is_cleared = |it: &&mut Probation| {
+            let limit = if it.guess.is_some() { self.config.queue_timeout() } else { self.config.lease };
             has_led && it.cause == Cause::Suspected && it.failed_at.is_some_and(|at| now - at >= limit)
         };
         self.probation.iter_mut().filter(is_cleared).for_each(Probation::stop_yielding);

@@ -26,6 +26,8 @@ const MAX_OUTBOX: usize = 64;
 /// The election timeout doubles after each failed campaign, at most this many times. By default that reaches 3 to 6
 /// seconds, which allows for flushes of a second or two.
 const MAX_BACKOFF: u32 = 6;
+/// An election that ends this many leases after the follower lease counts as a stall.
+const LEASES_OF_A_STALL: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct RaftCore {
@@ -52,13 +54,15 @@ pub(crate) struct RaftCore {
     pub(crate) probation: Option<Probation>,
     pub(crate) tester: Tester,
     pub(crate) arrears: Arrears,
-    /// When a leader last said that it was [stalled](Body::Stalled).
+    /// When a leader last said that it was [stalled](Body::Stalled), or there was another sign of that.
     pub(crate) stall_heard_at: Option<Time>,
     /// See [`Replica::note_received`](crate::Replica::note_received).
     pub(crate) received: u64,
     pub(crate) inflow: Inflow,
     /// See [`Replica::note_disk_wait`](crate::Replica::note_disk_wait).
     pub(crate) disk_wait: Duration,
+    /// See [`Replica::note_slow_flushes`](crate::Replica::note_slow_flushes).
+    pub(crate) slow_flushes: Duration,
     /// See [`Replica::set_floor`](crate::Replica::set_floor).
     pub(crate) floor: Option<Floor>,
     /// The last leader whose log contradicted an entry that is committed here, and its term. Cleared once this replica
@@ -102,8 +106,7 @@ pub(crate) struct ElectionState {
     /// The last term in which this replica's pre-vote crossed a weaker one, and until when it withholds its own from
     /// such rivals.
     pub(crate) withholds: Option<(Term, Time)>,
-    /// After voting, the replica starts no campaign before this time. The candidate may be waiting for a slower voter's
-    /// disk.
+    /// The replica starts no campaign before this time. A candidate may be waiting for its disk, or a slower voter's.
     pub(crate) waits_until: Time,
     /// A lease after an election timeout last found this replica's vote unflushed. The other voters' disks may be as slow.
     pub(crate) slow_until: Time,
@@ -140,6 +143,7 @@ impl RaftCore {
             received: 0,
             inflow: Inflow::default(),
             disk_wait: Duration::ZERO,
+            slow_flushes: Duration::ZERO,
             floor: None,
             conflict: None,
             stepped_down: None,
@@ -395,6 +399,23 @@ impl RaftCore {
     pub(crate) fn await_campaign(&mut self, now: Time) {
         let limit = self.config.stagger * (1 << self.election.campaigns.min(MAX_BACKOFF));
         self.campaign_at = now + limit + self.up_to(limit);
+    }
+
+    /// Call this at a sign of another's campaign. That candidate asks for no vote until it has flushed its own, and its disk
+    /// may be as slow as this one. A rival's later term would need every flush again. Only a tail is worth that.
+    pub(crate) fn await_candidates_disk(&mut self, now: Time) {
+        if !self.is_claimant() {
+            let wait = self.slow_flushes.min(self.config.grace_period());
+            self.election.waits_until = self.election.waits_until.max(now + wait);
+        }
+    }
+
+    /// Call this on winning an election. If that came long after the last leader, the group has no time for the whole
+    /// [deadline](crate::health) of a faulty successor.
+    pub(crate) fn note_win(&mut self, now: Time) {
+        if self.last_leader.is_some() && now - self.follower_lease_end() >= self.config.lease * LEASES_OF_A_STALL {
+            self.stall_heard_at = Some(now);
+        }
     }
 
     pub(crate) fn can_back_off(&self) -> bool {

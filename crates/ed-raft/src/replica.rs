@@ -147,6 +147,11 @@ impl Replica {
         self.core.disk_wait = wait;
     }
 
+    /// Reports how long a new write waits for the disk, or zero if flushes are fast. The replica gives a candidate that long.
+    pub fn note_slow_flushes(&mut self, wait: Duration) {
+        self.core.slow_flushes = wait;
+    }
+
     /// Reports that the host has dropped entries that it had no room for, so that the leader does not blame its links.
     pub fn note_dropped(&mut self, now: Time) {
         if let Role::Follower(follower) = &mut self.role {
@@ -425,8 +430,8 @@ impl Replica {
         self.core.probation.get_or_insert_with(|| Probation::new(Time::ZERO, Cause::Unknown, Sample::default()));
     }
 
-    /// Reports that this leader's next write has been waiting `since` then for other groups' entries to cross the same
-    /// links. Call this at each tick while the write waits. After a long wait, the leader judges its links sooner.
+    /// Reports that this leader's next write has been waiting `since` then for other entries to cross its links. Call this
+    /// while the write waits, and once it is appended. After a long wait, the leader judges its links sooner.
     pub fn note_link_wait(&mut self, now: Time, since: Time) {
         if let Ok((leader, core)) = self.as_leader_mut() {
             leader.note_link_wait(core, now, since);

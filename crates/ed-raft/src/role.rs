@@ -329,6 +329,7 @@ impl Role {
             if core.hard.vote.is_some() {
                 core.election.waits_until = now + core.config.lease;
             }
+            core.await_candidates_disk(now);
         }
         header.term == core.term()
     }
@@ -372,6 +373,7 @@ impl Role {
             core.election.waits_until = now + core.config.lease;
         }
         // Yield to the candidate.
+        core.await_candidates_disk(now);
         match self {
             Self::Follower(follower) => {
                 follower.likely_leader = (!request.pre).then_some(from.from);
@@ -461,6 +463,7 @@ impl Role {
             Self::Candidate(_) => {
                 core.probation.iter_mut().for_each(Probation::stop_yielding);
                 core.conflict = None;
+                core.note_win(now);
                 *self = Self::Leader(Leader::start(core, now));
             }
             _ => {}

@@ -259,19 +259,28 @@ fn a_link_test_that_an_earlier_fault_held_up_keeps_no_sick_leader() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the outage is too long")]
 fn a_wait_for_a_followers_credit_counts_against_a_sick_leader() {
-    assert_no_long_outage(Target::Feed, 7_000_001_902);
+    pass(Target::Feed, 7_000_001_902, 1);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the outage is too long")]
-fn a_sick_leaders_late_probes_hold_up_no_election() {
-    assert_no_long_outage(Target::Raft, 257_769_594_429_414);
+fn a_wait_for_the_budget_counts_against_a_sick_leader_at_its_next_write() {
+    pass(Target::Node, 9_100_193_286, 1);
 }
 
-fn assert_no_long_outage(target: Target, seed: u64) {
-    let report = run(target, seed, false);
-    assert_eq!(report.to_string().matches("[Outage]").count(), report.violations.len(), "{report}");
-    assert!(report.violations.is_empty(), "known issue: the outage is too long: {report}");
+#[test]
+fn a_sick_leaders_late_probes_hold_up_no_election() {
+    pass(Target::Raft, 257_769_594_429_414, 1);
+    pass(Target::Raft, 9_200_250_535, 1);
+    pass(Target::Raft, 9_200_352_771, 1);
+}
+
+#[test]
+fn a_sick_leader_that_restarts_leaves_the_next_term_to_others() {
+    pass(Target::Raft, 9_000_028_653, 1);
+}
+
+#[test]
+fn a_sick_successor_is_on_trial_after_a_late_election() {
+    pass(Target::Raft, 9_200_399_382, 1);
 }

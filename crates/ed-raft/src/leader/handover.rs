@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use super::Leader;
 use super::storing::DiskCheck;
+use crate::probation::Cause;
 use crate::raft_core::RaftCore;
 use crate::{AppendEntries, Body, ChangeError, Member, Message, NodeId, Phase, Release, Time};
 
@@ -229,8 +230,9 @@ impl Leader {
     }
 
     /// Call this before stepping down unwillingly. Asks the voters for a [reprieve](crate::reprieve), if there is a tail to lose.
+    /// A leader that was about to resign does not.
     pub(crate) fn claim_next_term(&self, core: &mut RaftCore, now: Time) {
-        if self.cause_for_probation(core, now).is_some() {
+        if self.cause_for_probation(core, now).is_some_and(|it| it != Cause::Resigned) {
             let body =
                 Body::Release { release: Release(core.log.last()), successor: Some(core.id), may_overtake: true };
             self.followers.keys().for_each(|&id| core.send(id, body.clone()));

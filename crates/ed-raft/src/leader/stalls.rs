@@ -122,8 +122,11 @@ impl Leader {
     }
 
     fn sum_up(&self, core: &RaftCore, now: Time, since: Time) -> Followers {
+        let lease = core.config.lease;
+        // Behind a long queue, a follower answers only old rounds, or none. It still says that it waits.
+        let is_waiting = |it: &Progress| self.health.is_outdone(now) && now < it.waits_until + lease;
         let is_able = |it: &Progress| {
-            it.heard().is_some_and(|round| now - round.sent < core.config.lease * LEASES_OF_SILENCE)
+            (it.heard().is_some_and(|round| now - round.sent < lease * LEASES_OF_SILENCE) || is_waiting(it))
                 && matches!(it.phase, Phase::Running | Phase::Probation)
                 && it.reports.latest.is_none_or(|report| !report.is_busy)
         };
@@ -133,7 +136,7 @@ impl Leader {
         let could_take_over =
             core.log.membership().quorum_value(able).is_some() || self.followers.values().any(has_rival);
 
-        let interval = core.config.lease / QUESTIONS_IN_A_LEASE;
+        let interval = lease / QUESTIONS_IN_A_LEASE;
         let received = |it: &Progress| it.reports.moved(since..self.health.clock(), interval, it.held);
         let moved = |it: &Progress| match it.flushed.min(core.disk.flushed()) == core.log.last().index {
             true => u64::MAX,
@@ -175,7 +178,11 @@ impl Leader {
         let is_again = core.probation.is_some() && now - self.elected_at < core.config.grace_period();
         // A leader that is deposed before any quorum could respond has only lost a race between candidates.
         let has_lost_a_race = self.confirmed.is_none() && now < self.step_down_at(core);
-        let cause = if is_again { Cause::Suspected } else { Cause::Unknown };
+        let cause = match is_again {
+            _ if self.health.has_lost_contest(now) => Cause::Resigned,
+            true => Cause::Suspected,
+            false => Cause::Unknown,
+        };
         (!core.log.is_all_committed() && !self.is_handing_over() && !has_lost_a_race).then_some(cause)
     }
 }

@@ -136,6 +136,7 @@ impl Shard {
 
     /// Sets the load that this replica reports and that flow control uses. Call this before [`Self::poll_ready`].
     pub fn set_load(&mut self, load: Load) {
+        self.replica.note_slow_flushes(load.slow_flushes());
         self.reports.set_load(load);
     }
 

@@ -173,16 +173,40 @@ fn a_busy_shard_splits_although_flushes_take_two_leases() {
     }
 }
 
-/// Nodes hold a request for 5 s, which is two and a half leases of 2 s.
+/// Nodes hold a request for 4 or 5 s. A split that would pause its shard for longer must wait for a faster disk.
 #[test]
-#[should_panic(expected = "known issue: the split pauses the shard for too long")]
 fn a_split_beside_a_slow_disk_pauses_for_less_than_a_hold_with_a_long_lease() {
-    let mut group = ordered_to_split(&[2], 2);
-    let lease = group.shards[0].replica().config().lease;
-    group.slow_disks.insert(2, lease * 14 / 5);
-    let paused_ms = group.put_until_split(15) as u128;
-    assert!(!group.shards[0].owns(SLOTS - 1));
-    assert!(paused_ms < lease.as_millis() * 5 / 2, "known issue: the split pauses the shard for too long");
+    for (flush_ms, must_split) in [(1200, true), (2400, true), (4400, false), (5600, false)] {
+        let (mut group, mut paused_ms) = (Group::new(), 0);
+        group.set_lease(2000);
+        let flush = Duration::from_millis(flush_ms);
+        group.slow_disks.insert(2, flush);
+        group.shards[2].set_load(Load::new(Duration::ZERO, flush, 0));
+        for ms in 0..40_000 {
+            group.tick();
+            paused_ms += usize::from(group.serving().is_empty());
+            // With more puts, the slow replica would count as behind.
+            if ms % 10 == 0 && group.shards[0].owns(SLOTS - 1) {
+                _ = group.set(0, b"key", b"value");
+            }
+            if ms == 10_000 {
+                group.order_a_split();
+            }
+        }
+        assert!(paused_ms < 4000, "flushes of {flush_ms} ms pause the shard for {paused_ms} ms");
+        assert!(!must_split || !group.shards[0].owns(SLOTS - 1));
+    }
+}
+
+#[test]
+fn a_split_takes_one_election_although_every_disk_is_slow() {
+    for leases in [1, 2] {
+        let mut group = ordered_to_split(&[0, 1, 2], leases);
+        let term = group.shards[0].replica().term();
+        group.put_until_split(15);
+        (0..5_000).for_each(|_| group.tick());
+        assert_eq!((group.serving(), group.shards[0].replica().term().0), (vec![0], term.0 + 1));
+    }
 }
 
 #[test]

@@ -39,6 +39,10 @@ pub(in crate::replica) struct Throttle {
     awaits_budget: bool,
     /// Since when the shard has had a place in the budget's queue, with no large write of its own.
     queued_since: Option<Time>,
+    /// When a write first had to wait for the budget or for a follower, since the last that was appended.
+    held_since: Option<Time>,
+    /// The same for a write that has just been appended. The leader had no tail to judge its links by, and may have slept.
+    was_held_since: Option<Time>,
     /// What writers have waited for since the last poll.
     waited_for: Option<Bottleneck>,
     /// The bytes appended since the last poll.
@@ -69,6 +73,9 @@ impl Throttle {
             (None, Some(share)) if is_writable => !share.ask(now, replica.config()),
             (None, _) => false,
         };
+        if self.awaits_budget || matches!(bottleneck, Some(Bottleneck::Follower(_))) {
+            self.held_since.get_or_insert(now);
+        }
         let bottleneck = bottleneck.or(self.awaits_budget.then_some(Bottleneck::Quorum));
         self.waited_for = self.waited_for.max(bottleneck);
         bottleneck.map_or(Ok(()), |_| Err(Throttled))
@@ -111,6 +118,9 @@ impl Throttle {
     #[inline]
     pub(in crate::replica) fn note_entry(&mut self, now: Time, replica: &Replica, bytes: u64) -> bool {
         (self.unsent, self.written_at) = (self.unsent + bytes, self.written_at.max(now));
+        if let Some(since) = self.held_since.take() {
+            self.was_held_since.get_or_insert(since);
+        }
         let Some(share) = self.share.as_mut().filter(|_| is_large(bytes, replica.config())) else {
             // On a thread with many leaders, a round for every put would be the overload.
             let is_near = |limit| !self.is_crowded || 2 * replica.uncommitted_bytes() >= limit;
@@ -162,6 +172,9 @@ impl Throttle {
         replica: &mut Replica,
         woken: &mut Vec<Waker>,
     ) -> Time {
+        if let Some(since) = self.was_held_since.take() {
+            replica.note_link_wait(now, since);
+        }
         let Some(share) = self.share.as_mut().filter(|it| !it.is_idle()) else {
             self.queued_since = None;
             return Time::NEVER;
