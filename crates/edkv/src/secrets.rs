@@ -18,7 +18,7 @@ const ADMIN_PASSWORD: &str = "EDKV_ADMIN_PASSWORD";
 pub(crate) struct CredentialFlags {
     /// Log in as this user, whom ACL SETUSER has made. The data and admin passwords need no user
     #[arg(long, global = true, env = "EDKV_USER", value_name = "NAME")]
-    user: Option<String>,
+    pub(crate) user: Option<String>,
     /// A file whose first line is the password. Admin commands need the admin password [default: $EDKV_PASSWORD]
     #[arg(long, global = true, env = "EDKV_PASSWORD_FILE", value_name = "FILE")]
     password_file: Option<PathBuf>,

@@ -42,6 +42,17 @@ enum Stage {
 }
 
 impl Stage {
+    /// This stage, with `term` added to any checksum.
+    fn plus(self, term: u32) -> Self {
+        match self {
+            Self::Begun(sum) => Self::Begun(sum.wrapping_add(term)),
+            Self::Copied(sum) => Self::Copied(sum.wrapping_add(term)),
+            Self::CopiedWithExpiries(sum) => Self::CopiedWithExpiries(sum.wrapping_add(term)),
+            Self::Finished(sum) => Self::Finished(sum.wrapping_add(term)),
+            Self::Unknown | Self::Undoing | Self::Used => self,
+        }
+    }
+
     fn encode(self) -> u64 {
         match self {
             Self::Unknown => 0,
@@ -74,6 +85,9 @@ fn checksum_of_nodes(client: &Client) -> u32 {
 pub(super) struct Cutover<'a> {
     client: &'a Client,
     time_limit: Duration,
+    /// Added to each checksum. It is 0 unless the user's scans hide keys. The cluster may have held such keys all along, so
+    /// that user's record holds only for the same user and pattern.
+    view: u32,
     /// A serial number and a [`Stage`]. Of two records, the one with the higher number holds.
     record: [u64; 2],
     /// Whether every node showed the record when it was read.
@@ -89,10 +103,17 @@ pub(crate) async fn note_restore(client: &Client, time_limit: Duration) -> Resul
 
 impl<'a> Cutover<'a> {
     fn unknown(client: &'a Client, time_limit: Duration) -> Self {
-        Self { client, time_limit, record: [0, Stage::Unknown.encode()], is_everywhere: false, has_restarted: false }
+        Self {
+            client,
+            time_limit,
+            view: 0,
+            record: [0, Stage::Unknown.encode()],
+            is_everywhere: false,
+            has_restarted: false,
+        }
     }
 
-    pub(super) async fn read(client: &'a Client, time_limit: Duration) -> Result<Self> {
+    pub(super) async fn read(client: &'a Client, time_limit: Duration, view: u32) -> Result<Self> {
         let answers = Self::unknown(client, time_limit).exchange().await?;
         let bits = answers.iter().flatten().fold(0, |bits, [_, stage]| bits | stage);
         let copies = answers.iter().map(|answer| answer.map(|[serial, stage]| [serial, stage & !RESTARTED]));
@@ -100,11 +121,11 @@ impl<'a> Cutover<'a> {
         // A node that missed the latest record may have noted a write in an earlier one.
         let record = [serial, stage | (bits & USED)];
         let is_everywhere = copies.into_iter().all(|copy| copy == Some(record));
-        Ok(Self { client, time_limit, record, is_everywhere, has_restarted: bits & RESTARTED != 0 })
+        Ok(Self { client, time_limit, view, record, is_everywhere, has_restarted: bits & RESTARTED != 0 })
     }
 
     fn stage(&self) -> Stage {
-        Stage::decode(self.record[1])
+        Stage::decode(self.record[1]).plus(self.view.wrapping_neg())
     }
 
     pub(super) fn was_finished(&self) -> bool {
@@ -166,7 +187,7 @@ impl<'a> Cutover<'a> {
 
     /// Records `stage` only if every node shows that its checksum covers no write of another client.
     async fn conclude(&mut self, stage: Stage) -> Result<()> {
-        let now = Self::read(self.client, self.time_limit).await?;
+        let now = Self::read(self.client, self.time_limit, self.view).await?;
         if now.record == self.record && now.is_everywhere && !now.has_restarted {
             self.record(1, stage).await?;
         }
@@ -174,7 +195,7 @@ impl<'a> Cutover<'a> {
     }
 
     async fn record(&mut self, step: u64, stage: Stage) -> Result<()> {
-        self.record = [self.record[0] + step, stage.encode()];
+        self.record = [self.record[0] + step, stage.plus(self.view).encode()];
         self.exchange().await.map(drop)
     }
 

@@ -1,17 +1,31 @@
-//! Keys that the source's user may not read. Redis's scans list those. An edkv's leave them out, so they cannot even be named.
+//! Keys that a user may not read. Redis's scans list those. An edkv's leave them out, so they cannot even be named.
 
 use anyhow::{Result, bail};
-use edkv_client::{Connection, Reply};
+use edkv_client::{Client, Connection, Error, ReadCommands, Reply};
 
-/// Fails unless the user may read every key that could match `pattern`.
-///
-/// A user cannot list its own rules. So this tries the shortest key with the pattern's beginning, and one that goes on in a way
+/// A user cannot list its own rules. So it tries the shortest key with the beginning of `pattern`, and one that goes on in a way
 /// that only a `*` matches.
-pub(super) async fn check_hides_no_key(connection: &mut Connection, pattern: &[u8]) -> Result<()> {
+fn probes(pattern: &[u8]) -> [Vec<u8>; 2] {
     let beginning = Vec::from_iter(pattern.iter().copied().take_while(|byte| !b"*?[\\".contains(byte)));
     let mut ending = Vec::from_iter((0..=u8::MAX).filter(|_| beginning != pattern));
     fastrand::shuffle(&mut ending);
-    for key in [[&beginning[..], &ending].concat(), beginning] {
+    [[&beginning[..], &ending].concat(), beginning]
+}
+
+/// Whether the target's user may not read every key.
+pub(super) async fn target_hides_keys(client: &Client) -> Result<bool> {
+    for key in probes(b"*") {
+        match client.query("EXISTS", key, &[]).await {
+            Err(Error::Rejected(error)) if error.code() == "NOPERM" => return Ok(true),
+            outcome => drop(outcome?),
+        }
+    }
+    Ok(false)
+}
+
+/// Fails unless the source's user may read every key that could match `pattern`.
+pub(super) async fn check_hides_no_key(connection: &mut Connection, pattern: &[u8]) -> Result<()> {
+    for key in probes(pattern) {
         // Rights are checked before slots, so a redirect shows that the key is allowed.
         if let Reply::Error(error) = connection.call(&[&b"GET"[..], &key]).await?
             && error.code() == "NOPERM"

@@ -28,7 +28,8 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use edkv_client::{Client, ReadCommands};
+use edkv_client::{Client, Error, ReadCommands};
+use edkv_wire::Receipt;
 use edkv_wire::import::{GUARDED, UNDOING};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -151,7 +152,7 @@ async fn prepare(args: &Args, client: &Client) -> Result<Source> {
     ensure!(!args.policy.delete || has_keys(&source).await?, "the source is empty, so --delete would delete every key");
     source.check_hides_no_key(args.policy.pattern()).await?;
     // Every key would verify, and the operator might then delete the only copy.
-    let history = client.query("EXISTS", "", &[]).await.context("cannot reach edkv")?.receipt.history;
+    let history = history(client).await.context("cannot reach edkv")?;
     ensure!(
         !source.has_history(history),
         "--from and --addr name the same cluster; --addr must name the one to copy to"
@@ -165,6 +166,20 @@ async fn prepare(args: &Args, client: &Client) -> Result<Source> {
         );
     }
     Ok(source)
+}
+
+/// The history of one of edkv's shards.
+async fn history(client: &Client) -> Result<u64> {
+    match client.query("EXISTS", "", &[]).await {
+        Err(Error::Rejected(error)) if error.code() == "NOPERM" => {}
+        answer => return Ok(answer?.receipt.history),
+    }
+    // A mark needs no right to its key.
+    Ok(match client.command("ED.MARK", "", &[b"SHARD"]).await {
+        // Earlier builds lack the word, and their marks are always of one shard.
+        Err(Error::Rejected(_)) => client.mark("").await?.receipt.history,
+        mark => Receipt::parse(mark?.value.as_bytes().unwrap_or_default())?.history,
+    })
 }
 
 /// A user of an edkv who may not count the keys can still scan its own.
@@ -197,7 +212,9 @@ async fn clock_offset_ms(client: &Client, time_limit: Duration) -> Result<i64> {
 
 async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &Args) -> Result<Summary> {
     let is_last = policy.replace && policy.delete;
-    let mut cutover = Cutover::read(&target.client, remote.timeout).await?;
+    let is_limited = hidden::target_hides_keys(&target.client).await?;
+    let view = if is_limited { fingerprint::hash_of((remote.user(), policy.pattern())) as u32 } else { 0 };
+    let mut cutover = Cutover::read(&target.client, remote.timeout, view).await?;
     // The application may start at any moment now, so a run that has nothing to bring must write nothing.
     if cutover.was_finished() && !policy.undo_later_writes {
         let summary = run_passes(source, target, policy, true).await?;
@@ -265,7 +282,7 @@ async fn run_passes(source: &Source, target: &Target, policy: &Policy, is_in_use
 async fn check_not_split(client: &Client, count: u32) -> Result<()> {
     let mut counted = client.count_shards().await;
     for _ in 1..MAX_PASSES {
-        if let Err(edkv_client::Error::Unavailable { .. }) = counted {
+        if let Err(Error::Unavailable { .. }) = counted {
             counted = client.count_shards().await;
         }
     }

@@ -86,6 +86,11 @@ pub(crate) struct Report {
 }
 
 impl Remote {
+    /// The name of `--user`.
+    pub(crate) fn user(&self) -> Option<&str> {
+        self.credentials.user.as_deref()
+    }
+
     /// Connects, runs `work`, and prints the report. If `--addr` names several clusters and there is no `--cluster-id`, it
     /// uses the one that a majority of the addresses are of, or refuses.
     pub(crate) fn run(&self, work: impl AsyncFnOnce(Client) -> Result<Report, Failure>) -> anyhow::Result<ExitCode> {

@@ -11,7 +11,7 @@ use edkv_wire::resp::Reply;
 use crate::backup_evidence::with_records;
 use crate::backups::edkv;
 use crate::support::{Process, Router, address, led_by_a0, receipt, single, small, start};
-use crate::users::say;
+use crate::users::{change, say};
 
 /// Offers `record` to the node `id`, and returns its copy once that has the serial number or a later one.
 fn exchange(cluster: &Cluster, id: &str, record: [u64; 2]) -> Result<[u64; 2]> {
@@ -183,5 +183,24 @@ fn an_import_undoes_no_write_that_a_node_took_which_has_come_and_gone() -> Resul
     a1.wait_for_exit().and_then(|_| cluster.wait_ready())?;
     assert!(edkv(&cluster, &import, "", 1)?.contains("would be overwritten"));
     assert_eq!(Router::new(&cluster).call(&["GET", "fare"])?.as_str(), Some("paid"));
+    Ok(())
+}
+
+#[test]
+fn a_user_with_key_patterns_migrates_its_keys_and_leaves_the_others_guarded() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    let (mut old, mut new, from) = (Router::new(&source), Router::new(&cluster), address(&source, "a0"));
+    new.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
+    change(&mut cluster.node("a0").connect()?, "SETUSER team on nopass +@all ~app:*")?;
+    let itself = ["import", "--from", &address(&cluster, "a0"), "--match=app:*", "--user=team"];
+    assert!(edkv(&cluster, &itself, "", 1)?.contains("name the same cluster"));
+    let own = ["import", "--from", &from, "--match=app:*", "--user=team"];
+    for (value, flags) in [("first", &[][..]), ("last", &["--replace", "--delete"])] {
+        old.call(&["ED.SET", "app:1", value, "DURABLE"])?;
+        edkv(&cluster, &[&own, flags].concat(), "", 0)?;
+        assert_eq!(new.call(&["GET", "app:1"])?.as_str(), Some(value));
+    }
+    assert!(edkv(&cluster, &["import", "--from", &from, "--replace", "--delete"], "", 1)?.contains("fare"));
+    assert_ne!(new.call(&["GET", "fare"])?, Reply::Nil);
     Ok(())
 }
