@@ -35,6 +35,8 @@ pub(crate) struct Batch {
     refused_at: Time,
     /// The batch has one refused request, which later batches need not wait for.
     pub(super) is_fleeting: bool,
+    /// The client gets one of the batch's refusals. Under `CLIENT REPLY OFF` it gets none, and so sends nothing again.
+    pub(super) is_told: bool,
     /// Whether the batch may be a retry: the one before ran soon after a refusal.
     pub(super) follows_refusal: bool,
     // Off until the connection sends `ED.RESUME`. Keeps a pipelined write from overtaking a refused one: of eight runs
@@ -65,10 +67,10 @@ impl Batch {
     pub(crate) fn begin(&mut self, continues: bool, dialect: Dialect, now: Time) {
         if !continues || now - self.refused_at > MAX_BATCH_AGE {
             self.follows_refusal = self.refused_at > Time::ZERO && now - self.refused_at < RETRY_WITHIN;
-            let refused = self.refused.drain(..);
+            let (refused, is_told) = (self.refused.drain(..), std::mem::take(&mut self.is_told));
             if let Some(unresumed) = &mut self.unresumed {
                 unresumed.extend(refused);
-            } else if dialect == Dialect::Redis && !self.is_fleeting {
+            } else if dialect == Dialect::Redis && is_told && !self.is_fleeting {
                 refused.for_each(|(slots, _)| self.unseen.add(slots));
             }
         }

@@ -43,8 +43,8 @@ pub(super) fn send_back<N: Node>(call: &mut Call<N>, slot: u16) -> ErrorReply {
         (Some(_), Some(address)) => call.routing.dialect.spell(address),
         _ => return reply(call, slot, Refusal::NotLeader(None)),
     };
-    let (library, is_exec) = (call.routing.library, call.is_in_exec());
-    let redirection = call.routing.batch.unseen.send_back(slot, library, is_exec, call.now.time);
+    let (library, is_exec, is_silent) = (call.routing.library, call.is_in_exec(), call.is_silent());
+    let redirection = call.routing.batch.unseen.send_back(slot, library, is_exec, is_silent, call.now.time);
     if redirection.ends_connection {
         call.close_after_reply();
     }
@@ -69,6 +69,7 @@ pub(crate) fn ask(slot: u16, address: &str) -> ErrorReply {
 pub(super) fn check_batch<N: Node>(call: &mut Call<N>, slot: u16, writes: bool) -> Result<(), ErrorReply> {
     let standing = call.routing.batch.standing(slot, writes, call.routing.dialect);
     call.routing.batch.is_fleeting &= standing.is_none();
+    call.routing.batch.is_told |= standing.is_some() && !call.is_silent();
     match standing {
         None => Ok(()),
         Some(Standing::Unresumed(Refusal::NotLeader(_))) => Err(reply_until_resumed(call, slot)),
@@ -102,6 +103,7 @@ pub(super) fn note_missed_deadline<N: Node>(call: &mut Call<N>, slot: u16) {
 
 fn note<N: Node>(call: &mut Call<N>, slot: u16, refusal: Refusal, is_fleeting: bool) {
     let map = call.node.slots();
+    call.routing.batch.is_told |= !call.is_silent();
     call.routing.batch.note_refusal(map.slots_of(map.shard_of(slot)), refusal, is_fleeting, call.now.time);
 }
 

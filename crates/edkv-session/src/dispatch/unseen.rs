@@ -95,7 +95,14 @@ impl Unseen {
     }
 
     /// Chooses the reply to the running command, in whose way a refusal [stands](Self::stands).
-    pub(super) fn send_back(&mut self, slot: u16, library: Library, is_exec: bool, now: Time) -> Redirection {
+    pub(super) fn send_back(
+        &mut self,
+        slot: u16,
+        library: Library,
+        is_exec: bool,
+        is_silent: bool,
+        now: Time,
+    ) -> Redirection {
         let moved = self.lone_request.filter(|_| !library.is_known());
         let (_, sent_back) = self.refusals.iter_mut().find(|it| it.0.contains(&slot)).expect("a refusal stands");
         let may_be_retry = sent_back.is_some() && self.is_alone;
@@ -103,7 +110,7 @@ impl Unseen {
         let since = sent_back.map_or(now, |it| it.since);
         *sent_back = Some(SentBack { since, moved });
         // A library may still be sending a long pipeline, and would send all of it again on a new connection.
-        let may_yet_answer = self.lone_request.is_none() && library.is_known();
+        let may_yet_answer = self.lone_request.is_none() && library.is_known() && !is_silent;
         Redirection { is_moved, ends_connection: now - since >= PATIENCE && !may_yet_answer }
     }
 }

@@ -32,6 +32,13 @@ fn choose<N: Node>(call: &mut Call<N>, args: Args) -> Result {
     if call.pushes.silence == Silence::None { call.ok() } else { Ok(()) }
 }
 
+impl<N: Node> Call<'_, N> {
+    /// Whether a command is running whose reply will be dropped.
+    pub(crate) fn is_silent(&self) -> bool {
+        self.command.is_some() && matches!(self.pushes.silence, Silence::All | Silence::Next)
+    }
+}
+
 /// Runs one request, and drops its reply if the client wants none.
 pub(super) fn around<N: Node>(call: &mut Call<N>, run: impl FnOnce(&mut Call<N>) -> Result) -> Result {
     let (gaps, start) = (call.replies.gaps(), call.out().len());

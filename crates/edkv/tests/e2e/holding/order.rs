@@ -88,6 +88,30 @@ fn a_client_that_follows_no_redirection_is_disconnected_with_nothing_applied() -
     Ok(())
 }
 
+#[test]
+fn a_client_that_wants_no_replies_is_served_as_soon_as_the_lead_is_back() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut client = connect_as(&cluster, "a0", "go-redis")?;
+    let mut count_silently = || {
+        client.send_raw(b"CLIENT REPLY OFF\r\nINCR trips\r\nINCR trips\r\nCLIENT REPLY ON\r\n")?;
+        client.receive().map(drop)
+    };
+    for zone in ["b", "a"] {
+        settle_lead(&cluster, zone).and_then(|()| count_silently())?;
+    }
+    assert_eq!(Router::new(&cluster).call(&["GET", "trips"])?, bulk("2"));
+    Ok(())
+}
+
+#[test]
+fn a_client_that_wants_no_replies_behind_a_refusal_is_disconnected() -> Result<()> {
+    let (_cluster, mut client) = after_a_refusal(|cluster| connect_as(cluster, "a0", "go-redis"))?;
+    wait_until("the end of the connection", || {
+        let sent = client.send_raw(b"CLIENT REPLY SKIP\r\nRPUSH b later\r\nPING\r\n");
+        Ok(sent.and_then(|()| client.receive()).is_err())
+    })
+}
+
 /// The lease is long, so `b0` follows `a0` for seconds after it has found its port closed.
 #[test]
 fn a_follower_holds_a_command_rather_than_name_a_leader_that_has_died() -> Result<()> {
