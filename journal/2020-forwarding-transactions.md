@@ -42,14 +42,14 @@ Without a `ReconnectPolicy`, fred 10.1 opens no connection in a transaction (`ro
 Take a client whose only master is now cut off. That node cannot reach the leader, and has no reply that takes the transaction there. So the transaction must fail, and does, with nothing applied.
 The node could keep the client alive with errors that redirect nobody. But fred with a policy sends the same bytes, and would then never leave a node that is cut off for good.
 This covers only a node that is cut off. There is no proof for one that is stopping, or for a transaction that is of a kind that is never forwarded.
-And the test shows only that the transaction fails. In one run, a plain call after the partition had healed succeeded.
+The test shows that the stop is for good: after the partition has healed, a plain call gets no answer. A hold can also end in a plain error, after which fred goes on.
 
 ### phpredis stops
 
 [Its transactions are forwarded](bugs/2025-phpredis-began-no-transaction-after-a-handover.md), except behind a refusal. A node has redirected a command, and `MULTI` then arrives by itself.
 In one run phpredis has followed the redirection. In the other, a network has cut another client's pipeline into pieces, and that client has read nothing. To forward in both lets the transaction overtake the refused command, so the node refuses in both.
 It could put that refusal off until `EXEC`, after which phpredis does go on. But a program that follows `MOVED` only while it queues, as our own recipe does, would then never reach the leader.
-**A review found that this is no proof.** A node knows the recipe by its `UNWATCH`, and already puts other refusals off until `EXEC`. So a fix may be possible, and none has been tried.
+**A review found that this is no proof.** A node knows the recipe by its `UNWATCH`, and already puts other refusals off until `EXEC`. [That is now the fix](bugs/2227-phpredis-began-no-transaction-after-a-redirection.md).
 
 ### Overtaking, by fred and by a client with no name
 

@@ -123,9 +123,9 @@ impl Batch {
         !self.refused.is_empty() || self.unresumed.as_ref().is_some_and(|it| !it.is_empty())
     }
 
-    /// Whether the running request has arrived by itself, and follows no refusal that the client may not have read.
-    pub(crate) fn is_lone_and_unrefused(&self) -> bool {
-        self.unseen.is_alone && self.unseen.is_empty() && !self.has_refusals()
+    /// Whether the running request has arrived by itself.
+    pub(crate) fn is_lone(&self) -> bool {
+        self.unseen.is_alone
     }
 
     /// The refusal that a command on `slot` would overtake, if any.

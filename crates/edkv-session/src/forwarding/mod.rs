@@ -182,7 +182,7 @@ fn is_tied<N: Node>(call: &mut Call<N>, shard: u32, blocks: bool) -> bool {
     let follows_write = state.pipeline_wrote_at.is_some();
     match *state.tie(shard) {
         Tie::Refused => false,
-        // See `note_multi`. The shard's parent may have refused a command.
+        // See `note_multi`. The shard, or its parent, may have refused a command.
         _ if !library.is_forwarded() => {
             call.transaction.is_open() && !is_stopping && !call.routing.batch.unseen.covers(call.node.first_slot(shard))
         }
@@ -198,7 +198,7 @@ fn is_tied<N: Node>(call: &mut Call<N>, shard: u32, blocks: bool) -> bool {
 /// phpredis begins no more transactions once one has been redirected, so those are forwarded. It gives no name, and awaits the
 /// reply to `MULTI`. Its recipe does follow `MOVED`, and begins each connection with `UNWATCH`.
 pub(crate) fn note_multi<N: Node>(call: &mut Call<N>) {
-    if call.routing.batch.is_lone_and_unrefused()
+    if call.routing.batch.is_lone()
         && !call.routing.library.is_known()
         && !call.transaction.heir.has_unwatched()
         && is_plain(call)
@@ -207,13 +207,14 @@ pub(crate) fn note_multi<N: Node>(call: &mut Call<N>) {
     }
 }
 
-/// Whether the open transaction has been forwarded, or can be. It is then redirected at its `EXEC`, if at all.
+/// Whether the open transaction has been forwarded, or can be. It is then redirected at its `EXEC`, if at all. So is any of
+/// [phpredis](note_multi), which then connects again, and goes on.
 pub(crate) fn takes_transaction<N: Node>(call: &mut Call<N>, shard: u32) -> bool {
     call.transaction.heir.is_stand_in()
         || (call.routing.forwarding.is_some()
             && is_plain(call)
             && call.transaction.is_self_contained()
-            && is_tied(call, shard, false))
+            && (!call.routing.library.is_known() || is_tied(call, shard, false)))
 }
 
 /// Whether the running command may share its pipeline with a write to `shard`. A pipeline that redis-rs repeats has one slot,

@@ -932,11 +932,26 @@ fn phpredis_s_transactions_go_on_after_a_handover() -> Result<()> {
 /// `b` and `f` are in shard 0. After `MOVED` to another master, the library mends only the one slot.
 #[test]
 #[ignore = "cargo xtask compat"]
-#[should_panic(expected = "known issue: no later transaction begins")]
-fn phpredis_s_transactions_go_on_after_a_redirection() {
+fn phpredis_s_transactions_go_on_after_a_redirection() -> Result<()> {
     let options = crate::support::unhurried(Options { shards: 3, timing: losing().timing, ..small() });
-    let begins = phpredis_begins_a_transaction_after(options, &["set b mine", "swap f mine"]).unwrap();
-    assert!(begins, "known issue: no later transaction begins");
+    assert!(phpredis_begins_a_transaction_after(options, &["set b mine", "swap f mine"])?);
+    Ok(())
+}
+
+/// The node takes the connection for the recipe's.
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: no later transaction begins")]
+fn phpredis_s_transactions_go_on_after_unwatch_and_a_handover() {
+    let begins = || {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let mut puppet = Puppet::seeded(&cluster, "a0", "php", &["puppet.php", "RedisCluster"])?;
+        puppet.ask("rawCommand a UNWATCH")?;
+        crate::holding::order::settle_lead(&cluster, "b")?;
+        puppet.ask("swap a mine")?;
+        anyhow::Ok(puppet.ask("multi")? == "queued")
+    };
+    assert!(begins().unwrap(), "known issue: no later transaction begins");
 }
 
 #[test]

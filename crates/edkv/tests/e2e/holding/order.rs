@@ -112,6 +112,18 @@ fn a_client_that_wants_no_replies_behind_a_refusal_is_disconnected() -> Result<(
     })
 }
 
+/// These are the requests of the recipe for phpredis, which follows no `MOVED` at `EXEC`.
+#[test]
+fn a_transaction_of_the_phpredis_recipe_is_sent_back_before_its_exec() -> Result<()> {
+    let (cluster, mut recipe) = after_a_refusal(|cluster| cluster.node("a0").connect())?;
+    assert_eq!([recipe.call(&["UNWATCH"])?, recipe.call(&["MULTI"])?], [ok(), ok()]);
+    assert_eq!(redirection(recipe.call(&["INCR", "b"])?), format!("MOVED {}", address(&cluster, "a0")));
+    assert_eq!([recipe.call(&["DISCARD"])?, recipe.call(&["MULTI"])?], [ok(), ok()]);
+    assert_eq!(recipe.call(&["INCR", "b"])?.as_str(), Some("QUEUED"));
+    assert_eq!(recipe.call(&["EXEC"])?, Reply::Array(vec![Reply::Int(1)]));
+    Ok(())
+}
+
 /// The lease is long, so `b0` follows `a0` for seconds after it has found its port closed.
 #[test]
 fn a_follower_holds_a_command_rather_than_name_a_leader_that_has_died() -> Result<()> {
