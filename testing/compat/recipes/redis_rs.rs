@@ -92,19 +92,21 @@ impl ConnectionLike for Connection {
                 }
             });
         }
-        Box::pin(async move {
-            // Skip the replies to `MULTI` and to each queued command.
-            let mut replies = self.0.req_packed_commands(pipeline.clone().atomic(), pipeline.len() + 1, 1).await?;
-            match replies.pop() {
-                Some(Value::Array(replies)) => Ok(replies),
-                Some(Value::ServerError(error)) => Err(error.into()),
-                _ => Err((ErrorKind::UnexpectedReturnType, "EXEC gave no replies").into()),
-            }
-        })
+        Box::pin(exec(&mut self.0, pipeline))
     }
 
     fn get_db(&self) -> i64 {
         self.0.get_db()
+    }
+}
+
+/// Sends `pipeline` as a transaction. redis-rs's own `query_async` would hide the error of its `EXEC`.
+async fn exec(redis: &mut ClusterConnection, pipeline: &Pipeline) -> RedisResult<Vec<Value>> {
+    // Skip the replies to `MULTI` and to each queued command.
+    match redis.req_packed_commands(pipeline.clone().atomic(), pipeline.len() + 1, 1).await?.pop() {
+        Some(Value::Array(replies)) => Ok(replies),
+        Some(Value::ServerError(error)) => Err(error.into()),
+        _ => Err((ErrorKind::UnexpectedReturnType, "EXEC gave no replies").into()),
     }
 }
 
@@ -290,11 +292,8 @@ async fn pop_once(redis: &mut ClusterConnection, key: &str, copy: &str, pop: &Cm
     let with_mark = |command: &Cmd| redis::pipe().atomic().add_command(command.clone()).cmd("ED.MARK").arg(key).clone();
     let with_copy = with_mark(cmd("EVAL").arg(POP_ONCE).arg(1).arg(copy).arg(Vec::from_iter(words_of(pop))));
     match until_answered(redis, &with_copy).await {
-        Err(error) if ["maxmemory", "too much work"].iter().any(|words| error.to_string().contains(words)) => {}
-        // redis-rs hides the error of an `EXEC`, which may be `UNKNOWN`. A pop that has left no copy has taken nothing.
         Err(error)
-            if error.kind() == ErrorKind::UnexpectedReturnType
-                && matches!(cmd("GET").arg(copy).query_async(redis).await, Ok(Value::Nil)) => {}
+            if ["maxmemory", "DISKFULL", "too much work"].iter().any(|words| error.to_string().contains(words)) => {}
         replies => return replies,
     }
     // A full node has no room for a copy, and a huge pop no time. Without a copy, a second try could lose a job.
@@ -321,9 +320,9 @@ fn seconds_to_wait(pop: &Cmd) -> f64 {
 async fn until_answered(redis: &mut ClusterConnection, transaction: &Pipeline) -> RedisResult<(Value, String)> {
     let began = Instant::now();
     loop {
-        match transaction.query_async(redis).await {
+        match exec(redis, transaction).await.and_then(|replies| Value::Array(replies).extract_error()) {
             Err(error) => pause_after(error, began).await?,
-            replies => return replies,
+            Ok(replies) => return Ok(redis::from_redis_value(replies)?),
         }
     }
 }

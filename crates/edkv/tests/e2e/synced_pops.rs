@@ -12,9 +12,9 @@ use edkv_wire::resp::Reply;
 use redis::AsyncCommands;
 
 use crate::durable_keys::{last_reply, send, start_with_rule};
-use crate::holding::order::connect_as;
+use crate::holding::order::{connect_as, settle_lead};
 use crate::libraries::{id_of, recipe};
-use crate::support::{Process, ROOT, Router, address, bulk, led_by_a0, single, start, wait_until};
+use crate::support::{Process, ROOT, Router, address, bulk, led_by_a0, losing, single, start, wait_until};
 
 #[test]
 #[ignore = "cargo xtask compat"]
@@ -69,6 +69,29 @@ fn the_recipe_for_redis_rs_gets_what_it_has_popped_although_the_reply_is_lost() 
     wait_until("the pop", || Ok(operator.call(&["LLEN", "{t}todo"])? == Reply::Int(1)))?;
     operator.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
     a0.set_flushes(Flushes::Normal)?;
+    assert_eq!(worker.join().expect("it does not panic")?, "trip:2");
+    assert_eq!(operator.call(&["LLEN", "{t}todo"])?, Reply::Int(1));
+    Ok(())
+}
+
+/// The leader closes the forwarding node's connection while it withholds the reply, so `EXEC` gets `UNKNOWN`.
+#[test]
+fn the_recipe_for_redis_rs_gets_what_it_has_popped_although_a_forwarded_reply_is_lost() -> Result<()> {
+    let cluster = start_with_rule(Options { shards: 1, ..losing() })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "a0"), &id_of(&cluster)?, None, None))?;
+    runtime.block_on(redis.rpush::<_, _, ()>("{t}todo", &["trip:1", "trip:2"]))?;
+    settle_lead(&cluster, "b")?;
+    let mut operator = cluster.node("b0").connect()?;
+    let set_flushes = |flushes| ["a0", "c0"].into_iter().try_for_each(|id| cluster.node(id).set_flushes(flushes));
+    set_flushes(Flushes::Hung)?;
+    let worker = thread::spawn(move || {
+        let pop = async |redis: &mut recipe::Connection| redis.rpoplpush("{t}todo", "trip:{t}").await;
+        runtime.block_on(recipe::durably::<String>(&mut redis, "{t}todo", pop))
+    });
+    wait_until("the pop", || Ok(operator.call(&["LLEN", "{t}todo"])? == Reply::Int(1)))?;
+    operator.call(&["CLIENT", "KILL", "TYPE", "normal"])?;
+    set_flushes(Flushes::Normal)?;
     assert_eq!(worker.join().expect("it does not panic")?, "trip:2");
     assert_eq!(operator.call(&["LLEN", "{t}todo"])?, Reply::Int(1));
     Ok(())
