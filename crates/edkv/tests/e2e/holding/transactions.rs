@@ -1,5 +1,7 @@
 //! A library's transactions are forwarded like its other commands, and none commits without its `WATCH`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use edkv_lab::{Cluster, Connection, Options, PATIENCE};
 use edkv_wire::resp::Reply;
@@ -76,7 +78,14 @@ fn a_transaction_of_fred_leaves_a_node_that_is_cut_off() {
         transaction.incr::<(), _>("b").await?;
         transaction.exec::<u64>(true).await
     };
-    assert!(fred_after(&cluster, None, cut_off, transaction).unwrap().is_ok(), "known issue: fred has stopped");
+    let goes_on = async |client: &Client| {
+        // A hold may first end in a plain error.
+        while transaction(client).await.is_err_and(|error| error.details() != "channel closed") {}
+        cluster.heal();
+        cluster.wait_ready().unwrap();
+        tokio::time::timeout(Duration::from_secs(10), client.exists::<u64, _>("b")).await.is_ok()
+    };
+    assert!(fred_after(&cluster, None, cut_off, goes_on).unwrap(), "known issue: fred has stopped");
 }
 
 /// A connection of `library` that has written at `a0`, which still leads.
