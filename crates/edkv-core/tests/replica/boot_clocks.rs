@@ -1,8 +1,9 @@
-//! One machine's monotonic clock carries no key past its deadline, although it jumps or runs fast.
+//! One machine's monotonic clock carries no key past its deadline, although it jumps, runs fast or stops.
 
 use std::time::Duration;
 
 use ed_raft::NodeId;
+use edkv_store::EXPIRY_IN_DOUBT;
 
 use crate::group::Group;
 
@@ -156,4 +157,64 @@ fn a_right_clock_is_not_ruled_out_for_being_behind_the_last_known_time() {
     }
     group.pass(Duration::from_secs(60));
     group.pass_with_no_early_time(1, "a minute later");
+}
+
+/// Node 0 leads, and has just been paused with its clocks for 8 s. So the right clocks have gone ahead of its own.
+fn after_a_pause_that_stopped_the_clocks() -> Group {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.wait();
+    group.jumps.extend([1, 2].map(|node| (node, Duration::from_secs(8))));
+    group
+}
+
+impl Group {
+    /// Whether a lifetime that begins now is refused, or lasts its time by the clock of node 1.
+    fn gives_a_whole_lifetime(&mut self) -> bool {
+        let due_ms = self.clocks_of(1).unix_ms + 5000;
+        self.call(0, "SET lock 1 PX 5000") == EXPIRY_IN_DOUBT
+            || self.call(0, "PEXPIRETIME lock").parse::<u64>().unwrap() >= due_ms
+    }
+}
+
+#[test]
+fn a_leader_that_was_paused_with_its_clocks_shortens_no_life_once_it_hears_a_follower() {
+    let mut group = after_a_pause_that_stopped_the_clocks();
+    for tenths in 1..30 {
+        group.pass(Duration::from_millis(100));
+        assert!(group.gives_a_whole_lifetime(), "after {tenths} tenths of a second");
+    }
+    group.cut_off.clear();
+    group.wait();
+    assert_eq!(group.call(0, "SET key 1 EX 5"), "OK");
+}
+
+/// The follower's calls for votes echo a report from before the sleep, and so measure nothing.
+#[test]
+fn a_sleeping_leader_that_was_paused_with_its_clocks_convinces_no_follower() {
+    for pause_ms in (8000..8400).step_by(20) {
+        let mut group = Group::asleep();
+        group.cut_off.insert(2);
+        group.wait();
+        group.cut_off.insert(0);
+        group.undelivered = Some(Vec::new());
+        for ms in 1..=pause_ms {
+            group.jumps.insert(1, Duration::from_millis(ms));
+            group.turn(1);
+        }
+        group.cut_off.remove(&0);
+        for (from, _, message) in group.undelivered.take().unwrap().into_iter().filter(|it| it.1 == NodeId(0)) {
+            group.shards[0].receive(group.now, from, message);
+        }
+        for ms in 0..300 {
+            assert!(group.leader() != Some(0) || group.gives_a_whole_lifetime(), "{ms} ms after {pause_ms}");
+            group.tick();
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the lifetime is short")]
+fn a_leader_that_was_paused_with_its_clocks_shortens_no_life_before_it_hears_a_follower() {
+    assert!(after_a_pause_that_stopped_the_clocks().gives_a_whole_lifetime(), "known issue: the lifetime is short");
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ed_raft::{HistoryId, NodeId};
+use edkv_core::replica::Shard;
 use edkv_log::Batch;
 use edkv_store::EXPIRY_IN_DOUBT;
 
@@ -129,6 +130,23 @@ fn a_sleeping_shard_takes_up_a_small_step() {
     assert_eq!(group.call(0, "SET key 1 PX 100"), "OK");
     group.pass(Duration::from_millis(101));
     assert_eq!(group.call(0, "EXISTS key"), "0");
+}
+
+#[test]
+fn a_step_does_not_grow_while_its_shard_sleeps() {
+    let mut group = Group::asleep();
+    group.skews.extend([0, 1, 2].map(|node| (node, 60_000)));
+    for _ in 0..200 {
+        group.pass(Duration::from_secs(1));
+        // As a node does for its metrics.
+        group.shards.iter_mut().for_each(Shard::catch_up);
+    }
+    assert_eq!(group.call(0, "SET key 1 EX 600"), EXPIRY_IN_DOUBT);
+    assert!((0..3).all(|node| group.shards[node].unconfirmed_step_ms(group.clocks_of(node as u32)) < 61_000));
+    group.skews.clear();
+    group.wait();
+    assert_eq!(group.call(0, "SET key 1 EX 600"), "OK");
+    group.assert_expiry_is_late_by_at_most(0, 30);
 }
 
 #[test]

@@ -36,6 +36,14 @@ impl Carried {
         self.earliest = (self.read(from).earliest_ms, to.monotonic_ms());
     }
 
+    /// Moves the later end past a clock with these `bounds`, if that clock is beyond it.
+    pub(super) fn make_room_for(&mut self, now: Now, bounds: ClockBounds) {
+        let at = |offset| now.monotonic_ms().saturating_add_signed(offset);
+        if self.read(now).latest_ms < at(bounds.low) {
+            self.latest = (at(bounds.high), now.monotonic_ms());
+        }
+    }
+
     /// Whether a clock with these `bounds` is so far ahead of the range that it must be wrong. One that is behind is never
     /// ruled out, since keys would then expire by a time that no majority has reached.
     pub(super) fn rules_out(self, now: Now, bounds: ClockBounds) -> bool {

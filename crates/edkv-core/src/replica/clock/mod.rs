@@ -138,11 +138,15 @@ impl Clock {
 
     /// Call this with every input's time.
     pub(super) fn note_time(&mut self, now: Now) {
+        self.note_gap(now);
+        self.own.note_time(now, self.longest_lease);
+    }
+
+    fn note_gap(&mut self, now: Now) {
         if now.time - self.own.latest.time > self.longest_gap {
             self.carried.doubt_gap(self.own.latest, now);
             self.gap_ended_at = now.time;
         }
-        self.own.note_time(now, self.longest_lease);
     }
 
     /// The latest reading passed to the replica.
@@ -234,6 +238,7 @@ impl Clock {
         }
         let (lease, is_following) = (replica.config().lease.max(self.longest_lease), replica.leader() == Some(sender));
         self.peers.record(now, lease, sender, term, report);
+        self.heed(sender, now);
         let is_news = |it: HeardClock| it.first_at == it.at || it.stepped_at == Some(it.at) || it.unconfirmed_ms > 0;
         self.calm.take_if(|_| self.peers.clock_of(sender).is_some_and(is_news));
         // A follower gets reports only from its leader, so its reports from other members are stale.
@@ -250,7 +255,9 @@ impl Clock {
     pub(super) fn hear_node(&mut self, replica: &Replica, member: NodeId, last: ClockReport, exchange: &Exchange) {
         let (&Exchange { at, theirs, echo, unbroken_since, .. }, lease) =
             (exchange, replica.config().lease.max(self.longest_lease));
-        self.note_time(at);
+        self.note_gap(at);
+        self.own.note_watched(at, unbroken_since);
+        self.own.note_time(at, self.longest_lease);
         self.calm = None;
         // A thread may have made that report from a reading that is older than the ticket.
         if has_stepped(last.reading(), theirs, lease) {
@@ -259,8 +266,17 @@ impl Clock {
         let unix_ms = theirs.unix_ms.saturating_add_signed(last.correction_ms);
         let report = ClockReport { unix_ms, echo_ms: echo.map(|it| (it - Time::ZERO).as_millis() as u64), ..last };
         self.peers.record_watched(at, lease, member, report, unbroken_since);
+        self.heed(member, at);
         if replica.leader() == Some(member) {
             self.follow(member, at, lease, UNSEEN_DRIFT_MS + echo.map_or(0, |it| (at.time - it).as_millis() as u64));
+        }
+    }
+
+    /// A `member`'s clock that is ahead of the last known time, and has made no step, may be right: this machine may have been
+    /// paused with its clocks.
+    fn heed(&mut self, member: NodeId, now: Now) {
+        if let Some(clock) = self.peers.clock_of(member).filter(|it| it.stepped_at.max(Some(it.at)) == Some(now.time)) {
+            self.carried.make_room_for(now, clock.bounds.less(clock.unconfirmed_ms));
         }
     }
 

@@ -73,8 +73,20 @@ impl HeardClock {
             let ClockReport { unconfirmed_ms, is_checked, doubt_ms, .. } = report;
             Some(Self { bounds, at: now.time, since, first_at, stepped_at, unconfirmed_ms, is_checked, doubt_ms })
         });
+        let earlier = earlier.map(|it| if measured.is_none() { it.overtaken_by(now, lease, report) } else { it });
         // A thread that has waited for the lock may bring older bounds, which would drift before the lease ends.
         earlier.into_iter().chain(measured).max_by_key(|clock| clock.at)
+    }
+
+    /// A report that is too late for a measurement still shows that its clock has come that far. If that is beyond the bounds,
+    /// the clock has been set, or this machine has been paused with its own.
+    fn overtaken_by(self, now: Now, lease: Duration, report: ClockReport) -> Self {
+        let bounds = ClockBounds::of_own(Now { unix_ms: report.unix_ms, ..now });
+        if now.time < self.at || bounds.low <= self.bounds.lasting(now.time - self.at, lease).high {
+            return self;
+        }
+        let ClockReport { unconfirmed_ms, is_checked, .. } = report;
+        Self { bounds, stepped_at: Some(now.time), unconfirmed_ms, is_checked, doubt_ms: None, ..self }
     }
 }
 
