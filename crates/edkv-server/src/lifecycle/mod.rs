@@ -22,8 +22,11 @@ use edkv_core::replica::Shard;
 use edkv_log::{Reserve, Standing};
 use edkv_script::{Clocks, Scripts};
 use edkv_secure::PeerTls;
+use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{self, Waker};
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -145,7 +148,11 @@ async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
             outcome = stopped => outcome,
             () = cluster.accused.notified() => {
                 watchdog.into_iter().for_each(Watchdog::stop);
-                return Err(shutdown::close_as_accused(host, standing));
+                let error = shutdown::close_as_accused(host, standing);
+                // A new process would know of no signal. This must not yield, or the closed log would pass for a failed disk.
+                let is_signalled = pin!(signalled()).poll(&mut task::Context::from_waker(Waker::noop())).is_ready();
+                let is_stopping = is_signalled || host.replicas.is_stopping.load(Ordering::Relaxed);
+                return Err(if is_stopping { Error::WhileStopping(Box::new(error)) } else { error });
             }
             () = removed => {
                 tracing::warn!("{}", Error::Removed(me.id.clone()));

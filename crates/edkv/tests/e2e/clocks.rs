@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Node, Options, wait_for};
 use edkv_wire::resp::Reply;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::backups::edkv;
 use crate::support::{EDKV, Router, address, led_by_a0, ok, start, wait_until};
@@ -158,4 +159,20 @@ fn a_wrong_clock_is_reported_and_neither_delays_expiry_nor_shows_in_time() -> Re
         wait_for_skew(node, 0)?;
     }
     Ok(())
+}
+
+/// The pause outlasts the time between two comparisons of clocks, so the node mostly hears of its loss during its stop.
+#[test]
+fn a_node_that_learns_of_lost_time_while_it_stops_does_not_start_again() -> Result<()> {
+    let cluster = start(led_by_a0())?;
+    let a0 = cluster.node("a0");
+    assert_eq!(Router::new(&cluster).call(&["SET", "trip", "paid"])?, ok());
+    a0.pause();
+    std::thread::sleep(Duration::from_secs(5));
+    a0.set_lost_time(4)?;
+    kill_process(a0.pid().and_then(|pid| Pid::from_raw(pid as i32)).context("a0 runs")?, Signal::TERM)?;
+    a0.resume();
+    assert!(matches!(a0.wait_for_exit()?.code(), Some(0 | 1)));
+    a0.start()?;
+    cluster.wait_ready()
 }
