@@ -15,3 +15,12 @@
 **Cost.** While a peer writes, a node saves one small file ten times as often. Each gossip connection has a timer of 100 ms. No sync waits for either, and we timed neither. No format changes.
 
 **What is left.** The last 0.3 s. Only [a wait in each sync](../2005-witnesses-small-restores-and-pending-recoveries.md#witnesses-lag-by-three-seconds) could close that, so it stays a known issue.
+
+We have now run that attempt against old disks, with the kill straight after the sync. These are the runs, of three, in which the put was lost with no report:
+
+| Killed | With this fix | With the attempt too |
+|---|---|---|
+| The shard's nodes | 3 | 0 |
+| Every node | 3 | 2 |
+
+So the attempt works only while a witness stays up. To close the rest, each sync would also wait for a witness's flush. We did not build that, and this is no proof.
