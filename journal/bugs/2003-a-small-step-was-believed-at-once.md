@@ -16,3 +16,6 @@ In the commit "clocks: guess no skipped deadline or new lifetime, and take up a 
 - Two steps of 6 s added up to a large one, which needed an operator. Test: `two_small_steps_within_a_minute_need_no_operator`.
 
 Another attempt would have to keep its progress in each replica, and not in the leader's count.
+
+The rule also failed the simulator's `node` target, with seed 8000000141, where a key outlived its deadline by 55 ms or more. A later trace showed why. Both followers' monotonic clocks ran slow, which looked like steps of 2.6 s and 8.2 s.
+The leader had just restarted, so its own clock confirmed nothing, and the slow take-up held the shard's time 1.6 s behind. Nothing expired early. Any rule that holds back a small step must meet that case too.

@@ -15,5 +15,6 @@ That alone still failed on real nodes. After a sleep, the follower's first repor
 
 ## What is left
 
-Until the leader hears a follower, it knows nothing of its pause, and counts lifetimes from its own clock. That is the window in which [its gets can be stale](../1590-old-copies-and-stopped-clocks.md). Only a round trip before each such write could close it.
+Until the leader hears a follower, it knows nothing of its pause, and counts lifetimes from its own clock. The first reports that it reads may be as old as the pause, and show only a part of it.
+On real nodes, writes that raced with the resume still lost 7 to 8 s of a pause of 8 s, in three runs of four. That is the window in which [its gets can be stale](../1590-old-copies-and-stopped-clocks.md). Only a round trip before each such write could close it.
 `a_leader_that_was_paused_with_its_clocks_shortens_no_life_before_it_hears_a_follower` is expected to fail.

@@ -790,7 +790,11 @@ fn a_wrong_clock_delays_no_expiry_after_a_replica_has_been_down_for_a_minute() {
     group.cut_off.insert(2);
     group.skews.insert(1, -TWO_HOURS);
     group.pass(Duration::from_secs(60));
-    group.call(0, "SET key 1 EX 3");
+    assert_eq!(group.call(0, "SET key 1 EX 3"), EXPIRY_IN_DOUBT);
+    assert_eq!(group.call(0, &format!("SET key 1 PXAT {}", group.now.unix_ms + 3000)), "OK");
     group.pass(Duration::from_secs(4));
-    assert_eq!(group.call(0, "EXISTS key"), "0", "the key outlives its deadline");
+    assert_eq!(group.call(0, "EXISTS key"), EXPIRY_IN_DOUBT, "the key outlives its deadline");
+    group.cut_off.clear();
+    group.wait();
+    assert_eq!(group.call(0, "EXISTS key"), "0");
 }
