@@ -247,8 +247,8 @@ impl LeaderTransfer {
         self.leads_drained_since = blocks_drain.then(|| self.leads_drained_since.unwrap_or(now));
     }
 
-    /// Whether this replica leads, and should look for a successor.
-    pub(super) fn should_give_up_the_lead(&mut self, gate: &Gate) -> bool {
+    /// Whether this replica leads, and should look for a successor. Its home is from the placement of `version`.
+    pub(super) fn should_give_up_the_lead(&mut self, gate: &Gate, version: u64) -> bool {
         let Gate { now, replica, .. } = *gate;
         if replica.leading().is_none() || is_released(now, replica) {
             return false;
@@ -265,6 +265,8 @@ impl LeaderTransfer {
         elsewhere.is_some_and(|home| {
             blocks_move_since.is_some()
                 || (!is_catching_up(gate, home)
+                    // A later placement may be the reason why that node has just handed over.
+                    && gate.reports.shortage_of(home).is_none_or(|it| it.version <= version)
                     && !would_be_outrun(replica, gate.reports.loads(home)[1])
                     && self.flushes_promptly(gate, home))
         })

@@ -235,7 +235,7 @@ impl Shard {
         }
         let blocks_move = self.leading.is_some() && self.moving.is_blocked_by(&self.replica);
         self.leader_transfer.review_group(now.time, &self.replica, blocks_move);
-        if self.leader_transfer.should_give_up_the_lead(&gate!(self, now.time)) {
+        if self.leader_transfer.should_give_up_the_lead(&gate!(self, now.time), self.feed.version()) {
             if let Some(successor) = self.leader_transfer.successor(&self.gate(now.time)) {
                 self.pass_on_watches(now);
                 self.leader_transfer.hand_over(now.time, &mut self.replica, &self.reports, successor);

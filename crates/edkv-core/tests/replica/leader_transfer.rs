@@ -38,6 +38,26 @@ fn a_home_whose_disk_is_a_little_slow_is_handed_a_busy_shard() {
 }
 
 #[test]
+fn a_new_home_that_has_not_heard_of_the_change_does_not_hand_the_lead_back() {
+    let mut group = Group::new();
+    let place = |group: &mut Group, node: usize, version, home| {
+        let shard = &mut group.shards[node];
+        shard.configure_feed(edkv_store::FeedSetting { keep: 0, version });
+        shard.set_shortage(Shortage::default());
+        shard.set_home(NodeId(home));
+    };
+    let term = group.shards[0].replica().term();
+    place(&mut group, 0, 1, 1);
+    write_for(&mut group, 3_000);
+    assert_eq!((group.serving(), group.shards[1].replica().term().0), (vec![1], term.0 + 1));
+
+    // A leader whose placement is as new as its home's goes home.
+    (0..2).for_each(|node| place(&mut group, node, 2, 0));
+    write_for(&mut group, 1_000);
+    assert_eq!(group.serving(), [0]);
+}
+
+#[test]
 fn a_home_that_could_not_flush_its_vote_in_time_is_left_until_it_can() {
     let mut group = with_a_new_home(Duration::from_millis(150));
     let term = group.shards[0].replica().term();
