@@ -348,3 +348,11 @@ fn a_failover_takes_under_five_seconds_although_both_remaining_disks_are_slow() 
         assert!(fails_over_in_time(millis), "the failover takes over 5 s with flushes of {millis} ms");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: two flushes fill the window")]
+fn puts_go_on_while_each_flush_of_every_disk_takes_under_the_windows_age() {
+    let mut group = Group::new();
+    group.slow_disks = (0..3).map(|node| (node, 2 * Duration::from_millis(150))).collect();
+    assert_eq!(write_for(&mut group, 3_000), 0, "known issue: two flushes fill the window");
+}
