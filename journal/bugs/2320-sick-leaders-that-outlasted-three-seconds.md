@@ -19,12 +19,14 @@ Such seeds are too rare to count. So a temporary patch ran only the trials of a 
 
 The tests are seeds, and each failed before the fixes.
 
-| Outages in 9,568 trials of `raft`, from seed 9200000000 | Over 12 leases | Over 14 | Over 15 | Longest |
-|---|---|---|---|---|
-| Before | 14 | 5 | 3 | 17.0 |
-| After | 3 | 0 | 0 | 13.25 |
+These seeds, from 9300000000, had no part in the fixes. The counts are of outages, before and after.
 
-The fifth fix came from a seed of that range, so this table flatters it.
+| Target | Seeds | Trials | Over 12 leases | Over 15 | Longest |
+|---|---|---|---|---|---|
+| `raft` | 800,000 | 19,117 | 20, 8 | 1, 0 | 16.5, 13.25 |
+| `node` | 100,000 | 1,135 | 15, 13 | 2, 0 | 18.75, 14.0 |
+
+The patch watched each fault for only 24 leases, and skipped seeds with earlier random faults. So it shows a lower rate, and not that no seed fails.
 
 **What failed.**
 

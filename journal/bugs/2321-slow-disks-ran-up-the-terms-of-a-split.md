@@ -20,4 +20,12 @@ The second test replaces one of the same name, which ran with the default lease.
 
 **The cost.** With a long lease, `edkv split` gives up beside a disk that lags by 3 s. If a candidate fails, a rival with a slow disk begins two of its flushes later.
 
-**What is left.** With flushes of 200 ms on every disk of real nodes, the split took one term, and still paused its shard for 2.9 s. The drain, the split's entry, two votes and the settle entry wait for the disks in turn.
+We stopped the leader of five real nodes whose flushes took 400 ms, three times for each build:
+
+| Build | Terms | Pause | Runs with `CLUSTERDOWN` |
+|---|---|---|---|
+| `8d601802` | 5 to 8 | 4.1 to 5.8 s | 0 |
+| `1465a900` | 3 to 7 | 5.2 to 6.7 s | 3 |
+| With the fix | 1 | 4.3 to 4.9 s | 0 |
+
+**What is left.** Failovers with flushes of 1 s still take 6 to 10 s, as before. With flushes of 200 ms on every disk of real nodes, the split took one term, and still paused its shard for 2.9 s. The drain, the split's entry, two votes and the settle entry wait for the disks in turn.
