@@ -8,6 +8,7 @@ import { Cluster, Command, ReplyError } from "ioredis";
 
 const MAY_PASS = /^(LOST|TIMEOUT|TRYAGAIN|(ERR )?CLUSTERDOWN|MOVED) /;
 const UNSERVED = /^(LOST|UNKNOWN|TRYAGAIN|(ERR |TIMEOUT )?CLUSTERDOWN|MOVED|ASK) /;
+const GIVEN_UP = /^(An earlier call|Too many Cluster redirections|Command (timed out|aborted)|(CLUSTERDOWN|TRYAGAIN) )/;
 const SILENT_MS = 6000; // A node that has lost the lead answers well within this time.
 const POPS = /^(b?[lr]pop|spop|b?zpop(min|max)|b?[lz]mpop|b?lmove|b?rpoplpush|h?getdel)$/i;
 const SCRIPTS = /^eval(sha)?$/i;
@@ -148,6 +149,7 @@ function keepCallsInOrder(redis) {
     }
     function end(errors) {
       for (const slot of slots) if (latest.get(slot) === turn) latest.delete(slot);
+      errors.filter(isUnserved).forEach(nameOutage);
       return errors.find(isUnserved);
     }
     const result = earlier.length > 0 ? Promise.all(earlier).then(runIfServed) : begin();
@@ -210,6 +212,11 @@ function keepCallsInOrder(redis) {
     const waiting = [...latest.values()].map((turn) => turn.unserved);
     return alsoTo(callback, Promise.all(waiting).then(() => quit()));
   };
+}
+
+// BullMQ knows an outage by one word. After any other error in storing a result, it records the finished job as failed.
+function nameOutage(error) {
+  if (GIVEN_UP.test(error.message) && !/ECONNREFUSED/.test(error.message)) error.message += " (an outage, like ECONNREFUSED)";
 }
 
 function alsoTo(callback, promise) {

@@ -5,6 +5,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { isNotConnectionError, Queue, Worker } from "bullmq";
 import { Cluster, Command, Redis } from "ioredis";
 
 import * as ioredis from "../recipes/ioredis.js";
@@ -113,6 +114,44 @@ const scenarios = {
   async clusterDown() {
     const script = "if redis.call('INCR', KEYS[1]) == 1 then return {err = 'CLUSTERDOWN stopping'} end return 'done'";
     assert.equal(await (await ioredis.connect(host, port)).eval(script, 1, "tries"), "done");
+  },
+
+  // The job's result waits behind a write that gets `UNKNOWN`.
+  async unsentResult() {
+    await fault("durable {bull}*");
+    const options = { connection: await ioredis.connect(host, port), prefix: "{bull}" };
+    await new Queue("trips", options).add("charge", {});
+    async function charge() {
+      await fault("hang a0");
+      options.connection.set("{bull}note", "charged").catch(() => fault("flush a0"));
+    }
+    const worker = new Worker("trips", charge, { ...options, runRetryDelay: 100, lockDuration: 600_000 });
+    worker.on("error", console.error);
+    await new Promise((resolve, reject) => worker.on("completed", resolve).on("failed", (_, error) => reject(error)));
+  },
+
+  // The script stands for an outage that outlasts ioredis's tries. A script's own error is no outage.
+  async longOutage() {
+    const redis = await ioredis.connect(host, port);
+    const failWith = (words) => redis.eval("return {err = ARGV[1]}", 1, "trip", words);
+    await assert.rejects(failWith("CLUSTERDOWN stopping"), (error) => !isNotConnectionError(error));
+    await assert.rejects(failWith("ERR no such trip"), isNotConnectionError);
+  },
+
+  // Stock ioredis, and a cluster that is down for 30 s.
+  async resultInOutage() {
+    const options = { connection: new Cluster([{ host, port }]).on("error", console.error), prefix: "{bull}" };
+    await fault("durable {bull}*");
+    await new Queue("trips", options).add("charge", {});
+    async function charge(job) {
+      job.moveToFailed = (error) => fault(`known issue: the finished job fails with ${error.message}`);
+      // With no replica on its list, ioredis would hold the call until a node is back.
+      while (options.connection.nodes("slave").length === 0) await new Promise((done) => options.connection.refreshSlotsCache(done));
+      await fault("stop all");
+      sleep(30_000).then(() => fault("start all"));
+    }
+    const worker = new Worker("trips", charge, { ...options, runRetryDelay: 100, lockDuration: 600_000 });
+    await new Promise((resolve) => worker.on("error", console.error).on("completed", resolve));
   },
 
   async brokenConnection() {

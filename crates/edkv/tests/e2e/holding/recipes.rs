@@ -36,6 +36,9 @@ fn play(interpreter: &str, name: &str, options: Options) -> Result<()> {
             Some(("durable", keys)) => {
                 crate::redis_tools::run(&mut cluster.tool(&["config", "set", "durable_keys", keys])?)?;
             }
+            Some(("stop", "all")) => cluster.stop_all()?,
+            Some(("start", "all")) => cluster.nodes().iter().try_for_each(edkv_lab::Node::start)?,
+            Some(("known", issue)) => panic!("known {issue}"),
             other => bail!("{name} asked for {other:?}"),
         }
         writeln!(input)?;
@@ -86,6 +89,25 @@ fn the_node_redis_recipe_takes_no_other_call_s_loss_for_a_fate() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn the_ioredis_recipe_sends_a_call_again_after_clusterdown() -> Result<()> {
     play("node", "clusterDown", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn bullmq_completes_a_job_whose_result_the_ioredis_recipe_has_not_sent() -> Result<()> {
+    play("node", "unsentResult", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_ioredis_recipe_tells_bullmq_that_an_outage_has_used_up_its_tries() -> Result<()> {
+    play("node", "longOutage", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the finished job fails with Too many Cluster redirections")]
+fn bullmq_completes_a_job_through_an_outage_without_the_recipe() {
+    play("node", "resultInOutage", Options { shards: 1, ..led_by_a0() }).unwrap();
 }
 
 #[test]
