@@ -42,7 +42,7 @@ Without a `ReconnectPolicy`, fred 10.1 opens no connection in a transaction (`ro
 Take a client whose only master is now cut off. That node cannot reach the leader, and has no reply that takes the transaction there. So the transaction must fail, and does, with nothing applied.
 The node could keep the client alive with errors that redirect nobody. But fred with a policy sends the same bytes, and would then never leave a node that is cut off for good.
 This covers only a node that is cut off. There is no proof for one that is stopping, or for a transaction that is of a kind that is never forwarded.
-The test shows that the stop is for good: after the partition has healed, a plain call gets no answer. A hold can also end in a plain error, after which fred goes on.
+The test shows that the stop is for good: after the partition has healed, a plain call gets no answer. A node that has not yet heard of the new leader gives plain errors instead, and fred goes on once that node is back.
 
 ### phpredis stops
 

@@ -68,24 +68,24 @@ fn a_transaction_of_fred_follows_the_lead_to_a_node_that_led_nothing() -> Result
 #[should_panic(expected = "known issue: fred has stopped")]
 fn a_transaction_of_fred_leaves_a_node_that_is_cut_off() {
     let cluster = start(Options { shards: 1, ..losing() }).unwrap();
-    let cut_off = || {
-        settle_lead(&cluster, "b")?;
-        cluster.change_network(|network| network.isolate(&["a0"]));
-        Ok(())
-    };
+    let hand_over = || settle_lead(&cluster, "b");
     let transaction = async |client: &Client| {
         let transaction = client.multi();
         transaction.incr::<(), _>("b").await?;
         transaction.exec::<u64>(true).await
     };
     let goes_on = async |client: &Client| {
-        // A hold may first end in a plain error.
-        while transaction(client).await.is_err_and(|error| error.details() != "channel closed") {}
-        cluster.heal();
-        cluster.wait_ready().unwrap();
+        let mut is_cut_off_too_early = true;
+        // A node that is cut off before it has heard that `b0` serves gives a plain error, and redirects nobody.
+        while is_cut_off_too_early {
+            cluster.change_network(|network| network.isolate(&["a0"]));
+            is_cut_off_too_early = transaction(client).await.is_err_and(|error| error.details() != "channel closed");
+            cluster.heal();
+            cluster.wait_ready().unwrap();
+        }
         tokio::time::timeout(Duration::from_secs(10), client.exists::<u64, _>("b")).await.is_ok()
     };
-    assert!(fred_after(&cluster, None, cut_off, goes_on).unwrap(), "known issue: fred has stopped");
+    assert!(fred_after(&cluster, None, hand_over, goes_on).unwrap(), "known issue: fred has stopped");
 }
 
 /// A connection of `library` that has written at `a0`, which still leads.
