@@ -19,6 +19,8 @@ pub struct Heir {
     /// The same for single slots, where a transaction has ended the watch. A cluster client has a watch for each node, so
     /// one transaction does not end them all. Each slot comes with its shard.
     settled: BTreeMap<(u32, u16), Time>,
+    /// The digest of the last transaction that has failed as the repeat of an abort, and when it did.
+    pub(super) last_repeat: Option<(u32, Time)>,
 }
 
 impl Heir {

@@ -120,18 +120,23 @@ impl Orphans {
         self.unread.extract_if((watch, 0)..=(watch, u32::MAX), |_, _| true).for_each(drop);
     }
 
-    /// Whether a transaction of `heir` that has no watch may be an aborted one. Each abort is repeated once, and
-    /// a library sends its unanswered transaction before any other in the slot.
-    pub(super) fn repeats_abort(&mut self, heir: &Heir, shard: u32, slot: u16, digest: impl FnOnce() -> u32) -> bool {
+    /// Whether a transaction of `heir` that has no watch may be an aborted one. Each abort is repeated once. A client has
+    /// lost only one connection at a time, so it is spared the other connections' earlier aborts of the same commands.
+    pub(super) fn repeats_abort(
+        &mut self,
+        heir: &mut Heir,
+        slot: u16,
+        now: Time,
+        digest: impl FnOnce() -> u32,
+    ) -> bool {
         let digest = LazyCell::new(digest);
         let is_repeated = |&(_, aborted): &(SlotWatch, u32), &mut since: &mut Time| {
-            since < heir.inherits_before()
-                && !heir.has_unwatched()
-                && !heir.has_settled(shard, slot..=slot, since)
-                && aborted == *digest
+            let is_spared = heir.last_repeat.is_some_and(|(commands, at)| commands == aborted && since < at);
+            since < heir.inherits_before() && !heir.has_unwatched() && !is_spared && aborted == *digest
         };
         let (first, last) = in_slot(slot).into_inner();
-        self.unread.extract_if((first, 0)..=(last, u32::MAX), is_repeated).next().is_some()
+        let repeated = self.unread.extract_if((first, 0)..=(last, u32::MAX), is_repeated).next();
+        repeated.inspect(|_| heir.last_repeat = Some((*digest, now))).is_some()
     }
 
     /// Returns the copies that [`Self::open`] has made.

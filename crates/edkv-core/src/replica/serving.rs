@@ -415,9 +415,8 @@ impl Shard {
         digest: impl FnOnce() -> u32,
     ) -> Result<Inheritance, Refusal> {
         let (shard, orphans) = (self.number, self.orphans(now)?);
-        let is_repeated = own.is_empty() && orphans.repeats_abort(heir, shard, slot, digest);
+        let is_repeated = own.is_empty() && orphans.repeats_abort(heir, slot, now.time, digest);
         if orphans.aborts(heir, shard, slot, now.time) || is_repeated {
-            heir.settle(shard, slot, now.time);
             return Ok(Inheritance::Broken);
         }
         let is_unchanged = |watch: &Watch| self.store.is_unchanged(watch, self.wall_time(now).earliest_ms);

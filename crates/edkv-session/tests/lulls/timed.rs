@@ -201,6 +201,21 @@ fn a_connection_fails_only_once_for_many_aborts_that_may_be_unread() {
     }
 }
 
+/// ioredis pauses before it sends a transaction again, and lets other calls go first.
+#[test]
+fn an_unread_abort_outlasts_another_transaction_of_the_new_connection() {
+    for is_rival_s_watch_lost in [false, true] {
+        let node = LoneNode::start();
+        let (_watcher, mut rival) = (aborted(&node), Client::watching(&node, "seat"));
+        if is_rival_s_watch_lost {
+            rival.session.close(&node);
+        }
+        let mut heir = Client::new(&node);
+        assert_eq!(heir.is_aborted("{seat}log"), is_rival_s_watch_lost);
+        assert!(heir.is_aborted("seat"), "the aborted transaction commits");
+    }
+}
+
 #[test]
 fn a_forwarded_transaction_waits_as_long_as_any_for_another_client_s_watch() {
     let node = LoneNode::start();
