@@ -215,6 +215,11 @@ fn a_new_leader_whose_threads_are_late_knows_the_exact_time() {
 }
 
 #[test]
+fn a_follower_that_wakes_from_a_pause_does_not_doubt_its_right_clock() {
+    pass(Target::Node, 9_400_100_241, 1);
+}
+
+#[test]
 fn no_shard_is_moved_while_it_has_no_leader() {
     let report = run(Target::Cluster, 267_135_840_498_815, false).to_string();
     assert!(!report.contains("though it has no leader"), "{report}");

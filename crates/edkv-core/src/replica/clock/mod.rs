@@ -293,7 +293,7 @@ impl Clock {
             if self.own.latest.time - now.time > self.longest_gap {
                 self.carried.doubt_gap(now, self.own.latest);
             }
-            self.own.compare(WallTime { earliest_ms, latest_ms });
+            self.own.compare(now.time, WallTime { earliest_ms, latest_ms });
         }
     }
 
@@ -325,7 +325,7 @@ impl Clock {
         if self.majority.has_majority {
             let time = self.read(self.majority, now);
             self.carried.update(now, time);
-            self.own.compare(time);
+            self.own.compare(now.time, time);
         }
         self.is_awaited = self.awaits_first_clocks(replica);
         let MajorityClock { has_majority, is_held, awaits_reports, without_steps, .. } = self.majority;

@@ -91,11 +91,14 @@ impl OwnClock {
 
     /// Compares the wall clock with the shard's time. A clock that a majority outvotes as ahead is doubted like one that has
     /// stepped, since it may have done so before this process began.
-    pub(super) fn compare(&mut self, shard: WallTime) {
+    ///
+    /// `shard` is the time as of `at`. Any clock is ahead of a time that has waited for a paused process.
+    pub(super) fn compare(&mut self, at: Time, shard: WallTime) {
+        let is_fresh = self.latest.time - at <= Duration::from_millis(CONFIRMED_WITHIN_MS / 2);
         let ahead_of = |ms: u64| self.latest.unix_ms.saturating_sub(ms);
         if ahead_of(shard.earliest_ms) <= CONFIRMED_WITHIN_MS {
             (self.unconfirmed_ms, self.is_checked) = (0, true);
-        } else if ahead_of(shard.latest_ms) > CONFIRMED_WITHIN_MS {
+        } else if is_fresh && ahead_of(shard.latest_ms) > CONFIRMED_WITHIN_MS {
             (self.unconfirmed_ms, self.is_checked) = (self.unconfirmed_ms.max(ahead_of(shard.earliest_ms)), true);
         }
     }
