@@ -369,7 +369,8 @@ fn check_for_queue<N: Node>(
             }
             return Err(route::refuse(call, slot, refusal));
         }
-        if redirection.is_none() && follows_moved_only_while_queueing(call) {
+        if redirection.is_none() && call.routing.batch.is_lone() && forwarding::follows_moved_only_while_queueing(call)
+        {
             route::check_order(call, slot, true)?;
         }
         if call.transaction.slot.is_none_or(|own| own == slot) {
@@ -377,14 +378,6 @@ fn check_for_queue<N: Node>(
         }
     }
     call.transaction.admit(slot, args).map(|()| action)
-}
-
-/// Whether the client may be the recipe for phpredis. That begins each connection with `UNWATCH`, and awaits each reply.
-fn follows_moved_only_while_queueing<N: Node>(call: &Call<N>) -> bool {
-    call.transaction.heir.has_unwatched()
-        && call.routing.forwarding.is_none()
-        && !call.routing.library.is_known()
-        && call.routing.batch.is_lone()
 }
 
 fn exec<N: Node>(call: &mut Call<N>, _: Args) -> Result {

@@ -41,6 +41,8 @@ pub(crate) struct Forwarding {
     last_written: u32,
     /// The bytes of the requests since the last gap in the input.
     unbroken_bytes: usize,
+    /// The client had sent `UNWATCH` before its first `MULTI`, and named no library.
+    is_recipe: bool,
     /// The input has ended between two requests, and all of them had run.
     pub(crate) has_paused: bool,
     /// The running sync or fate, which may have left the input by the time that its shard refuses it.
@@ -196,15 +198,17 @@ fn is_tied<N: Node>(call: &mut Call<N>, shard: u32, blocks: bool) -> bool {
 }
 
 /// phpredis begins no more transactions once one has been redirected, so those are forwarded. It gives no name, and awaits the
-/// reply to `MULTI`. Its recipe does follow `MOVED`, and begins each connection with `UNWATCH`.
+/// reply to `MULTI`. Its recipe begins each connection with `UNWATCH`, and is forwarded only if the lead leaves just before `EXEC`.
 pub(crate) fn note_multi<N: Node>(call: &mut Call<N>) {
-    if call.routing.batch.is_lone()
-        && !call.routing.library.is_known()
-        && !call.transaction.heir.has_unwatched()
-        && is_plain(call)
-    {
-        call.routing.forwarding.get_or_insert_default();
+    if call.routing.batch.is_lone() && !call.routing.library.is_known() && is_plain(call) {
+        let is_recipe = call.transaction.heir.has_unwatched();
+        call.routing.forwarding.get_or_insert_with(|| Box::new(Forwarding { is_recipe, ..Forwarding::default() }));
     }
+}
+
+/// Whether the client may be the [recipe for phpredis](note_multi).
+pub(crate) fn follows_moved_only_while_queueing<N: Node>(call: &Call<N>) -> bool {
+    call.routing.forwarding.as_ref().is_some_and(|it| it.is_recipe) && !call.routing.library.is_known()
 }
 
 /// Whether the open transaction has been forwarded, or can be. It is then redirected at its `EXEC`, if at all. So is any of
@@ -212,6 +216,7 @@ pub(crate) fn note_multi<N: Node>(call: &mut Call<N>) {
 pub(crate) fn takes_transaction<N: Node>(call: &mut Call<N>, shard: u32) -> bool {
     call.transaction.heir.is_stand_in()
         || (call.routing.forwarding.is_some()
+            && !follows_moved_only_while_queueing(call)
             && is_plain(call)
             && call.transaction.is_self_contained()
             && (!call.routing.library.is_known() || is_tied(call, shard, false)))

@@ -214,3 +214,15 @@ fn a_forwarded_transaction_is_checked_against_a_later_watch_at_the_leader() -> R
     assert_eq!(library.call(&["GET", "seat"])?, bulk("rival"));
     Ok(())
 }
+
+#[test]
+fn a_transaction_of_the_phpredis_recipe_is_forwarded_only_if_the_lead_leaves_before_its_exec() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut recipe = cluster.node("a0").connect()?;
+    assert_eq!([recipe.call(&["UNWATCH"])?, recipe.call(&["MULTI"])?], [ok(), ok()]);
+    assert_eq!(recipe.call(&["INCR", "b"])?.as_str(), Some("QUEUED"));
+    settle_lead(&cluster, "b")?;
+    assert_eq!([recipe.call(&["EXEC"])?, recipe.call(&["MULTI"])?], [Reply::Array(vec![Reply::Int(1)]), ok()]);
+    assert_eq!(redirection(recipe.call(&["INCR", "b"])?), format!("MOVED {}", address(&cluster, "b0")));
+    Ok(())
+}
