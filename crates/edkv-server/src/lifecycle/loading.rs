@@ -7,7 +7,6 @@ use std::convert::Infallible;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,8 +38,10 @@ use crate::threads::{EventLoop, Slice};
 /// A directory of up to this size loads in a moment. So its callers wait for the replicas, but (below) not for long.
 const SMALL_DIRECTORY_BYTES: u64 = 64 << 20;
 const WAIT_FOR_SMALL_DIRECTORY: Duration = Duration::from_millis(750);
-/// How often a loading node asks who leads, and (below) how many members it asks.
-const ASK_EVERY: Duration = Duration::from_millis(200);
+/// How long the ports wait for the first news of a leader.
+const WAIT_FOR_LEADERS: Duration = Duration::from_millis(200);
+/// How often a loading node asks who leads, and (below) how many members it asks. ioredis is held for twice this time.
+const ASK_EVERY: Duration = Duration::from_millis(100);
 const MEMBERS_ASKED: usize = 3;
 
 /// A data directory whose replicas [wait](crate::state::Replicas::end_loading) to be put to work.
@@ -58,12 +59,15 @@ pub(super) struct Reception {
     /// Admits clients. Thousands of TLS handshakes take seconds, which the main thread's peers cannot wait.
     thread: EventLoop,
     tasks: JoinSet<()>,
+    /// Follows the leaders until the data are loaded. Clients stay connected while a full disk keeps the ports closed.
+    following: JoinSet<Infallible>,
 }
 
 impl Reception {
     pub(super) fn new(context: &'static Context, pool: &'static ClientPool) -> io::Result<Self> {
         let thread = EventLoop::start("reception".into(), Slice::BACKGROUND)?;
-        Ok(Self { context, entrance: Entrance::open(context, pool), thread, tasks: JoinSet::new() })
+        let entrance = Entrance::open(context, pool);
+        Ok(Self { context, entrance, thread, tasks: JoinSet::new(), following: JoinSet::new() })
     }
 
     /// Answers from now until the process exits.
@@ -93,10 +97,12 @@ impl Reception {
                 sleep(WAIT_FOR_SMALL_DIRECTORY).await;
             }
             let mut leaders = context.host.cluster.leader_changes.subscribe();
-            let mut following = pin!(follow_leaders(context.host.cluster));
-            tokio::select! { _ = timeout(ASK_EVERY, leaders.changed()) => {}, _ = &mut following => {} }
+            if self.following.is_empty() {
+                self.following.spawn(follow_leaders(context.host.cluster));
+            }
+            _ = timeout(WAIT_FOR_LEADERS, leaders.changed()).await;
             self.open(listeners);
-            following.await
+            std::future::pending::<Infallible>().await
         };
         let loaded = tokio::select! {
             loaded = spawn_blocking(move || context.memory.while_loading(|| load(&options, context))) => {
@@ -107,6 +113,10 @@ impl Reception {
         if loaded.is_none() {
             self.tasks.shutdown().await;
             *listeners = Listeners::default();
+        } else {
+            self.following.shutdown().await;
+            // From now on the links tell, and only of their own peers.
+            context.host.cluster.closed_peers.lock().clear();
         }
         Ok(loaded)
     }
@@ -128,7 +138,10 @@ async fn follow_leaders(cluster: &'static Cluster) -> Infallible {
     let mut asking = JoinSet::new();
     loop {
         let others = placement.nodes.iter().filter(|node| node.number != cluster.me.number);
-        for member in rng.choose_multiple(others, MEMBERS_ASKED) {
+        // A member that was found dead must not count as dead for long after it has started again.
+        let mut asked = cluster.closed_peers.lock().clone();
+        asked.extend(rng.choose_multiple(others, MEMBERS_ASKED).iter().map(|node| NodeId(node.number)));
+        for member in asked.iter().filter_map(|id| placement.node(id.0)) {
             let member = member.clone();
             asking.spawn(async move { peer::ask_for_leaders(cluster, &member).await });
         }

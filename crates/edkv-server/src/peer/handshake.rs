@@ -83,10 +83,7 @@ pub(super) async fn dial(cluster: &Cluster, to: NodeId, worker: usize, mut faile
     loop {
         let outcome =
             timeout(HANDSHAKE_TIMEOUT, dial_once(cluster, to, worker)).await.unwrap_or_else(|late| Err(late.into()));
-        match outcome.as_ref().map_err(io::Error::kind) {
-            Err(ConnectionRefused | ConnectionReset | UnexpectedEof) => cluster.closed_peers.lock().insert(to),
-            _ => cluster.closed_peers.lock().remove(&to),
-        };
+        note_call(cluster, to, &outcome);
         match outcome {
             Ok(connected) => return connected,
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied && error.to_string() != last_refusal => {
@@ -101,6 +98,14 @@ pub(super) async fn dial(cluster: &Cluster, to: NodeId, worker: usize, mut faile
         failed();
         pause = (pause * 2).min(REDIAL.1);
     }
+}
+
+/// Notes whether the `outcome` of a call to `peer` shows that its process has ended.
+pub(super) fn note_call<T>(cluster: &Cluster, peer: NodeId, outcome: &io::Result<T>) {
+    match outcome.as_ref().map_err(io::Error::kind) {
+        Err(ConnectionRefused | ConnectionReset | UnexpectedEof) => cluster.closed_peers.lock().insert(peer),
+        _ => cluster.closed_peers.lock().remove(&peer),
+    };
 }
 
 /// Dials `to` at its address in the placement, and in parallel at its address in the cluster file if that differs.

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::{Duration, Instant};
 
+use ed_raft::NodeId;
 use edkv_cluster::{ClusterId, Placement};
 use edkv_core::bootstrap::{Answer, ENOUGH_ANSWERS, is_in_touch, later_placement};
 use edkv_core::rebalance::LeaderInfo;
@@ -27,6 +28,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::charters::ask_for_charter;
+use super::handshake::note_call;
 use super::line_check::LineCheck;
 use super::preamble::{ANY, Answered, HANDSHAKE_TIMEOUT, call, check_not_left_behind, check_versions, refusal};
 use crate::clock;
@@ -118,12 +120,14 @@ async fn query_one(
     if answer.placement.is_valid() { Ok(Ok(answer)) } else { Err(refusal("its placement is malformed".to_owned())) }
 }
 
-/// Learns the leaders that `member` knows, for a node that does not gossip yet.
+/// Learns the leaders that `member` knows, or that its port is closed, for a node that does not gossip yet.
 pub(crate) async fn ask_for_leaders(cluster: &Cluster, member: &edkv_cluster::Node) -> io::Result<()> {
     let details = format!("{}{FOR_LEADERS}", cluster.placement().cluster_id);
     let (tls, names) = (cluster.peer_tls.as_ref(), [&*cluster.name, &cluster.me.id, ANY]);
     let asking = call(&member.peer, tls, cluster.versions(), names, &details);
-    let Answered { certified, answer: line, .. } = timeout(HANDSHAKE_TIMEOUT, asking).await??;
+    let outcome = timeout(HANDSHAKE_TIMEOUT, asking).await.unwrap_or_else(|late| Err(late.into()));
+    note_call(cluster, NodeId(member.number), &outcome);
+    let Answered { certified, answer: line, .. } = outcome?;
     if certified.is_some_and(|certified| certified != member.id) {
         return Err(refusal("it has another node's certificate".to_owned()));
     }

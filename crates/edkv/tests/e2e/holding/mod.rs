@@ -2,6 +2,7 @@
 
 mod by_library;
 mod forwarding;
+mod loading;
 mod matrix;
 pub(crate) mod order;
 mod recipes;
