@@ -256,7 +256,7 @@ async function popOnce(popWithReceipt) {
   try {
     return await untilAnswered(() => popWithReceipt(true));
   } catch (error) {
-    if (!/maxmemory|too much work/.test(error.message)) throw error;
+    if (!/maxmemory|DISKFULL|too much work/.test(error.message)) throw error;
   }
   return popWithReceipt(false).catch((cause) => {
     throw new Unanswered(`A pop with no copy has failed, and may have been applied: ${cause.message}`, { cause });

@@ -23,7 +23,7 @@ PINNED = ContextVar("pinned", default=None)  # Each shard's node, while a pipeli
 TAKEN = ContextVar("taken", default=None)  # What the running `durably` has popped.
 TIMEOUT_AT = dict.fromkeys(["BLPOP", "BRPOP", "BZPOPMIN", "BZPOPMAX", "BLMOVE", "BRPOPLPUSH"], -1) | {"BLMPOP": 1, "BZMPOP": 1}
 POPS = {"LPOP", "RPOP", "SPOP", "ZPOPMIN", "ZPOPMAX", "LMPOP", "ZMPOP", "LMOVE", "RPOPLPUSH", "GETDEL", "HGETDEL", *TIMEOUT_AT}
-NO_COPY = re.compile("maxmemory|too much work")
+NO_COPY = re.compile("maxmemory|DISKFULL|too much work")
 PIECE_BYTES = 32 << 10  # This much fits in the sockets' buffers.
 
 # Runs the pop in ARGV. KEYS[1] keeps a copy of its reply, so a pop that is sent again gives the same, and takes no more.

@@ -86,6 +86,17 @@ const scenarios = {
     }
   },
 
+  async fullDisk() {
+    const [operator, job] = [new Redis(port, host), "job".repeat(1000)];
+    await operator.rpush("todo", job, job, job);
+    await fault("fill a0");
+    while (await operator.append("probe", "x").then(() => true, (error) => !/^DISKFULL/.test(error.message))) await sleep(20);
+    for (const [recipe, pop] of [[ioredis, "lpop"], [nodeRedis, "lPop"]]) {
+      const redis = await recipe.connect(host, port);
+      assert.equal(await recipe.durably(redis, "todo", () => redis[pop]("todo")), job);
+    }
+  },
+
   async longWait() {
     const [first, second] = await Promise.all([ioredis, nodeRedis].map((recipe) => recipe.connect(host, port)));
     const jobs = Promise.all([

@@ -8,6 +8,7 @@ import itertools
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -160,6 +161,16 @@ def uncopied_pops() -> None:
     assert len(durably(redis, "todo", lambda: redis.zpopmin("todo", 20_000))) == 20_000
 
 
+def full_disk() -> None:
+    host, port = seeds[0].split(":")
+    redis, job = connect(host, int(port)), "job" * 1000
+    redis.rpush("todo", job, job)
+    fault("fill a0")
+    while "DISKFULL" not in str(redis.pipeline().append("probe", "x").execute(raise_on_error=False)[0]):
+        time.sleep(0.02)
+    assert durably(redis, "todo", lambda: redis.lpop("todo")) == job
+
+
 def end_chord(number: int) -> bool:
     """Ends a chord's last task, and loses the reply with this number. Returns whether there was one."""
     request = Context(id="fare", group=f"trip{number}", group_index=0, chord=app.signature("total"))
@@ -199,6 +210,7 @@ scenarios = (
     lost_reply,
     lost_pops,
     uncopied_pops,
+    full_disk,
     lost_push,
     chord_replies,
     freeze,

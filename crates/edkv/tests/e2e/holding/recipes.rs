@@ -36,6 +36,7 @@ fn play(interpreter: &str, name: &str, options: Options) -> Result<()> {
             Some(("durable", keys)) => {
                 crate::redis_tools::run(&mut cluster.tool(&["config", "set", "durable_keys", keys])?)?;
             }
+            Some(("fill", node)) => cluster.node(node).take_free_space(1 << 40)?,
             Some(("stop", "all")) => cluster.stop_all()?,
             Some(("start", "all")) => cluster.nodes().iter().try_for_each(edkv_lab::Node::start)?,
             Some(("known", issue)) => panic!("known {issue}"),
@@ -180,6 +181,13 @@ fn the_redis_py_recipe_loses_no_job_that_it_cannot_copy() -> Result<()> {
 #[ignore = "cargo xtask compat"]
 fn the_javascript_recipes_pop_what_they_cannot_copy() -> Result<()> {
     play("node", "uncopiedPops", single())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+fn the_recipes_for_python_and_javascript_pop_on_a_full_disk() -> Result<()> {
+    play("python3", "full_disk", single())?;
+    play("node", "fullDisk", single())
 }
 
 #[test]
