@@ -223,9 +223,9 @@ impl Leases {
         let (state, mut duties) = (&mut *self.state.lock(), Duties::default());
         self.replicas.store(node.replicas, Relaxed);
         let clock = state.clock.get_or_insert(OwnClock::new(now));
-        // A gap may be a jump of both clocks, which followers would take for the shard's time. A longer one ends the lease.
-        let gap = now.time - clock.latest.time;
-        if gap > longest_gap(node.lease, node.heartbeat) && gap < node.lease {
+        // A gap may be a jump of both clocks, which followers would take for the shard's time. Even one that is longer
+        // than the lease can leave the tickets alive, since a grant may have come just after it.
+        if now.time - clock.latest.time > longest_gap(node.lease, node.heartbeat) {
             state.asking.values_mut().for_each(|asking| asking.begin_series(&mut state.rng, &mut duties.poll));
         }
         clock.note_time(now, node.lease);

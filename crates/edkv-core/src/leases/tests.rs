@@ -128,3 +128,25 @@ fn a_wall_clock_that_drifts_too_slowly_to_pass_for_a_step_ends_the_tickets() {
     });
     assert_eq!(ended_at, Some(UNSEEN_DRIFT_MS + 1));
 }
+
+/// The node's timer does not jump, so the grant can come before the next review.
+#[test]
+fn no_heartbeat_carries_a_jump_of_both_clocks_to_an_attached_follower() {
+    for jump in [Duration::from_millis(600), Duration::from_secs(7200)] {
+        let mut pair = Pair::new();
+        let [_leaders, mut followers] = pair.attach();
+        pair.tick();
+        let heartbeat = pair.sent.pop().unwrap();
+        pair.deliver(heartbeat);
+        let right = pair.now;
+        pair.now = Now { time: right.time + jump, unix_ms: right.unix_ms + jump.as_millis() as u64 };
+        let grant = pair.sent.pop().unwrap();
+        pair.deliver(grant);
+        pair.tick();
+        let (_, heartbeat) = pair.sent.pop().unwrap();
+        pair.now = Now { time: right.time + LEASE / 5, unix_ms: right.unix_ms + 40 };
+        pair.deliver((FOLLOWER, heartbeat));
+        let view = followers.read();
+        assert!(view.exchange.is_some_and(|it| it.theirs.unix_ms == right.unix_ms) && view.has_ended, "{jump:?}");
+    }
+}
