@@ -60,12 +60,15 @@ struct Exchange {
 }
 
 /// The contents of [`FILE`].
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Exchanges {
     /// This node's, whose clock the exchanges go by.
     incarnation: u64,
     /// The latest with each peer, by node number.
     with: BTreeMap<u32, Exchange>,
+    /// On disk, those of an earlier incarnation are kept apart, since an older build cannot read them.
+    #[serde(default)]
+    inherited: BTreeMap<u32, Exchange>,
 }
 
 /// This node's comparisons of its boot clock with those of its peers.
@@ -92,7 +95,8 @@ impl PeerClocks {
     /// Takes up what is saved on `disk`. Of another incarnation's exchanges, this one knows only that they ended by `now`.
     pub fn load(disk: &dyn Disk, incarnation: u64, now: Time) -> io::Result<Self> {
         let saved = load_hint_despite_bad_sector::<Exchanges>(disk, FILE)?;
-        let mut exchanges = saved.unwrap_or(Exchanges { incarnation, with: BTreeMap::new() });
+        let mut exchanges = saved.unwrap_or(Exchanges { incarnation, ..Exchanges::default() });
+        exchanges.with.append(&mut exchanges.inherited);
         let has_rebooted = std::mem::replace(&mut exchanges.incarnation, incarnation) != incarnation;
         if has_rebooted {
             exchanges.with.values_mut().for_each(|it| (it.began, it.ended) = (None, now));
@@ -102,7 +106,7 @@ impl PeerClocks {
 
     /// What to tell `peer` at `now`.
     pub fn show(&self, peer: NodeId, now: Time) -> ShownClock {
-        let Exchanges { incarnation, with } = &self.0.lock().exchanges;
+        let Exchanges { incarnation, with, .. } = &self.0.lock().exchanges;
         let expected = with.get(&peer.0).map(|last| last.theirs.after(now - last.ended));
         ShownClock { own: Reading { incarnation: *incarnation, time: now }, expected }
     }
@@ -110,7 +114,7 @@ impl PeerClocks {
     /// Judges what `peer` has shown between `began` and `ended`. Returns false if this machine has lost time, by this
     /// peer's clock or an earlier one's. The connection must then not be used.
     pub fn hear(&self, peer: NodeId, shown: ShownClock, began: Time, ended: Time) -> bool {
-        let State { exchanges: Exchanges { incarnation, with }, is_unsaved, loss } = &mut *self.0.lock();
+        let State { exchanges: Exchanges { incarnation, with, .. }, is_unsaved, loss } = &mut *self.0.lock();
         let own_at = |time| Reading { incarnation: *incarnation, time };
         let last = with.get(&peer.0).copied().filter(|last| last.theirs.incarnation == shown.own.incarnation);
         // The peer may have forgotten the last exchange in a crash, and this node may have forgotten it in the restore.
@@ -140,7 +144,10 @@ impl PeerClocks {
         let unsaved = {
             let State { exchanges, is_unsaved, .. } = &mut *self.0.lock();
             exchanges.with.retain(|&number, _| placement.node(number).is_some());
-            std::mem::take(is_unsaved).then(|| exchanges.clone())
+            std::mem::take(is_unsaved).then(|| {
+                let (inherited, with) = exchanges.with.clone().into_iter().partition(|(_, it)| it.began.is_none());
+                Exchanges { incarnation: exchanges.incarnation, with, inherited }
+            })
         };
         let saved = unsaved.map_or(Ok(()), |exchanges| save_hint(disk, FILE, placement, &exchanges));
         saved.inspect_err(|_| self.0.lock().is_unsaved = true)
@@ -159,12 +166,16 @@ mod tests {
         PeerClocks::load(&MemDisk::new(), incarnation, Time::ZERO).unwrap()
     }
 
-    /// `node`, once it has started again as `incarnation`, at these milliseconds of its new clock.
-    fn rebooted(node: &PeerClocks, incarnation: u64, at: u64) -> PeerClocks {
+    fn saved(node: &PeerClocks) -> MemDisk {
         let file = "name='t'\nshards=1\nreplicas=1\n[[node]]\nid='a0'\nzone='a'\nclient='a0:1'\npeer='a0:2'\n";
         let disk = MemDisk::new();
         node.save(&disk, &Placement::initial(&file.parse().unwrap())).unwrap();
-        PeerClocks::load(&disk, incarnation, ms(at)).unwrap()
+        disk
+    }
+
+    /// `node`, once it has started again as `incarnation`, at these milliseconds of its new clock.
+    fn rebooted(node: &PeerClocks, incarnation: u64, at: u64) -> PeerClocks {
+        PeerClocks::load(&saved(node), incarnation, ms(at)).unwrap()
     }
 
     fn ms(millis: u64) -> Time {
@@ -230,6 +241,17 @@ mod tests {
             meet((&b, 50_000), (&c, 90_000));
             assert_eq!(meet((&rebooted(&b, 3, at), at), (&c, 100_000)), [true; 2]);
         }
+    }
+
+    #[test]
+    fn a_reboot_saves_nothing_that_an_older_build_cannot_read() {
+        let (b, c) = (node(1), node(2));
+        meet((&b, 50_000), (&c, 90_000));
+        let disk = saved(&rebooted(&c, 3, 0));
+        let file = load_hint_despite_bad_sector::<Exchanges>(&disk, FILE).unwrap().unwrap();
+        assert!(file.with.values().all(|it| it.began.is_some()));
+        let c = PeerClocks::load(&disk, 3, ms(5000)).unwrap();
+        assert_eq!(meet((&b, 59_000), (&c, 10_000)), [false, true]);
     }
 
     #[test]
