@@ -86,9 +86,14 @@ impl ConnectionLike for Connection {
         if pipeline.is_transaction() {
             return Box::pin(async move {
                 let node = self.1.lock().await.watching.take();
-                match node {
-                    Some(mut node) => node.req_packed_commands(pipeline, offset, count).await,
-                    None => self.0.req_packed_commands(pipeline, offset, count).await,
+                let replies = match node {
+                    Some(mut node) => node.req_packed_commands(pipeline, offset, count).await?,
+                    None => self.0.req_packed_commands(pipeline, offset, count).await?,
+                };
+                // redis-rs would hide the error of an `EXEC`, and so whether the transaction may have been applied.
+                match replies.last() {
+                    Some(Value::ServerError(error)) => Err(error.clone().into()),
+                    _ => Ok(replies),
                 }
             });
         }

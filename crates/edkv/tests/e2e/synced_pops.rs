@@ -187,6 +187,18 @@ fn the_recipe_for_redis_rs_gives_no_nil_to_an_endless_wait_in_a_pipeline() -> Re
     Ok(())
 }
 
+/// redis-rs by itself gives one error for `LOST`, `UNKNOWN` and every other failure of an `EXEC`.
+#[test]
+fn the_recipe_for_redis_rs_tells_why_a_transaction_has_failed() -> Result<()> {
+    let cluster = start(single())?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut redis = runtime.block_on(recipe::connect(&address(&cluster, "a0"), &id_of(&cluster)?, None, None))?;
+    let runaway = redis::pipe().atomic().cmd("EVAL").arg(&["while true do end", "1", "todo"]).clone();
+    let error = runtime.block_on(runaway.exec_async(&mut redis)).expect_err("the script never ends");
+    assert!(error.to_string().contains("too much work"), "{error}");
+    Ok(())
+}
+
 /// The stall lasts until a later write has got `UNKNOWN`.
 #[test]
 fn a_pop_of_a_durable_key_loses_no_job_in_a_stall() -> Result<()> {
