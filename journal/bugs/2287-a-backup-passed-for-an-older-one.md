@@ -6,7 +6,7 @@
 
 **The cause.** It was taken for one of `5e345bc4`, which had no users and no manifest.
 
-**The fix.** The restore needs `--allow-missing-users` if two files have the same time. `5e345bc4` copied the shards in turn, and flushed each file. `8d601802` copies them side by side, and gives the backup's own time to each shard that was written to meanwhile.
+**The attempt.** The restore needs `--allow-missing-users` if two files have the same time. `5e345bc4` copied the shards in turn, and flushed each file. `8d601802` copies them side by side, and gives the backup's own time to each shard that was written to meanwhile.
 We took 40 backups of each idle cluster, half of them to a disk and half to memory, and counted those with two equal times:
 
 | Shards | `5e345bc4` | `8d601802` |
@@ -15,8 +15,9 @@ We took 40 backups of each idle cluster, half of them to a disk and half to memo
 | 4 | 0 | 40 |
 | 16 | 0 | 40 |
 
-**The test.** `a_backup_without_a_manifest_needs_a_flag_if_its_files_have_one_time`.
-
 **The cost.** A backup of `5e345bc4` needs the flag if it copied a shard within a millisecond.
 
 **What is left.** A backup whose times all differ, such as any of one shard, can have the same bytes from either build. To refuse it in both cases breaks the promise that [old backups are restored as they are](../../docs/operations/upgrades.md#upgrading).
+
+**Undone.** Independent testing wrote backups of `5e345bc4` to memory, and the restore refused 5 of 14 with 64 shards, and all 6 with 256. A guess from the files' times breaks that same promise.
+So we removed "restore: ask for a flag if a backup without a manifest was made side by side", with its test, and the bug is open.

@@ -43,8 +43,6 @@ pub(crate) struct Directory {
     pub(crate) users: Users,
     /// Whether there is no manifest, although a file is of a version whose backups all have one.
     pub(crate) has_lost_manifest: bool,
-    /// Whether two files have one time. A build with users copies the shards side by side, and the earlier ones did so in turn.
-    was_made_side_by_side: bool,
     /// The durable users that the files name, if there is no manifest. Any other users are then missing too.
     pub(crate) missing_users: Vec<String>,
     /// What the operator must know of the users, if anything.
@@ -102,8 +100,6 @@ impl Directory {
         Ok(Self {
             users,
             has_lost_manifest: moment.is_none() && found.iter().any(|file| file.version >= Version::THIRD),
-            was_made_side_by_side: HashSet::<_>::from_iter(found.iter().map(|file| file.label.unix_ms)).len()
-                < found.len(),
             missing_users: named_users.map(str::to_owned).collect(),
             doubt_of_users,
             missing: (0..oldest.shards).filter(|shard| !files.contains_key(shard)).collect(),
@@ -132,8 +128,7 @@ impl Directory {
         Ok(())
     }
 
-    /// Fails if the backup, which is in `directory`, has lost its users. If it only may have, this fails where the new cluster
-    /// `has_passwords`, or the files look like those of a build with users.
+    /// Fails if the backup, which is in `directory`, has lost its users, or if it may have, and the new cluster `has_passwords`.
     pub(crate) fn check_has_users(&self, directory: &Path, has_passwords: bool) -> Result<()> {
         let such_as = if self.missing_users.is_empty() { "" } else { ", such as " };
         ensure!(
@@ -145,7 +140,7 @@ impl Directory {
             self.missing_users.join(", ")
         );
         ensure!(
-            !(has_passwords || self.was_made_side_by_side) || self.doubt_of_users != Some(NO_MANIFEST),
+            !has_passwords || self.doubt_of_users != Some(NO_MANIFEST),
             "{} has no {}, so users and revoked passwords may be missing from it. Copy that file in, or pass \
              --allow-missing-users if the backup is from before cluster version 3, which had none",
             directory.display(),

@@ -5,7 +5,6 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use edkv_lab::{Cluster, Node, Options, wait_for};
-use edkv_server::backup::{Label, Reader, Writer};
 use edkv_wire::resp::Reply;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -143,9 +142,8 @@ fn a_backup_that_has_lost_its_manifest_does_not_verify_although_no_user_is_durab
 }
 
 /// An empty node, beside which the backup `saved` has no manifest, and files that do not ask for one, as those of `8d601802`.
-fn before_a_restore_in_doubt(secure: bool, shards: u32) -> Result<Cluster> {
-    let ((old, _), cluster) =
-        (with_records(Options { shards, ..single() })?, Cluster::start_uninitialized(Options { secure, ..single() })?);
+fn before_a_restore_in_doubt(secure: bool) -> Result<Cluster> {
+    let ((old, _), cluster) = (with_records(single())?, Cluster::start_uninitialized(Options { secure, ..single() })?);
     edkv(&old, &["backup", &cluster.dir().join("saved").display().to_string()], "", 0)?;
     fs::remove_file(cluster.dir().join("saved/manifest.json"))?;
     Ok(cluster)
@@ -153,24 +151,7 @@ fn before_a_restore_in_doubt(secure: bool, shards: u32) -> Result<Cluster> {
 
 #[test]
 fn a_backup_that_may_have_lost_its_users_needs_a_flag_where_the_nodes_have_passwords() -> Result<()> {
-    let cluster = before_a_restore_in_doubt(true, 1)?;
-    assert!(crate::init::edkv(&cluster, &["init", "--from=saved"], 1)?.contains("--allow-missing-users"));
-    crate::init::edkv(&cluster, &["init", "--from=saved", "--allow-missing-users"], 0).map(drop)
-}
-
-#[test]
-fn a_backup_without_a_manifest_needs_a_flag_if_its_files_have_one_time() -> Result<()> {
-    let cluster = before_a_restore_in_doubt(false, 2)?;
-    let saved = cluster.dir().join("saved");
-    // As when both shards were written to during the backup.
-    for name in ["shard-00000.backup", "shard-00001.backup"] {
-        let mut old = Reader::open(&saved.join(name))?;
-        let mut new = Writer::create(&saved, name, Label { unix_ms: 1, ..old.label().clone() })?;
-        while let Some(chunk) = old.next_chunk()? {
-            new.write(chunk)?;
-        }
-        new.finish()?;
-    }
+    let cluster = before_a_restore_in_doubt(true)?;
     assert!(crate::init::edkv(&cluster, &["init", "--from=saved"], 1)?.contains("--allow-missing-users"));
     crate::init::edkv(&cluster, &["init", "--from=saved", "--allow-missing-users"], 0).map(drop)
 }
@@ -178,7 +159,7 @@ fn a_backup_without_a_manifest_needs_a_flag_if_its_files_have_one_time() -> Resu
 #[test]
 #[should_panic(expected = "known issue: the restore goes ahead")]
 fn a_backup_that_may_have_lost_its_users_needs_a_flag_where_the_nodes_have_no_passwords() {
-    let cluster = before_a_restore_in_doubt(false, 1).unwrap();
+    let cluster = before_a_restore_in_doubt(false).unwrap();
     let output = cluster.init_command().arg("--from=saved").current_dir(cluster.dir()).output().unwrap();
     assert!(!output.status.success(), "known issue: the restore goes ahead");
 }
