@@ -86,7 +86,7 @@ pub(super) struct Cutover<'a> {
     client: &'a Client,
     time_limit: Duration,
     /// Added to each checksum. It is 0 unless the user's scans hide keys. The cluster may have held such keys all along, so
-    /// that user's record holds only for the same user and pattern.
+    /// that user's record holds only for the same user and pattern. If the pattern covers hidden keys, it holds for no other run.
     view: u32,
     /// A serial number and a [`Stage`]. Of two records, the one with the higher number holds.
     record: [u64; 2],

@@ -12,11 +12,12 @@ fn probes(pattern: &[u8]) -> [Vec<u8>; 2] {
     [[&beginning[..], &ending].concat(), beginning]
 }
 
-/// Whether the target's user may not read every key.
-pub(super) async fn target_hides_keys(client: &Client) -> Result<bool> {
-    for key in probes(b"*") {
-        match client.query("EXISTS", key, &[]).await {
+/// Whether the target's user may not read every key that could match `pattern`.
+pub(super) async fn target_hides_keys(client: &Client, pattern: &[u8]) -> Result<bool> {
+    for key in probes(pattern) {
+        match client.query("GET", key, &[]).await {
             Err(Error::Rejected(error)) if error.code() == "NOPERM" => return Ok(true),
+            Err(Error::Rejected(error)) if error.code() == "WRONGTYPE" => {}
             outcome => drop(outcome?),
         }
     }

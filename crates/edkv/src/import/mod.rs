@@ -210,10 +210,24 @@ async fn clock_offset_ms(client: &Client, time_limit: Duration) -> Result<i64> {
     Ok(value::time_ms(&time.await??)? - unix_ms())
 }
 
+const BLIND: &str = "edkv's user may not read every key that this import covers, so only a first run without --replace and \
+                     --delete can change anything. Give the user `~*`, or name its keys with --match.";
+
 async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &Args) -> Result<Summary> {
     let is_last = policy.replace && policy.delete;
-    let is_limited = hidden::target_hides_keys(&target.client).await?;
-    let view = if is_limited { fingerprint::hash_of((remote.user(), policy.pattern())) as u32 } else { 0 };
+    let is_limited = hidden::target_hides_keys(&target.client, b"*").await?;
+    // Such a user's rights may grow at any time, and then show keys that edkv has had all along.
+    let is_blind = is_limited && hidden::target_hides_keys(&target.client, policy.pattern()).await?;
+    let view = if is_blind {
+        if !policy.undo_later_writes {
+            eprintln!("warning: {BLIND}");
+        }
+        fastrand::u32(1..)
+    } else if is_limited {
+        fingerprint::hash_of((remote.user(), policy.pattern())) as u32
+    } else {
+        0
+    };
     let mut cutover = Cutover::read(&target.client, remote.timeout, view).await?;
     // The application may start at any moment now, so a run that has nothing to bring must write nothing.
     if cutover.was_finished() && !policy.undo_later_writes {
@@ -225,7 +239,7 @@ async fn import(source: &Source, target: &Target, Args { policy, remote, .. }: &
     // The cluster stays in use while any of its own writes is left.
     if policy.undo_later_writes && is_last && policy.pattern() == b"*" {
         cutover.begin_undoing().await?;
-    } else if cutover.is_in_use(target).await? {
+    } else if (is_blind && (policy.replace || policy.delete)) || cutover.is_in_use(target).await? {
         return run_passes(source, target, policy, !policy.undo_later_writes).await;
     } else {
         cutover.guard(target).await?;

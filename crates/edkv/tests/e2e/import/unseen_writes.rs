@@ -204,3 +204,23 @@ fn a_user_with_key_patterns_migrates_its_keys_and_leaves_the_others_guarded() ->
     assert_ne!(new.call(&["GET", "fare"])?, Reply::Nil);
     Ok(())
 }
+
+#[test]
+fn wider_rights_let_no_import_undo_the_keys_that_its_user_could_not_see() -> Result<()> {
+    for (rights, pattern) in [("~app:*", "--match=*"), ("~app:*", "--match=*:1"), ("~app:* %W~*", "--match=*")] {
+        let (source, cluster) = (start(single())?, start(single())?);
+        let (mut admin, from) = (cluster.node("a0").connect()?, address(&source, "a0"));
+        Router::new(&source).call(&["ED.SET", "app:1", "new", "PX", "86400000", "DURABLE"])?;
+        admin.call(&["ED.SET", "fare:1", "paid", "PX", "86400000", "DURABLE"])?;
+        change(&mut admin, &format!("SETUSER team on nopass +@all {rights}"))?;
+        let first = ["import", "--from", &from, pattern, "--user=team"];
+        let last = [&first[..], &["--replace", "--delete"]].concat();
+        edkv(&cluster, &first, "", 0)?;
+        assert_eq!(admin.call(&["GET", "app:1"])?.as_str(), Some("new"));
+        change(&mut admin, "SETUSER team resetkeys ~app:* ~fare:*")?;
+        assert!(edkv(&cluster, &last, "", 1)?.contains("fare:1"));
+        assert_eq!(admin.call(&["GET", "fare:1"])?.as_str(), Some("paid"));
+        edkv(&cluster, &[&last[..], &["--undo-later-writes"]].concat(), "", 0)?;
+    }
+    Ok(())
+}
