@@ -91,8 +91,18 @@ fn set_user(call: &mut Call, args: Args) -> Result {
         client.shown.lock().given = Some(PasswordHash::of(given));
     }
     let is_reset = |rule: &Vec<u8>| rule.eq_ignore_ascii_case(b"resetpass") || rule.eq_ignore_ascii_case(b"reset");
-    let files_of = [DEFAULT, ADMIN].into_iter().find(|&built_in| built_in == name && rules.iter().any(is_reset));
-    change_users(call, files_of, move |directory, elsewhere| {
+    let removed = |rule: &Vec<u8>| match rule.split_first()? {
+        (b'<', password) => Some(PasswordHash::of(password)),
+        (b'!', hex) => PasswordHash::parse(hex).ok(),
+        _ => None,
+    };
+    let built_in = [DEFAULT, ADMIN].into_iter().find(|&built_in| built_in == name);
+    let files = built_in.map(|name| InFiles {
+        name,
+        are_reset: rules.iter().any(is_reset),
+        removed: rules.iter().filter_map(removed).collect(),
+    });
+    change_users(call, files, move |directory, elsewhere| {
         let entry = directory.entry_after(&own_name, &rules, elsewhere, Context::table())?;
         Ok(Plan { entries: vec![(own_name.clone(), Some(entry))], is_removal: directory.is_removal(&own_name, &rules) })
     })?;
@@ -124,11 +134,32 @@ struct Plan {
     is_removal: bool,
 }
 
+/// What a command does to the passwords of a built-in user, which each node may have in its own file.
+struct InFiles {
+    name: &'static str,
+    are_reset: bool,
+    removed: Vec<PasswordHash>,
+}
+
+impl InFiles {
+    /// Fails unless every other node shows that it lacks the removed passwords which this one lacks.
+    async fn check_absent(&self, host: LocalHost, logins: &Logins, asker: &str) -> Result<(), ErrorReply> {
+        let (elsewhere, is_complete) = peer::passwords_elsewhere(host.cluster, asker, self.name).await;
+        let own = logins.directory().grant(self.name).map_or(Vec::new(), |it| it.user().passwords.clone());
+        if self.removed.iter().any(|hash| elsewhere.contains(hash) && !own.contains(hash)) {
+            let why =
+                "that password is only in another node's file, and still logs in there; send the command to that node";
+            return Err(ErrorReply::Err(why.into()));
+        }
+        is_complete
+    }
+}
+
 /// Suspends the command until the entries that `plan` gives are in force. Returns their number. `plan` gets the
-/// passwords that the other nodes accept for the built-in user `files_of`.
+/// passwords that the other nodes accept for a built-in user whose `files` are reset.
 fn change_users(
     call: &mut Call,
-    files_of: Option<&'static str>,
+    files: Option<InFiles>,
     plan: impl Fn(&Directory, &[PasswordHash]) -> Result<Plan, BadRule> + Send + Sync + 'static,
 ) -> Result<i64> {
     super::check_loaded(call)?;
@@ -137,13 +168,17 @@ fn change_users(
     call.caller.client.is_changing_users.store(true, SeqCst);
     let outcome = call.await_host(|verdict, waker| {
         main_thread.spawn(async move {
-            let (elsewhere, is_complete) = match files_of {
-                Some(name) => peer::passwords_elsewhere(host.cluster, asker.name(), name).await,
+            let (elsewhere, is_complete) = match files.as_ref().filter(|it| it.are_reset) {
+                Some(files) => peer::passwords_elsewhere(host.cluster, asker.name(), files.name).await,
                 None => (Vec::new(), Ok(())),
             };
             let changed = carry_out(host, &logins, |directory| plan(directory, &elsewhere)).await;
             _ = verdict.set(match (changed, is_complete) {
                 (Ok(_) | Err(ErrorReply::Unknown(_)), Err(incomplete)) => Err(incomplete),
+                (Err(absent), _) if BadRule(absent.to_string()).is_of_absent_password() => match files {
+                    Some(files) => files.check_absent(host, &logins, asker.name()).await.and(Err(absent)),
+                    None => Err(absent),
+                },
                 (changed, _) => changed.map(|change| change.entries.len() as i64),
             });
             drop(waker);
@@ -172,8 +207,12 @@ async fn carry_out(
         let (directory, mut withheld) = (logins.directory(), withheld.lock());
         *withheld = None;
         let Plan { entries, is_removal } = match plan(&directory) {
-            Err(why) if why.is_of_absent_password() && directory.stored.version > 0 => {
-                *withheld = Some(why);
+            Err(why) if why.is_of_absent_password() => {
+                *withheld = Some((why.clone(), directory.stored.version));
+                // Even an empty change would end the time in which any password logs in.
+                if directory.stored.version == 0 {
+                    return Err(why);
+                }
                 Plan { entries: Vec::new(), is_removal: true }
             }
             planned => planned?,
@@ -181,9 +220,11 @@ async fn carry_out(
         Ok((UsersChange { base: directory.stored.version, entries: entries.into_iter().collect() }, is_removal))
     };
     let changed = peer::change_users(host, next_change).await;
-    match (changed, withheld.into_inner()) {
+    let withheld = withheld.into_inner();
+    match (changed, withheld) {
         (changed, None) => changed,
-        (Ok(_), Some(BadRule(why))) => Err(ErrorReply::Err(why.into())),
+        (Ok(_), Some((BadRule(why), _))) => Err(ErrorReply::Err(why.into())),
+        (Err(absent), Some((_, 0))) if peer::has_no_node_users(host).await => Err(absent),
         (Err(_), Some(_)) => Err(ErrorReply::Unknown(
             "this command changed nothing, since the user lacks a password that it removes, but that password may still \
              log in on a node that has not answered; send the command again when every node answers"

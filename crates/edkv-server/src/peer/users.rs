@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::PlacementQuery;
 use super::backup_points::{read, write};
 use super::handshake::{USERS, dial_once};
 use crate::clock;
@@ -85,6 +86,16 @@ pub(crate) async fn change_users(
             .into(),
         )),
     }
+}
+
+/// Whether every other node answers that it has never had users.
+pub(crate) async fn has_no_node_users(host: LocalHost) -> bool {
+    let (cluster, placement) = (host.cluster, host.cluster.placement());
+    let others = Vec::from_iter(placement.nodes.iter().filter(|node| node.id != cluster.me.id));
+    let (id, tls) = (Some(placement.cluster_id), cluster.peer_tls.as_ref());
+    let query = PlacementQuery { node: &cluster.me.id, cluster: Some(&placement.name), id, tls };
+    let answers = query.ask_some(others.iter().map(|node| &node.peer), others.len()).await.answers;
+    others.iter().all(|node| answers.iter().any(|it| it.node == node.id && it.placement.users.version == 0))
 }
 
 /// Sets one of the cluster's settings, and gives every node a chance to take that up.

@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::Result;
-use edkv_lab::{Cluster, Node, Options};
+use anyhow::{Result, ensure};
+use edkv_lab::{Cluster, Node, Options, wait_for};
 
 use super::{change, expect, log_in, say, shown, with_eve};
 use crate::support::{led_by_a0, serve, single, start, wait_until};
@@ -139,5 +139,39 @@ fn the_repeat_of_a_change_of_password_does_not_call_the_old_one_gone_while_it_lo
     cluster.heal();
     wait_until("the error", || Ok(rotate()?.ends_with("does not exist")))?;
     expect(&mut c0.connect()?, "AUTH eve pw", "WRONGPASS");
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_missed_the_first_user_does_not_call_its_password_gone() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let (a0, c0) = (cluster.node("a0"), cluster.node("c0"));
+    let rotate = || say(&mut c0.connect()?, "ACL SETUSER eve >new <pw");
+    wait_until("the error", || Ok(rotate()?.ends_with("does not exist")))?;
+    assert_eq!(a0.placement()?.users.version, 0);
+    cluster.change_network(|network| network.isolate(&["c0"]));
+    wait_until("the first user", || {
+        say(&mut a0.connect()?, "ACL SETUSER eve on >pw +@all")?;
+        Ok(a0.placement()?.users.get("eve").is_some())
+    })?;
+    let reply = rotate()?;
+    assert!(reply.starts_with("UNKNOWN"), "{reply}");
+    Ok(())
+}
+
+#[test]
+fn a_password_that_is_only_in_another_nodes_file_is_not_called_gone() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    change(&mut cluster.node("a0").connect()?, "SETUSER operator on >pw +@all")?;
+    give_a0_a_password(&cluster)?;
+    let mut operator = log_in(cluster.node("b0"), "operator")?;
+    for (password, end) in [("pw", "send the command to that node"), ("other", "does not exist")] {
+        let reply = wait_for("every node to answer", || {
+            let reply = say(&mut operator, &format!("ACL SETUSER default <{password}"))?;
+            ensure!(!reply.starts_with("UNKNOWN"), "{reply}");
+            Ok(reply)
+        })?;
+        assert!(reply.ends_with(end), "{reply}");
+    }
     Ok(())
 }
