@@ -44,7 +44,7 @@ mod storage;
 mod threads;
 mod vmclock;
 
-pub use lifecycle::{Error, Inspection, Options, Origin, Seed, inspect, serve};
+pub use lifecycle::{Error, Inspection, Options, Origin, Seed, inspect, prepare_restart, serve};
 pub use net::passwords::{Logins, PasswordSource};
 pub use net::security::Security;
 pub use peer::run_watchdog;

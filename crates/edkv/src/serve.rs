@@ -120,8 +120,12 @@ fn start_again() -> anyhow::Error {
     // This thread may have pinned itself to one core, and the new program would inherit that.
     _ = sched_getaffinity(Some(getpid())).and_then(|cores| sched_setaffinity(None, &cores));
     let mut args = std::env::args_os();
-    let error = Command::new(this_program()).arg0(args.next().unwrap_or_default()).args(args).exec();
-    anyhow::Error::new(error).context("cannot start again")
+    let mut command = Command::new(this_program());
+    command.arg0(args.next().unwrap_or_default()).args(args);
+    match edkv_server::prepare_restart() {
+        Ok(()) => anyhow::Error::new(command.exec()).context("cannot start again"),
+        Err(refusal) => refusal.into(),
+    }
 }
 
 /// The running program, even if an upgrade has replaced its file. Its own path comes first, since that names the process.
@@ -129,11 +133,10 @@ fn this_program() -> PathBuf {
     std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into())
 }
 
-/// The process keeps its id, so the watchdog sends no death notice. The machine that this one was copied from may be alive.
 fn start_again_as_restored() -> ! {
     let _ = writeln!(std::io::stderr(), "this machine has been restored from a snapshot; starting again");
     let _ = writeln!(std::io::stderr(), "error: {:#}", start_again());
-    std::process::abort()
+    signal_hook::low_level::exit(1)
 }
 
 fn serve(args: Args, allocator: edkv_allocator::Allocator) -> Result<()> {

@@ -28,9 +28,9 @@ pub enum Error {
     /// The boot clock has fallen this far behind that peer's. The next start counts as a reboot.
     #[error("this machine has lost {1:.1?} by the clock of node {0}, so it may have been restored from a snapshot")]
     LostTime(String, std::time::Duration),
-    /// One of those two, in a node that has been told to stop, and so must not start again.
-    #[error("{0}; the node was stopping, and its last writes may be lost")]
-    WhileStopping(Box<Error>),
+    /// The node would have started again by itself, after SIGTERM or SIGINT.
+    #[error("the node was told to stop, so it exits instead; its last writes may be lost")]
+    ToldToStop,
     /// An empty node with a certificate has been given no node to believe.
     #[error("with peer certificates, --join must name the nodes to believe: pass --join ID=HOST:PORT,ID=HOST:PORT")]
     UnnamedSeeds,

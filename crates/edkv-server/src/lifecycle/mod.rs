@@ -11,6 +11,7 @@ mod loading;
 mod membership;
 mod options;
 mod reconciler;
+mod restart;
 mod shutdown;
 mod startup;
 mod upkeep;
@@ -22,11 +23,8 @@ use edkv_core::replica::Shard;
 use edkv_log::{Reserve, Standing};
 use edkv_script::{Clocks, Scripts};
 use edkv_secure::PeerTls;
-use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::task::{self, Waker};
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -38,6 +36,7 @@ use self::listeners::Listeners;
 use self::loading::{Loaded, Reception};
 pub use self::options::{Options, Origin, Seed};
 use self::reconciler::{Reconciler, await_catch_up, plan_for_ever};
+pub use self::restart::prepare_restart;
 use self::startup::{Directories, find_cluster};
 use crate::client::{ClientPool, Entrance};
 use crate::clock;
@@ -80,7 +79,7 @@ struct Running {
 }
 
 /// Runs a node until SIGTERM or SIGINT, its removal from the cluster, or a disk failure. Threads outlive the call, so
-/// the process must exit afterwards, or after [`Error::Accused`] or [`Error::LostTime`] be replaced by a new one.
+/// the process must exit afterwards, or after [`Error::Accused`] or [`Error::LostTime`] [be replaced](prepare_restart).
 ///
 /// `watchdog` must run [`run_watchdog`](crate::run_watchdog) as a direct child. Without a watchdog, failover after a
 /// crash waits for the lease to expire.
@@ -103,6 +102,7 @@ pub fn serve(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
 async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut signalled = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    restart::note_signals()?;
     // With SIGXFSZ handled, a limit on file sizes fails the write as a full disk does, and does not kill the
     // process.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
@@ -123,7 +123,9 @@ async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
         return Ok(());
     };
     let Running { host, clients, log, standing, directory, reconciler, mut disk_failure } = running;
-    let watchdog = watchdog.and_then(|command| Watchdog::spawn(host, listeners.for_clients(), command));
+    if let Some(command) = watchdog {
+        Watchdog::spawn(host, listeners.for_clients(), command);
+    }
     let (cluster, me) = (host.cluster, &host.cluster.me);
     tracing::info!(node = me.id, client = me.client, cluster = %cluster.placement().cluster_id, "started");
 
@@ -147,12 +149,8 @@ async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
         let outcome = tokio::select! {
             outcome = stopped => outcome,
             () = cluster.accused.notified() => {
-                watchdog.into_iter().for_each(Watchdog::stop);
-                let error = shutdown::close_as_accused(host, standing);
-                // A new process would know of no signal. This must not yield, or the closed log would pass for a failed disk.
-                let is_signalled = pin!(signalled()).poll(&mut task::Context::from_waker(Waker::noop())).is_ready();
-                let is_stopping = is_signalled || host.replicas.is_stopping.load(Ordering::Relaxed);
-                return Err(if is_stopping { Error::WhileStopping(Box::new(error)) } else { error });
+                Watchdog::stop();
+                return Err(shutdown::close_as_accused(host, standing));
             }
             () = removed => {
                 tracing::warn!("{}", Error::Removed(me.id.clone()));
@@ -161,7 +159,7 @@ async fn run(options: Options, watchdog: Option<Command>) -> Result<(), Error> {
             }
         };
         shutdown::close_connections(clients).await;
-        watchdog.into_iter().for_each(Watchdog::stop);
+        Watchdog::stop();
         shutdown::close_log(host, standing, directory);
         outcome
     };

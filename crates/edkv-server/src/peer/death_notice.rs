@@ -80,29 +80,34 @@ impl DeathNotice {
     }
 }
 
-/// The node's handle to its watchdog process.
-pub(crate) struct Watchdog(Child);
+/// The node's watchdog process.
+pub(crate) struct Watchdog;
+
+/// Any thread may have to stop it.
+static WATCHDOG: parking_lot::Mutex<Option<Child>> = parking_lot::Mutex::new(None);
 
 impl Watchdog {
     /// Starts the watchdog, and a task that keeps the watchdog's copy of the death notice up to date. The node listens
     /// on the addresses `for_clients`.
-    pub(crate) fn spawn(host: LocalHost, for_clients: Vec<SocketAddr>, mut command: Command) -> Option<Self> {
+    pub(crate) fn spawn(host: LocalHost, for_clients: Vec<SocketAddr>, mut command: Command) {
         let warn =
             |error| tracing::warn!("no watchdog, so after a crash here, failover would wait for the lease: {error}");
         // A process group of its own keeps the watchdog from getting signals sent to the node's group.
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
-        let mut child = command.spawn().map_err(warn).ok()?;
+        let Ok(mut child) = command.spawn().map_err(warn) else { return };
         tracing::info!(pid = child.id(), "started a watchdog");
         // Under Yama, a child needs this leave to borrow its parent's sockets. Without Yama, the call fails.
         _ = set_ptracer(PTracer::ProcessID(Pid::from_child(&child)));
         let pipe = child.stdin.take().expect("stdin is piped");
+        *WATCHDOG.lock() = Some(child);
         tokio::spawn(async move { update_for_ever(host, &for_clients, pipe.into()).await.map_err(warn) });
-        Some(Self(child))
     }
 
-    /// Kills the watchdog after a graceful shutdown, which has already released every lease.
-    pub(crate) fn stop(mut self) {
-        drop(self.0.kill().and_then(|()| self.0.wait()));
+    /// Kills the watchdog, if there is one. A graceful shutdown has already released every lease.
+    pub(crate) fn stop() {
+        if let Some(mut child) = WATCHDOG.lock().take() {
+            drop(child.kill().and_then(|()| child.wait()));
+        }
     }
 }
 

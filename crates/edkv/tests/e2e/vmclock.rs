@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result};
 use edkv_lab::{Cluster, Options};
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use tempfile::{NamedTempFile, TempDir};
 
@@ -133,4 +133,19 @@ fn a_restored_node_starts_again_with_what_its_pipes_held() -> Result<()> {
     wait_until("the first login", logs_in)?;
     device.as_file().write_all_at(&[1], COUNTER)?;
     wait_until("a login after the restore", || Ok(node.log().contains(AS_AFTER_A_REBOOT) & logs_in()?))
+}
+
+/// An open transaction holds the stop up, so the restore mostly comes before its end.
+#[test]
+fn a_node_that_is_restored_while_it_stops_does_not_start_again() -> Result<()> {
+    let (cluster, device) = start_with_device(single())?;
+    let node = cluster.node("a0");
+    let mut client = node.connect()?;
+    client.call(&["MULTI"])?;
+    kill_process(node.pid().and_then(|pid| Pid::from_raw(pid as i32)).context("it is running")?, Signal::TERM)?;
+    wait_until("the stop to begin", || Ok(node.log().contains("stopping")))?;
+    device.as_file().write_all_at(&[1], COUNTER)?;
+    assert!(matches!(node.wait_for_exit()?.code(), Some(0 | 1)));
+    node.start()?;
+    cluster.wait_ready()
 }
