@@ -3,7 +3,7 @@
 //! A run keeps no state, and may be abandoned at any `await`. Its shards then stay closed until another run, which closes
 //! them again under its own id, and so voids whatever the first had seeded.
 
-use edkv_wire::META_GROUP;
+use edkv_wire::{META_GROUP, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -137,7 +137,7 @@ impl<E: Environment> Command<E> {
             return admitted;
         }
         if groups.iter().any(|planned| planned.group == META_GROUP) {
-            self.refound(groups).await?;
+            self.refound(&Vec::from_iter(groups.iter().map(|planned| planned.group))).await?;
             self.return_rules().await?;
         }
         self.recover_shards(groups.iter().filter(|planned| planned.group != META_GROUP).collect()).await?;
@@ -177,6 +177,9 @@ impl<E: Environment> Command<E> {
         let plan = Plan::Adopt { nodes: view.outsiders.iter().map(losses).collect(), rules: rules.collect() };
         let steps = adoptions(&view.outsiders, &view.placement, None);
         self.confirm(&plan).await?;
+        if self.would_forget_rules() {
+            return self.refound_with_outsiders().await;
+        }
         self.return_rules().await?;
         for ((node, group), outcome) in self.nodes.take_steps(steps).await {
             match outcome {
@@ -185,6 +188,34 @@ impl<E: Environment> Command<E> {
             }
         }
         Ok(())
+    }
+
+    /// Whether only the outsiders know some rules, which the meta group cannot take up.
+    fn would_forget_rules(&self) -> bool {
+        let (view, own) = (&self.nodes.view, &self.nodes.view.placement);
+        let has_more = |other| !ReturnedRules::of(other, own).with_consent().is_empty();
+        own.cluster_version >= Version::THIRD
+            && view.quorum_status(META_GROUP).is_stuck()
+            && self.given_up.iter().any(has_more)
+    }
+
+    /// Moves the outsiders straight to a refounded cluster, whose first placement has their rules. So they keep those
+    /// wherever the run stops.
+    async fn refound_with_outsiders(&mut self) -> Result<(), Problem> {
+        let outsiders = Vec::from_iter(self.nodes.view.outsiders.keys().copied());
+        self.nodes.view.joining =
+            self.nodes.view.outsiders.iter().map(|(&node, it)| (node, (it.cluster, it.version))).collect();
+        self.nodes.poll().await?;
+        self.find_empty_nodes().await;
+        let plan = self.options.plan_refounding(&self.nodes.view)?;
+        self.confirm(&plan).await?;
+        // A node that is not admitted counts as down.
+        _ = self.admit_empty_nodes().await;
+        let refounded = self.refound(&[META_GROUP]).await;
+        let view = &self.nodes.view;
+        let has_joined = |node: &&u32| view.nodes.get(node).is_some_and(|it| it.cluster == view.placement.cluster_id);
+        self.adopted.extend(outsiders.iter().filter(has_joined).map(|&node| view.name(node).to_owned()));
+        refounded
     }
 
     /// Waits for replaced replicas to start again, and for leaders without a quorum to step down, which can take ten
@@ -240,7 +271,7 @@ impl<E: Environment> Command<E> {
     }
 
     /// Moves the running nodes to a new cluster, whose meta group starts from the latest placement that any of them has.
-    async fn refound(&mut self, plan: &[Planned]) -> Result<(), Problem> {
+    async fn refound(&mut self, planned: &[u32]) -> Result<(), Problem> {
         self.nodes.poll().await?;
         let (id, view) = (ClusterId(self.nodes.environment.entropy()), &self.nodes.view);
         let running = BTreeSet::from_iter(view.nodes.keys().copied());
@@ -249,10 +280,14 @@ impl<E: Environment> Command<E> {
         }
         // The nodes that were empty have only now said which others they have heard of.
         let stopped = |group| view.nodes_of(group).intersection(&running).copied().collect();
-        self.options.check_no_quorum_is_left(view, &Vec::from_iter(plan.iter().map(|it| it.group)), stopped)?;
+        self.options.check_no_quorum_is_left(view, planned, stopped)?;
         let numbers = view.nodes.values().map(|node| node.numbers).max().unwrap_or(0);
         let (known, now) = (self.nodes.dates_of_others(), view.unix_ms(self.nodes.environment.unix_ms()));
-        let placement = view.with_logged_rules().refounded(id, numbers).replacing(&known).dated(now);
+        let mut placement = view.with_logged_rules().refounded(id, numbers).replacing(&known).dated(now);
+        for other in self.given_up.iter().filter(|_| !view.joining.is_empty()) {
+            let rules = ReturnedRules::of(other, &placement).with_consent();
+            rules.write_into(&mut placement).map_err(|_| Problem::RulesNotTaken)?;
+        }
         let steps = adoptions(&view.nodes, &placement, Some(view.seed(META_GROUP, id, &running)));
         self.pending.insert(META_GROUP);
         let outcomes = self.nodes.take_steps(steps).await;

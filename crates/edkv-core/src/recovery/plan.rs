@@ -202,10 +202,20 @@ impl Options {
         } else if !groups.iter().any(|it| it.source == self.source || it.history.is_closed()) {
             Err(Problem::SourceUnused)
         } else {
-            self.check_no_disk_is_only_down(view, &groups)?;
-            let silent = view.placement.nodes.iter().filter(|node| !view.has_answered(node.number));
-            Ok(Plan::Recover { groups, silent: silent.map(|node| node.id.clone()).collect() })
+            self.plan_of(view, groups)
         }
+    }
+
+    /// The plan that recovers only the meta group, which must be stuck.
+    pub(super) fn plan_refounding(&self, view: &View) -> Result<Plan, Problem> {
+        self.check_no_quorum_is_left(view, &[META_GROUP], |group| view.nodes_of(group))?;
+        self.plan_of(view, vec![self.plan_group(view, META_GROUP)?])
+    }
+
+    fn plan_of(&self, view: &View, groups: Vec<Planned>) -> Result<Plan, Problem> {
+        self.check_no_disk_is_only_down(view, &groups)?;
+        let silent = view.placement.nodes.iter().filter(|node| !view.has_answered(node.number));
+        Ok(Plan::Recover { groups, silent: silent.map(|node| node.id.clone()).collect() })
     }
 
     /// Fails if a majority may have synced a put that no running replica has, and one of that majority may still have it.

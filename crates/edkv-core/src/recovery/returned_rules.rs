@@ -1,12 +1,12 @@
 //! The changes of users and of `durable_keys` that a refounding undid, and that a node of another cluster still knows.
 //!
-//! That node forgets its placement when it joins, so the meta group makes the changes again first. A user that both
-//! clusters may have changed since they parted is *in doubt*: either entry may hold a revocation.
+//! That node forgets its placement when it joins, so the meta group makes the changes again first, or is refounded with
+//! them. A user that both clusters may have changed since they parted is *in doubt*: either entry may hold a revocation.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use edkv_acl::{ADMIN, DEFAULT, Entry, User, UsersChange};
+use edkv_acl::{ADMIN, BadRule, DEFAULT, Entry, User, UsersChange};
 use edkv_cluster::{AdminOp, Placement, Settings};
 
 use super::rules::united_patterns;
@@ -118,6 +118,22 @@ impl ReturnedRules {
             }))
             .map(|(name, fate)| format!("the user {name} {fate}"))
             .chain(self.durable_keys.iter().map(|patterns| format!("durable_keys = {patterns:?}")))
+    }
+
+    /// Makes the changes in `founding`, the first placement of a new cluster. Fails if the users would be too large.
+    pub(super) fn write_into(self, founding: &mut Placement) -> Result<(), BadRule> {
+        let (number, durable_names) = (founding.version + 1, founding.users.durable_names());
+        if !self.users.is_empty() {
+            let change = UsersChange { base: founding.users.version, entries: self.users };
+            founding.users = founding.users.after(&change, number)?;
+        }
+        if let Some(patterns) = &self.durable_keys {
+            founding.settings.durable_keys = united_patterns(patterns, &founding.settings.durable_keys);
+        }
+        if self.durable_keys.is_some() || founding.users.durable_names() != durable_names {
+            founding.durable_keys_version = number;
+        }
+        Ok(())
     }
 
     /// Makes the changes, if `host` leads the meta group. `own` is the placement that they were found for.

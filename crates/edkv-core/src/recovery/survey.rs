@@ -174,7 +174,11 @@ impl<E: Environment> Nodes<E> {
     /// Gives the latest placement to the nodes that have an earlier one.
     pub(super) async fn spread_placement(&mut self) {
         let placement = &self.view.placement;
-        let behind = self.view.nodes.iter().filter(|(_, node)| node.version < placement.version);
+        let behind = self
+            .view
+            .nodes
+            .iter()
+            .filter(|(_, it)| it.cluster == placement.cluster_id && it.version < placement.version);
         self.call(behind.map(|(&node, _)| (node, Body::Learn(Box::new(placement.clone())))).collect()).await;
     }
 

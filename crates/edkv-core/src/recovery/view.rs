@@ -21,17 +21,26 @@ pub(super) struct View {
     pub(super) outsiders: BTreeMap<u32, Description>,
     /// The unsealed nodes that would join the cluster on request.
     pub(super) empty: BTreeMap<u32, Stage>,
+    /// The outsiders that a refounding is to take in, each with the cluster and the version that the operator has given up.
+    /// While it has those, such a node counts as one of the cluster's own that has no replicas.
+    pub(super) joining: BTreeMap<u32, (ClusterId, u64)>,
 }
 
 impl View {
     pub(super) fn new(placement: Placement) -> Self {
-        Self { placement, nodes: BTreeMap::new(), outsiders: BTreeMap::new(), empty: BTreeMap::new() }
+        let (nodes, outsiders, empty, joining) = Default::default();
+        Self { placement, nodes, outsiders, empty, joining }
     }
 
     /// Divides the nodes that have replied into the cluster's own and the outsiders.
     pub(super) fn sort(&mut self, described: BTreeMap<u32, Description>) {
         let listed = described.into_iter().filter(|&(node, _)| self.placement.node(node).is_some());
         (self.nodes, self.outsiders) = listed.partition(|(_, it)| it.cluster == self.placement.cluster_id);
+        let is_joining = |node: &u32, it: &mut Description| self.joining.get(node) == Some(&(it.cluster, it.version));
+        for (node, mut it) in self.outsiders.extract_if(.., is_joining) {
+            (it.replicas, it.closed, it.successor, it.strangers.calling) = Default::default();
+            self.nodes.insert(node, it);
+        }
     }
 
     /// The time of the last poll by the median of the nodes' wall clocks, so that a minority of wrong clocks changes

@@ -246,19 +246,25 @@ fn a_revocation_returns_with_the_node_that_knew_of_it() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no node knows of the revocation")]
-fn a_revocation_outlasts_a_recovery_that_stops_before_the_meta_group_has_a_quorum() {
-    let is_known = || -> Result<bool> {
-        let cluster = recover_without_the_later_rules()?;
-        let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
-        let id = format!("--cluster-id={}", a0.placement()?.latest_id());
-        cluster.kill_all();
-        cluster.change_network(|network| network.isolate(&[c0.id(), b0.id()]));
-        start_listening(&[a0, c0])?;
-        edkv(&cluster, &["recover", "--yes", "--timeout=60s", &id], 1)?;
-        Ok(a0.placement()?.users.get("eve").is_none() || c0.placement()?.users.get("eve").is_none())
-    };
-    assert!(is_known().unwrap(), "known issue: no node knows of the revocation");
+fn a_revocation_outlasts_a_recovery_that_stops_before_the_meta_group_has_a_quorum() -> Result<()> {
+    let cluster = recover_without_the_later_rules()?;
+    let [a0, b0, c0] = ["a0", "b0", "c0"].map(|id| cluster.node(id));
+    let id = format!("--cluster-id={}", a0.placement()?.latest_id());
+    let is_known =
+        || anyhow::Ok(a0.placement()?.users.get("eve").is_none() || c0.placement()?.users.get("eve").is_none());
+    cluster.kill_all();
+    cluster.change_network(|network| network.isolate(&[c0.id(), b0.id()]));
+    start_listening(&[a0, c0])?;
+    edkv(&cluster, &["recover", "--yes", "--timeout=60s", &id], 1)?;
+    assert!(is_known()?, "no node knows of the revocation");
+
+    cluster.heal();
+    let printed = edkv(&cluster, &["recover", "--yes", "--timeout=60s", "--give-up=b0", &id], 0)?;
+    assert!(printed.contains("Joined this cluster: c0"), "{printed}");
+    await_the_tighter_rules(&cluster)?;
+    b0.start()?;
+    cluster.wait_ready()?;
+    wait_until("b0 to follow", || Ok(b0.placement()?.users.get("eve").is_none()))
 }
 
 #[test]
