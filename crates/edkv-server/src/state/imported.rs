@@ -29,7 +29,7 @@ type Record = [u64; 2];
 #[derive(Default)]
 pub(crate) struct Imported {
     state: Mutex<State>,
-    /// Whether the disk has a record that is not [`USED`]. Changed only under the lock of `state`.
+    /// Whether the next write of a client that is no import is news. Changed only under the lock of `state`.
     watches_writes: AtomicBool,
     /// Held during each write.
     saving: Mutex<()>,
@@ -47,6 +47,8 @@ struct State {
     loaded: Option<u64>,
     /// How many nodes the cluster had ever had when the latest serial number came.
     nodes_ever: usize,
+    /// Whether another client has written while the node had no record.
+    has_early_write: bool,
     /// When a write last made the record [`USED`].
     used_at: Option<Time>,
     /// Whether the other nodes have yet to hear of that write. The record is not saved until then, so a restart cannot skip that.
@@ -63,6 +65,11 @@ pub(crate) struct Exchange {
 }
 
 impl State {
+    /// Whether this node has taken a write that no record shows. It may have missed the beginning of a running import.
+    fn has_unrecorded_write(&self) -> bool {
+        self.has_early_write && self.latest[0] == 0
+    }
+
     /// Returns whether `record` is the greatest so far.
     fn take(&mut self, record: Record) -> bool {
         let is_later = record > self.latest;
@@ -107,7 +114,8 @@ impl Imported {
     }
 
     pub(crate) fn is_used(&self) -> bool {
-        self.state.lock().latest[1] & USED != 0
+        let state = self.state.lock();
+        state.latest[1] & USED != 0 || state.has_unrecorded_write()
     }
 
     /// A client that is no import wants to write. Returns whether it may yet, since no crash may erase the note and keep
@@ -115,6 +123,12 @@ impl Imported {
     #[cold]
     pub(crate) fn note_use(&self) -> bool {
         let (mut state, now) = (self.state.lock(), clock::boot_time());
+        // Most clusters never import, so this write must wait for nothing.
+        if state.latest[0] == 0 {
+            state.has_early_write = true;
+            self.watches_writes.store(false, Relaxed);
+            return true;
+        }
         if state.latest[1] & USED == 0 {
             state.latest[1] |= USED;
             (state.used_at, state.is_untold) = (Some(now), true);
@@ -146,7 +160,8 @@ impl Imported {
     /// Takes up any use that another node's `record` shows, unless that was before a fresh start. Returns this node's record.
     pub(crate) fn hear(&self, record: Record) -> Record {
         let mut state = self.state.lock();
-        if record[1] & USED != 0 && state.latest[0].saturating_sub(record[0]) < FRESH_START {
+        let is_used = record[1] & USED != 0 || (record[0] > 0 && state.has_unrecorded_write());
+        if is_used && state.latest[0].saturating_sub(record[0]) < FRESH_START {
             state.take(record);
             state.latest[1] |= USED;
             self.offered.notify_one();
@@ -176,6 +191,6 @@ impl Imported {
     fn note_saved(&self, record: Record) {
         let mut state = self.state.lock();
         (state.saved, state.latest) = (record, state.latest.max(record));
-        self.watches_writes.store(record[0] > 0 && record[1] & USED == 0, Relaxed);
+        self.watches_writes.store((record[0] > 0 || !state.has_early_write) && record[1] & USED == 0, Relaxed);
     }
 }

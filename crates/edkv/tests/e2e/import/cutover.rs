@@ -211,16 +211,30 @@ fn a_running_import_undoes_no_write_through_a_leader_that_was_down_at_that_write
     Ok(())
 }
 
+/// `a0` is down when an import begins, and then takes a write.
+fn with_a_write_on_a_node_without_a_record() -> Result<Cluster> {
+    let (source, cluster) = (start(single())?, start(Options { shards: 1, ..led_by_a0() })?);
+    let a0 = cluster.node("a0");
+    a0.stop()?;
+    wait_for("an import", || edkv(&cluster, &["import", "--from", &address(&source, "a0")], "", 0))?;
+    a0.start()?;
+    wait_for("a0 to take the write", || receipt(&a0.connect()?.call(&["ED.SET", "fare", "paid", "DURABLE"])?))?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_running_import_undoes_no_write_on_a_node_that_missed_its_beginning() -> Result<()> {
+    let reply = reply_to_a_running_import(&with_a_write_on_a_node_without_a_record()?)?;
+    assert!(format!("{reply:?}").contains("another client has written"), "{reply:?}");
+    Ok(())
+}
+
 #[test]
 #[should_panic(expected = "known issue: the import may delete the write")]
-fn a_running_import_undoes_no_write_on_a_node_that_missed_its_beginning() {
+fn a_running_import_undoes_no_write_on_a_node_that_missed_its_beginning_and_has_stopped_since() {
     let is_deleted = || -> Result<bool> {
-        let (source, cluster) = (start(single())?, start(Options { shards: 1, ..led_by_a0() })?);
-        let a0 = cluster.node("a0");
-        a0.stop()?;
-        wait_for("an import", || edkv(&cluster, &["import", "--from", &address(&source, "a0")], "", 0))?;
-        a0.start()?;
-        wait_for("a0 to take the write", || receipt(&a0.connect()?.call(&["ED.SET", "fare", "paid", "DURABLE"])?))?;
+        let cluster = with_a_write_on_a_node_without_a_record()?;
+        cluster.node("a0").restart()?;
         Ok(reply_to_a_running_import(&cluster)? == Reply::Int(1))
     };
     assert!(!is_deleted().unwrap(), "known issue: the import may delete the write");
