@@ -289,3 +289,10 @@ fn a_sick_leader_that_restarts_leaves_the_next_term_to_others() {
 fn a_sick_successor_is_on_trial_after_a_late_election() {
     pass(Target::Raft, 9_200_399_382, 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue: the old copy leads")]
+fn an_old_copy_of_a_lone_replica_does_not_lead_after_a_refounding() {
+    let report = run(Target::Cluster, 9_401_100_002, false);
+    assert!(!report.to_string().contains("[Durable]"), "known issue: the old copy leads: {report}");
+}
