@@ -279,7 +279,6 @@ async fn start(
     let admit_forwarded = move |stream, user: &str| entrance.admit_forwarded(stream, user);
     tokio::spawn(peer::accept_peers(host, peer_listener, peer_threads, push_thread, admit_forwarded));
     tokio::spawn(peer::gossip(host));
-    tokio::spawn(peer::call_removed_nodes_for_ever(cluster));
     tokio::spawn(peer::exchange_import_records(cluster));
     tokio::spawn(peer::compare_clocks_for_ever(cluster));
     if is_lone {

@@ -203,21 +203,6 @@ pub(crate) async fn compare_clocks_for_ever(cluster: &'static Cluster) {
     }
 }
 
-/// Keeps calling each node that this one has seen removed, so that it hears of that even if it knows no member.
-pub(crate) async fn call_removed_nodes_for_ever(cluster: &'static Cluster) {
-    let mut seen = std::collections::BTreeMap::new();
-    loop {
-        let placement = cluster.placement();
-        seen.extend(placement.nodes.iter().map(|node| (node.number, node.clone())));
-        for node in seen.values().filter(|node| placement.has_removed(&node.id)).cloned() {
-            tokio::spawn(timeout(3 * HANDSHAKE_TIMEOUT, async move {
-                dial_address(cluster, &node.peer, &node, USERS).await.map(drop)
-            }));
-        }
-        sleep(std::time::Duration::from_millis(200)).await;
-    }
-}
-
 /// The handshake's second line, for a connection from `worker`.
 pub(super) fn details(cluster: &Cluster, worker: usize) -> String {
     let worker = WORDS.iter().find(|it| it.0 == worker).map_or_else(|| worker.to_string(), |it| it.1.to_owned());

@@ -40,7 +40,6 @@ pub(crate) use self::errands::run_errands;
 pub(crate) use self::file_passwords::passwords_elsewhere;
 pub(crate) use self::forwarding::dial_as;
 pub(crate) use self::gossip::gossip;
-pub(crate) use self::handshake::call_removed_nodes_for_ever;
 pub(crate) use self::handshake::{CONTROL_THREAD, compare_clocks_for_ever};
 pub(crate) use self::imports::exchange_import_records;
 pub(crate) use self::links::Links;

@@ -387,26 +387,6 @@ fn a_removed_node_exits_although_it_knows_of_no_present_member() {
     assert!(exits().unwrap(), "known issue: the node runs on");
 }
 
-#[test]
-fn a_removed_node_is_told_by_a_member() -> Result<()> {
-    is_told_by_a_member(false)
-}
-
-#[test]
-fn a_removed_node_is_told_by_a_member_that_has_restarted() -> Result<()> {
-    is_told_by_a_member(true)
-}
-
-fn is_told_by_a_member(has_restarted: bool) -> Result<()> {
-    let cluster = with_an_old_disk_of_c0_and_no_first_node()?;
-    if has_restarted {
-        ["a1", "b1", "c1"].into_iter().try_for_each(|id| cluster.node(id).restart())?;
-    }
-    cluster.node("c0").start()?;
-    assert!(crate::support::holds_within(20, || Ok(cluster.node("c0").pid().is_none())), "the node runs on");
-    Ok(())
-}
-
 /// To `c0`, the new members look like two strangers with certificates, until they give its watchword.
 #[test]
 fn a_node_whose_every_peer_was_replaced_while_it_was_away_catches_up_by_itself() -> Result<()> {
