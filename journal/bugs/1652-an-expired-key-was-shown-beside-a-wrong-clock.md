@@ -8,7 +8,7 @@
 
 **Fix.** A command that meets a deadline [within the range](../1650-expiry-in-doubt.md) is refused. Followers leave reads to the leader meanwhile.
 
-**Tests.** `no_reply_shows_a_member_or_field_whose_expiry_is_in_doubt`, and `a_wrong_clock_delays_no_expiry_after_a_replica_has_been_down_for_a_minute`.
+**Tests.** `no_reply_shows_a_member_or_field_whose_expiry_is_in_doubt`, and `no_expired_key_is_shown_beside_a_wrong_clock_after_a_replica_has_been_down_for_a_minute`.
 The second demanded that the key be gone, and now demands the refusal: the store cannot tell that deadline from one that `EXAT` gave, which must not be deleted.
 
 **Cost.** Such commands fail until the clock is corrected or the replica returns. That includes a search that meets one such member.

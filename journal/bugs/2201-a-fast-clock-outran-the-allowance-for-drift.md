@@ -9,6 +9,6 @@
 **The fix.** It allows a ninth, which covers a clock that is a tenth slow too.
 
 **The test.** `a_leader_whose_clocks_run_fast_expires_nothing_early_while_a_replica_is_down`.
-`a_leader_that_knows_only_two_clocks_which_differ_expires_nothing_early` allowed 160 ms of doubt after 2 s, which is less than such a clock gains. It now allows a ninth, with the same 35 ms to spare.
+`a_leader_that_knows_only_two_clocks_which_differ_expires_nothing_early` allowed 160 ms of doubt after 2 s, which is less than such a clock gains. We raised that limit, and [then restored it](2212-a-limit-on-doubt-was-raised.md).
 
-**The cost.** Beside a clock that is behind and an absent replica, new lifetimes are refused after about 10 s, and not 15.
+**The cost.** Beside such a fast clock, new lifetimes are refused after 13 s, and not 17. In a shard of five with replicas absent, doubt beside a clock that is behind grows by a ninth, and not a sixteenth.

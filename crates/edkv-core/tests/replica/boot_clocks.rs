@@ -146,6 +146,22 @@ fn a_leader_whose_clocks_run_fast_expires_nothing_early_while_a_replica_is_down(
     group.pass_with_no_early_time(1, "after a minute");
 }
 
+/// The carried time must not pass the only right clock, whichever way the leader's wall clock is wrong.
+#[test]
+fn a_leader_whose_clocks_are_set_and_run_a_tenth_fast_expires_nothing_early_while_a_replica_is_down() {
+    for skew in [0, -700, -3000, -7_200_000, 7_200_000] {
+        let mut group = Group::new();
+        group.cut_off.insert(2);
+        group.skews.insert(0, skew);
+        for gained_ms in 1..=4000 {
+            group.jumps.insert(0, Duration::from_millis(gained_ms));
+            group.pass(Duration::from_millis(10));
+            let early_ms = group.shards[0].wall_time(group.clocks_of(0)).earliest_ms.saturating_sub(group.now.unix_ms);
+            assert!(early_ms <= 30, "set by {skew} ms, and {gained_ms} ms gained: {early_ms} ms early");
+        }
+    }
+}
+
 /// Each jump is too small to doubt, so the last known time goes ahead with them. The other clock is then far behind it.
 #[test]
 fn a_right_clock_is_not_ruled_out_for_being_behind_the_last_known_time() {

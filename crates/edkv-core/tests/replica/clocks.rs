@@ -341,8 +341,7 @@ fn a_leader_that_knows_only_two_clocks_which_differ_expires_nothing_early() {
         group.wait();
         let time = group.shards[1].wall_time(group.clocks_of(1));
         assert!((time.earliest_ms..=time.latest_ms).contains(&group.now.unix_ms));
-        // In those two seconds, the leader's monotonic clock may have run a tenth fast or slow.
-        assert!(time.latest_ms - time.earliest_ms <= 2000 / 9 + 35);
+        assert!(time.latest_ms - time.earliest_ms <= SLACK_MS);
         group.call(1, "MSET during 1 doomed 1");
         group.call(1, "EXPIRE during 3600");
         group.call(1, "EXPIRE doomed 0");
@@ -785,7 +784,7 @@ fn clocks_that_boot_wrong_together_expire_nothing_early() {
 
 /// The last time on which three clocks agreed is long ago.
 #[test]
-fn a_wrong_clock_delays_no_expiry_after_a_replica_has_been_down_for_a_minute() {
+fn no_expired_key_is_shown_beside_a_wrong_clock_after_a_replica_has_been_down_for_a_minute() {
     let mut group = Group::new();
     group.cut_off.insert(2);
     group.skews.insert(1, -TWO_HOURS);

@@ -5,7 +5,7 @@
 //! doubt grows by up to two ninths of the time for which it lasts, and is not the wrong clock's whole error at once.
 
 use super::WallTime;
-use super::bounds::ClockBounds;
+use super::bounds::{ClockBounds, drift_in};
 use crate::replica::Now;
 
 /// A lease lets clock rates differ by a tenth. If the other clock is right, this node's has all of that error.
@@ -66,11 +66,19 @@ impl Carried {
         }
     }
 
+    /// The time that has been reached, if one of two clocks is right. If only the earlier is far behind the range, it is the
+    /// wrong one. The later one then limits what a fast monotonic clock can do, so less need be allowed for that.
+    pub(super) fn reached_beside(self, now: Now, earlier_ms: u64, later_ms: u64) -> u64 {
+        let between = earlier_ms.saturating_add(edkv_store::TOLERATED_DOUBT_MS)..later_ms;
+        let is_between = between.contains(&self.read(now).earliest_ms);
+        if is_between { self.with_drift(now, drift_in).earliest_ms.min(later_ms) } else { 0 }
+    }
+
     /// Goes on from `time`. An end that was only carried keeps its origin, or rounding would hide the drift.
     pub(super) fn update(&mut self, now: Now, time: WallTime) {
         let (carried, new) = (self.read(now), self.succeeded_by(now, time));
         self.is_in_doubt = new.is_in_doubt;
-        if time.earliest_ms != carried.earliest_ms {
+        if !(carried.earliest_ms..=self.with_drift(now, drift_in).earliest_ms).contains(&time.earliest_ms) {
             self.earliest = new.earliest;
         }
         if time.latest_ms != carried.latest_ms {
@@ -79,9 +87,13 @@ impl Carried {
     }
 
     pub(super) fn read(self, now: Now) -> WallTime {
+        self.with_drift(now, |ms| ms / DRIFT_PARTS)
+    }
+
+    fn with_drift(self, now: Now, drift_in: impl Fn(u64) -> u64) -> WallTime {
         let carry = |(unix_ms, then): (u64, u64)| {
             let now = now.monotonic_ms();
-            let drift = now.abs_diff(then) / DRIFT_PARTS;
+            let drift = drift_in(now.abs_diff(then));
             let slack = if mutant::on("carry-the-time-without-drift") { 0 } else { 2 + drift };
             (unix_ms.saturating_add_signed(now.wrapping_sub(then) as i64), slack)
         };

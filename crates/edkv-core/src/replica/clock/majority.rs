@@ -18,6 +18,8 @@ pub(super) struct MajorityClock {
     pub(super) widest_ms: u64,
     /// Whether the bounds rest on a majority's clocks.
     pub(super) has_majority: bool,
+    /// Whether the two ends are the only two clocks, of which one is right.
+    pub(super) is_pair: bool,
     /// The monotonic clock when the bounds were combined.
     pub(super) at_ms: u64,
     /// When the first of the clocks loses its vote.
@@ -55,6 +57,7 @@ impl MajorityClock {
         latest: ClockBounds::OWN,
         widest_ms: 0,
         has_majority: false,
+        is_pair: false,
         at_ms: 0,
         good_until: Time::NEVER,
         own_when_heard: None,
@@ -77,6 +80,7 @@ impl MajorityClock {
             latest: votes.min(lows.len()).checked_sub(1).and_then(nth).unwrap_or(ClockBounds::OWN),
             widest_ms,
             has_majority: lows.len() >= votes,
+            is_pair: lows.len() == 2 && votes == 2,
             ..Self::OWN
         }
     }
@@ -111,7 +115,7 @@ impl MajorityClock {
         let around = |unix_ms| ClockBounds::of_own(Now { unix_ms, ..then }).lasting(now - then.time, lease);
         let (low, high) = (around(earliest_ms).low, around(latest_ms).high);
         let (earliest, latest) = (ClockBounds { low, high: low }, ClockBounds { low: high, high });
-        Self { earliest, latest, widest_ms: 0, is_held: true, ..self }
+        Self { earliest, latest, widest_ms: 0, is_pair: false, is_held: true, ..self }
     }
 
     /// `earliest_ms`, unless only steps have brought the clocks that far.

@@ -338,7 +338,11 @@ impl Clock {
     }
 
     fn read(&self, majority: MajorityClock, now: Now) -> WallTime {
-        let time = self.carried.narrow(now, majority.read(now));
+        let mut time = self.carried.narrow(now, majority.read(now));
+        if majority.is_pair && time.earliest_ms < time.latest_ms {
+            let reached_ms = self.carried.reached_beside(now, majority.earliest.read(now), majority.latest.read(now));
+            time.earliest_ms = time.earliest_ms.max(reached_ms).min(time.latest_ms);
+        }
         let confirmed_ms = majority.doubting_steps(now, time.earliest_ms);
         if confirmed_ms == time.earliest_ms {
             return time;
