@@ -157,7 +157,9 @@ fn a_leader_whose_clocks_are_set_and_run_a_tenth_fast_expires_nothing_early_whil
             group.jumps.insert(0, Duration::from_millis(gained_ms));
             group.pass(Duration::from_millis(10));
             let early_ms = group.shards[0].wall_time(group.clocks_of(0)).earliest_ms.saturating_sub(group.now.unix_ms);
-            assert!(early_ms <= 30, "set by {skew} ms, and {gained_ms} ms gained: {early_ms} ms early");
+            // A clock is believed while it is nearly right, and that error takes a while to fade.
+            let undetected_ms = if (-4000..=0).contains(&skew) { 30 } else { 0 };
+            assert!(early_ms <= undetected_ms, "set by {skew} ms, and {gained_ms} ms gained: {early_ms} ms early");
         }
     }
 }
