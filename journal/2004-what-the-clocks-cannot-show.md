@@ -2,7 +2,7 @@
 
 2027-01-09
 
-Three faults of most clocks still delete keys early. A second reader found that the arguments hold for drift, and for all clocks booting ahead. The one for a small step does not, so that is a known issue.
+Three faults of most clocks still delete keys early. Only the argument for drift has held. A second reader refuted the one for a small step, and [a third](2400-the-proofs-read-again.md) the one for a boot, so those two are known issues.
 
 ## A boot with clocks ahead
 

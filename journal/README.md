@@ -320,6 +320,11 @@ These four are running records, and are long.
 - 2020 [Forwarding transactions](2020-forwarding-transactions.md)
 - 2041 [Scans that no node can mend](2041-scans-that-no-node-can-mend.md)
 - 2120 [What the third fixes cost](2120-what-the-third-fixes-cost.md)
+- 2228 [What forwarding still costs](2228-what-forwarding-still-costs.md)
+- 2252 [What a split cannot show](2252-what-a-split-cannot-show.md)
+- 2253 [A member's key, again](2253-a-members-key-again.md)
+- 2305 [Calling a removed node](2305-calling-a-removed-node.md)
+- 2400 [The proofs, read again](2400-the-proofs-read-again.md)
 
 ## Bugs
 

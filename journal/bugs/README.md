@@ -171,6 +171,15 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2040 [A node that was away published past a new one](2040-a-node-that-was-away-published-past-a-new-one.md)
 - 1892 [A damaged end passed for a displaced disk](1892-a-damaged-end-passed-for-a-displaced-disk.md)
 - 2100 [One machine's jump deleted synced keys](2100-one-machines-jump-deleted-synced-keys.md)
+- 2200 [Silent clocks jumped with the leader's own](2200-silent-clocks-jumped-with-the-leaders-own.md)
+- 2201 [A fast clock outran the allowance for drift](2201-a-fast-clock-outran-the-allowance-for-drift.md)
+- 2202 [A paused leader ruled out a right clock](2202-a-paused-leader-ruled-out-a-right-clock.md)
+- 2203 [A step grew while its shard slept](2203-a-step-grew-in-sleep.md)
+- 2210 [A heartbeat carried a jump to a follower](2210-a-heartbeat-carried-a-jump.md)
+- 2250 [Witnesses lagged by three seconds](2250-witnesses-lagged-by-three-seconds.md)
+- 2251 [A rebooted peer forgot the clocks](2251-a-rebooted-peer-forgot-the-clocks.md)
+- 2287 [A backup passed for an older one](2287-a-backup-passed-for-an-older-one.md)
+- 2325 [An old copy of a lone replica led](2325-an-old-copy-of-a-lone-replica-led.md)
 
 ## Hangs, and shards that stopped
 
@@ -254,6 +263,11 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1925 [A wait for credit hid a sick leader](1925-a-wait-for-credit-hid-a-sick-leader.md)
 - 1893 [The second flush kept a shard from its home](1893-a-second-flush-kept-a-home-away.md)
 - 1894 [A sick leader's late probes held up an election](1894-late-probes-held-up-an-election.md)
+- 2320 [Sick leaders that outlasted three seconds](2320-sick-leaders-that-outlasted-three-seconds.md)
+- 2321 [Slow disks ran up the terms of a split](2321-slow-disks-ran-up-the-terms-of-a-split.md)
+- 2322 [A new home still handed the lead back](2322-a-new-home-still-handed-the-lead-back.md)
+- 2323 [Two flushes fill the window](2323-two-flushes-fill-the-window.md)
+- 2324 [A pause passed for a step of the clock](2324-a-pause-passed-for-a-step-of-the-clock.md)
 
 ## The clients and the import
 
@@ -384,6 +398,28 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2080 [The note of a write was trusted too far](2080-the-note-of-a-write-was-trusted-too-far.md)
 - 2081 [`edkv status` called healthy nodes down](2081-status-called-healthy-nodes-down.md)
 - 2082 [A source looked empty to a limited user](2082-a-source-looked-empty-to-a-limited-user.md)
+- 2220 [Aborts that had been read failed unwatched transactions](2220-read-aborts-failed-unwatched-transactions.md)
+- 2221 [`CLIENT KILL` succeeded before a forwarded write's deadline](2221-client-kill-succeeded-too-early.md)
+- 2222 [A forwarded write outlived its client](2222-a-forwarded-write-outlived-its-client.md)
+- 2223 [A mark inside `MULTI` missed a library's prefix](2223-a-mark-inside-multi-missed-a-prefix.md)
+- 2224 [Silent writes were dropped for good](2224-silent-writes-were-dropped-for-good.md)
+- 2225 [The phpredis recipe hung when a lead returned](2225-the-phpredis-recipe-hung-when-a-lead-returned.md)
+- 2226 [The redis-rs recipe lost a forwarded pop](2226-the-redis-rs-recipe-lost-a-forwarded-pop.md)
+- 2227 [phpredis began no transaction after a redirection](2227-phpredis-began-no-transaction-after-a-redirection.md)
+- 2229 [Another transaction hid an unread abort](2229-another-transaction-hid-an-unread-abort.md)
+- 2230 [The phpredis recipe hung in a handover](2230-the-phpredis-recipe-hung-in-a-handover.md)
+- 2280 [Changes cancelled in an import's checksum](2280-changes-cancelled-in-an-imports-checksum.md)
+- 2281 [A new leader let an import undo a write](2281-a-new-leader-let-an-import-undo-a-write.md)
+- 2282 [A delete passed for an expiry](2282-a-delete-passed-for-an-expiry.md)
+- 2283 [An import missed a node that came and went](2283-an-import-missed-a-node-that-came-and-went.md)
+- 2288 [An import by a user with key patterns](2288-an-import-by-a-user-with-key-patterns.md)
+- 2300 [Wider rights disarmed an import's guard](2300-wider-rights-disarmed-an-imports-guard.md)
+- 2304 [A node without a record let an import undo a write](2304-a-node-without-a-record-let-an-import-undo-a-write.md)
+- 2350 [The ioredis recipe made BullMQ record finished jobs as failed](2350-the-ioredis-recipe-made-bullmq-fail-finished-jobs.md)
+- 2351 [BullMQ recorded finished jobs as failed while the whole cluster was down](2351-bullmq-failed-finished-jobs-in-an-outage.md)
+- 2352 [A starting node sent ioredis to a dead leader](2352-a-starting-node-sent-ioredis-to-a-dead-leader.md)
+- 2353 [Three recipes could not pop on a full disk](2353-three-recipes-could-not-pop-on-a-full-disk.md)
+- 2354 [The redis-rs recipe hid why a transaction failed](2354-the-redis-rs-recipe-hid-why-a-transaction-failed.md)
 
 ## Security
 
@@ -414,6 +450,10 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1974 [`INFO` counted forbidden keys](1974-info-counted-forbidden-keys.md)
 - 1975 [A recovery kept a revoked password of `admin`](1975-a-recovery-kept-a-revoked-admin-password.md)
 - 1976 [A removed node ran on](1976-a-removed-node-ran-on.md)
+- 2285 [A password that did not exist logged in](2285-a-password-that-did-not-exist-logged-in.md)
+- 2286 [A revocation that left no trace](2286-a-revocation-that-left-no-trace.md)
+- 2301 [Two more passwords that did not exist](2301-two-more-passwords-that-did-not-exist.md)
+- 2303 [A stopped recovery lost a revocation](2303-a-stopped-recovery-lost-a-revocation.md)
 
 ## Lost puts, disk, memory and the rest
 
@@ -487,6 +527,10 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1748 [A held message stopped its client's puts](1748-a-held-message-stopped-puts.md)
 - 1750 [One `SUBSCRIBE` kept its thread for over a lease](1750-one-subscribe-kept-its-thread.md)
 - 1890 [A large write found no room for its copies](1890-a-large-write-found-no-room-for-its-copies.md)
+- 2204 [A stopping node started again](2204-a-stopping-node-started-again.md)
+- 2211 [A reboot barred a rollback](2211-a-reboot-barred-a-rollback.md)
+- 2284 [A refusal passed for silence](2284-a-refusal-passed-for-silence.md)
+- 2302 [A restore during a stop](2302-a-restore-during-a-stop.md)
 
 ## Limits, and whether they can be lifted
 
@@ -556,3 +600,4 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 1714 [The old failures, run again](1714-old-failures-run-again.md)
 - 1715 [A second reading of eased checks](1715-a-second-reading-of-eased-checks.md)
 - 1891 [A healed link of the lab delivered a dead node's bytes](1891-a-healed-link-delivered-a-dead-nodes-bytes.md)
+- 2212 [A limit on doubt was raised](2212-a-limit-on-doubt-was-raised.md)
