@@ -142,18 +142,29 @@ impl Counts {
     }
 
     fn add(&mut self, other: &Self) {
-        for &(name, CommandCounts { calls, nanos, rejected, failed }) in &other.commands {
+        let Self {
+            commands,
+            errors,
+            lookups,
+            input_bytes,
+            output_bytes,
+            blocked_clients,
+            unmonitored,
+            recent_calls: _,
+        } = other;
+        for &(name, CommandCounts { calls, nanos, rejected, failed }) in commands {
             let total = self.command(name);
             total.calls += calls;
             total.nanos += nanos;
             total.rejected += rejected;
             total.failed += failed;
         }
-        other.errors.iter().for_each(|(kind, &count)| self.count_errors(kind, count));
-        self.lookups += other.lookups;
-        self.input_bytes += other.input_bytes;
-        self.output_bytes += other.output_bytes;
-        self.blocked_clients += other.blocked_clients;
+        errors.iter().for_each(|(kind, &count)| self.count_errors(kind, count));
+        self.lookups += *lookups;
+        self.input_bytes += input_bytes;
+        self.output_bytes += output_bytes;
+        self.blocked_clients += blocked_clients;
+        self.unmonitored += unmonitored;
     }
 }
 
@@ -169,5 +180,14 @@ mod tests {
         std::thread::scope(|scope| drop(scope.spawn(|| count(16, 55))));
         assert_eq!([65, 75, 85].map(|tenths| traffic.calls_per_second(at(tenths))), [22, 8, 0]);
         assert_eq!(traffic.totals().calls(), 31);
+    }
+
+    #[test]
+    fn the_lines_that_monitors_missed_are_summed_over_the_threads() {
+        let traffic = Traffic::default();
+        let miss = |lines| traffic.for_this_thread().lock().unmonitored += lines;
+        miss(1);
+        std::thread::scope(|scope| drop(scope.spawn(|| miss(2))));
+        assert_eq!(traffic.totals().unmonitored, 3);
     }
 }
