@@ -121,6 +121,20 @@ tests:
           - exp_labels: { job: edkv, shard: "3", severity: ticket }
             exp_annotations: { summary: "An epoch of shard 3 ended cut, so puts may have been lost" }
 
+  - name: a cut counts at once in a series that is under ten minutes old, and an older cut does not
+    interval: 1m
+    input_series:
+      - { series: 'edkv_shard_cuts_total{job="edkv", instance="a0", shard="3"}', values: 2x3 3x20 }
+      - { series: 'edkv_shard_cuts_total{job="edkv", instance="b0", shard="3"}', values: 0 2x2 3x20 }
+    alert_rule_test:
+      - { alertname: EdkvCut, eval_time: 3m }
+      - alertname: EdkvCut
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: edkv, shard: "3", severity: ticket }
+            exp_annotations: { summary: "An epoch of shard 3 ended cut, so puts may have been lost" }
+      - { alertname: EdkvCut, eval_time: 15m }
+
   - name: a node is given time to catch up
     interval: 1m
     input_series:

@@ -66,9 +66,14 @@ groups:
           summary: "More than 1% of syncs wait for over 20 ms"
 
       # Each replica counts the same cuts, and one that is rebuilt counts them again from zero. So take the highest
-      # count first, and only then look for a rise.
+      # count first, and only then look for a rise. A new shard or a new Prometheus has no count from ten minutes ago, so
+      # its first count stands in.
       - alert: EdkvCut
-        expr: max by (job, shard) (edkv_shard_cuts_total) > max by (job, shard) (edkv_shard_cuts_total offset 10m)
+        expr: >
+          max by (job, shard) (edkv_shard_cuts_total) > (
+            max by (job, shard) (edkv_shard_cuts_total offset 10m)
+            or max by (job, shard) (min_over_time(edkv_shard_cuts_total[10m]))
+          )
         labels: { severity: ticket }
         annotations:
           summary: "An epoch of shard {{ $labels.shard }} ended cut, so puts may have been lost"
