@@ -50,6 +50,8 @@ const MAX_COMPLETE_PASSES: u32 = 3;
 const MAX_PASSES: u32 = 10;
 /// Expiries are copied as Unix times, so a larger difference between the clocks would change the keys' lifetimes.
 const MAX_CLOCK_SKEW_MS: i64 = 2000;
+/// The words of a `NOPERM` that forbids a key. One that forbids the command says "permissions to run".
+const KEY_IS_FORBIDDEN: &str = "permissions to access";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {

@@ -13,12 +13,10 @@ use super::pipeline::Pipeline;
 use super::source::{Master, Source};
 use super::target::{NoRoom, TEMPORARY_KEYS, Target, looks_temporary};
 use super::value::{Server, Type, Value, check_size, integer};
-use super::{Fault, MAX_CLOCK_SKEW_MS, Policy};
+use super::{Fault, KEY_IS_FORBIDDEN, MAX_CLOCK_SKEW_MS, Policy};
 
 /// The most bytes of values that are being copied at a time. A larger collection is copied alone.
 const BYTES_IN_FLIGHT: usize = 4 * MAX_VALUE_BYTES;
-/// The words of a `NOPERM` that forbids a key. One that forbids the command says "permissions to run".
-const KEY_IS_FORBIDDEN: &str = "permissions to access";
 
 /// What a pass found in one shard.
 #[derive(Default)]

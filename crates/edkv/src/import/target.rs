@@ -15,7 +15,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::value::{Collection, Contents, NO_SUCH_KEY, ScanStep, Server, Value, batches, integer, scan_step};
-use super::{Fault, list};
+use super::{Fault, KEY_IS_FORBIDDEN, list};
 
 /// Matches every temporary key.
 pub(super) const TEMPORARY_KEYS: &[u8] = b"{[0-9]*}edkv-import-in-progress:*";
@@ -46,6 +46,16 @@ impl fmt::Display for NoRoom {
 
 fn lacks_room(error: &Error) -> bool {
     matches!(error, Error::Rejected(reply) if ["OOM ", "DISKFULL "].iter().any(|it| reply.to_string().starts_with(it)))
+}
+
+/// A `NOPERM` does not name its key, and nobody would think of the temporary one.
+fn explain_forbidden_temporary(fault: Fault) -> Fault {
+    match fault {
+        Fault::Fatal(error) if error.to_string().contains(KEY_IS_FORBIDDEN) => Fault::Fatal(anyhow!(
+            "{error}. Any key but a string is built under a temporary key, so the user also needs `~{{*{TEMPORARY_MARK}*`"
+        )),
+        fault => fault,
+    }
 }
 
 pub(super) struct Target {
@@ -100,7 +110,7 @@ impl Target {
         // No name is used twice, so a late write of an abandoned attempt can spoil no later attempt.
         let temporary = format!("{{{}{TEMPORARY_MARK}{:032x}", tag_of(slot(key)), fastrand::u128(..)).into_bytes();
         let mark = self.client.mark(key).await?;
-        let built = self.build(&temporary, value).await;
+        let built = self.build(&temporary, value).await.map_err(explain_forbidden_temporary);
         if let (Some(time), Ok(true)) = (&expires_at, &built) {
             self.call("PEXPIREAT", &temporary, &[time.as_bytes()]).await?;
         }

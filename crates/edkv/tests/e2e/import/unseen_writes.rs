@@ -206,6 +206,22 @@ fn a_user_with_key_patterns_migrates_its_keys_and_leaves_the_others_guarded() ->
 }
 
 #[test]
+fn an_import_names_the_pattern_that_its_user_lacks_for_a_hash() -> Result<()> {
+    const RULE: &str = "~{*}edkv-import-in-progress:*";
+    let (source, cluster) = (start(single())?, start(single())?);
+    let (mut admin, from) = (cluster.node("a0").connect()?, address(&source, "a0"));
+    Router::new(&source).call(&["HSET", "app:1", "fare", "12"])?;
+    change(&mut admin, "SETUSER team on nopass +@all ~app:*")?;
+    let import = ["import", "--from", &from, "--match=app:*", "--user=team"];
+    let printed = edkv(&cluster, &import, "", 1)?;
+    assert!(printed.contains(RULE), "{printed}");
+    change(&mut admin, &format!("SETUSER team {RULE}"))?;
+    edkv(&cluster, &import, "", 0)?;
+    assert_eq!(admin.call(&["HGET", "app:1", "fare"])?.as_str(), Some("12"));
+    Ok(())
+}
+
+#[test]
 fn wider_rights_let_no_import_undo_the_keys_that_its_user_could_not_see() -> Result<()> {
     for (rights, pattern) in [("~app:*", "--match=*"), ("~app:*", "--match=*:1"), ("~app:* %W~*", "--match=*")] {
         let (source, cluster) = (start(single())?, start(single())?);
