@@ -25,6 +25,8 @@ const SAVED_WITHIN: Duration = Duration::from_secs(2);
 
 /// A serial number and a stage. The greater of two records holds.
 type Record = [u64; 2];
+/// What a node with an [unrecorded write](State::has_unrecorded_write) answers to another node without a record.
+const UNRECORDED_WRITE: Record = [0, USED];
 
 #[derive(Default)]
 pub(crate) struct Imported {
@@ -47,7 +49,7 @@ struct State {
     loaded: Option<u64>,
     /// How many nodes the cluster had ever had when the latest serial number came.
     nodes_ever: usize,
-    /// Whether another client has written while the node had no record.
+    /// Whether another client has written while the node had no record, here or on another node without one.
     has_early_write: bool,
     /// When a write last made the record [`USED`].
     used_at: Option<Time>,
@@ -65,7 +67,7 @@ pub(crate) struct Exchange {
 }
 
 impl State {
-    /// Whether this node has taken a write that no record shows. It may have missed the beginning of a running import.
+    /// Whether this node knows of a write that no record shows. It may have missed the beginning of a running import.
     fn has_unrecorded_write(&self) -> bool {
         self.has_early_write && self.latest[0] == 0
     }
@@ -160,7 +162,11 @@ impl Imported {
     /// Takes up any use that another node's `record` shows, unless that was before a fresh start. Returns this node's record.
     pub(crate) fn hear(&self, record: Record) -> Record {
         let mut state = self.state.lock();
-        let is_used = record[1] & USED != 0 || (record[0] > 0 && state.has_unrecorded_write());
+        if record[0] == 0 {
+            state.has_early_write |= record == UNRECORDED_WRITE;
+            return if state.has_unrecorded_write() { UNRECORDED_WRITE } else { state.latest };
+        }
+        let is_used = record[1] & USED != 0 || state.has_unrecorded_write();
         if is_used && state.latest[0].saturating_sub(record[0]) < FRESH_START {
             state.take(record);
             state.latest[1] |= USED;
@@ -192,5 +198,26 @@ impl Imported {
         let mut state = self.state.lock();
         (state.saved, state.latest) = (record, state.latest.max(record));
         self.watches_writes.store((record[0] > 0 || !state.has_early_write) && record[1] & USED == 0, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_leader_without_a_record_hears_of_the_write_of_another_node_without_one() {
+        let [writer, idle, leader] = [(); 3].map(|()| Imported::default());
+        assert!(writer.note_use());
+        leader.note_lead();
+        let asked = leader.begin_exchange().unwrap().record;
+        leader.hear(idle.hear(asked));
+        assert!(!leader.is_used());
+        leader.hear(writer.hear(asked));
+        assert!(leader.is_used());
+
+        // An import that begins later has seen that write itself.
+        leader.state.lock().take([1, 0]);
+        assert!(!leader.is_used());
     }
 }
