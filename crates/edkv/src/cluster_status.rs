@@ -14,6 +14,7 @@ use serde::Serialize;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::remote::{Failure, is_forbidden};
 use crate::text::{gather, group_names};
 
 /// The most nodes that are asked at once. Well below the usual limit of 1,024 open files.
@@ -162,6 +163,12 @@ impl ClusterStatus {
             }
         }
         Self { nodes, shards, holders, outsiders }
+    }
+
+    /// Fails with `failure` if no node gave its status, and one answered `NOPERM`. The nodes are then not known to be down.
+    pub(crate) fn check_allowed(&self, failure: fn(&str) -> Failure) -> Result<(), Failure> {
+        let refusal = self.nodes.iter().filter_map(|node| node.error.as_deref()).find(is_forbidden);
+        refusal.filter(|_| self.nodes.iter().all(|node| node.status.is_none())).map(failure).map_or(Ok(()), Err)
     }
 
     /// The cluster's name.

@@ -74,6 +74,7 @@ async fn await_durable_rule(cluster: &mut PlacementClient, time_limit: Duration)
     let mut lacking = Vec::from_iter(placement.slots.shards());
     loop {
         let status = cluster.status_of(&placement).await;
+        status.check_allowed(Failure::forbidden_to_confirm)?;
         lacking.retain(|&shard| {
             status.replicas(shard).all(|it| it.state.durable_keys_version < placement.durable_keys_version)
         });

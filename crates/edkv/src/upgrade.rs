@@ -56,6 +56,7 @@ pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
         Some(Command::Finalize { remote }) => remote.operate(async |client| finalize(client, remote.timeout).await),
         None => remote.observe(async |client| {
             let cluster_status = ClusterStatus::take(&client, remote.timeout).await;
+            cluster_status.check_allowed(Failure::forbidden)?;
             let upgrade = Upgrade::of(&cluster_status);
             Ok(upgrade.report(format!("{}\n\n{}", upgrade.summary(), upgrade.table())))
         }),
@@ -64,6 +65,7 @@ pub(crate) fn run(Args { command, remote }: Args) -> anyhow::Result<ExitCode> {
 
 async fn finalize(client: Client, time_limit: Duration) -> Result<Report, Failure> {
     let before = ClusterStatus::take(&client, time_limit).await;
+    before.check_allowed(Failure::forbidden)?;
     let mut upgrade = Upgrade::of(&before);
     if !upgrade.is_under_way() {
         // If only the command line has the new build, a script must not take the upgrade for done.

@@ -60,7 +60,15 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     if args.verify {
         return conclude(verify(&args.directory).map_err(Into::into), args.remote.json);
     }
-    args.remote.operate(async |client| Ok(back_up(&args, args.remote.survey(client).await.0).await?))
+    args.remote.operate(async |client| {
+        let (client, _) = args.remote.survey(client).await?;
+        // In case the whole cluster goes down before the backup ends.
+        let before = match placement::latest(&client, &args.remote.addr, args.remote.timeout).await {
+            Err(failure) if failure.is_rejection() => return Err(failure),
+            before => before.ok(),
+        };
+        Ok(back_up(&args, client, before).await?)
+    })
 }
 
 /// Fails if `directory` is left from a backup that was interrupted.
@@ -99,7 +107,7 @@ fn verify(path: &Path) -> Result<Report> {
     Ok(Report { exit, text: line(text), advice: backup.caveat(), json })
 }
 
-async fn back_up(args: &Args, client: Client) -> Result<Report> {
+async fn back_up(args: &Args, client: Client, before: Option<Placement>) -> Result<Report> {
     // Strip any trailing slash, so that the temporary directory is a sibling of the target.
     let directory: PathBuf = args.directory.components().collect();
     ensure!(!directory.try_exists()?, "{} exists already", directory.display());
@@ -115,8 +123,6 @@ async fn back_up(args: &Args, client: Client) -> Result<Report> {
     fs::create_dir(&temp_dir).with_context(|| format!("cannot make {}", temp_dir.display()))?;
     manifest::save(&temp_dir, None)?;
 
-    // In case the whole cluster goes down before the backup ends.
-    let before = placement::latest(&client, &args.remote.addr, args.remote.timeout).await.ok();
     let Copied { copies, failures, unix_ms } =
         copy_all(&client, &temp_dir, args.rate.as_u64(), args.remote.timeout).await;
     let missing: Vec<u32> = failures.keys().copied().collect();

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster_status::ClusterStatus;
-use crate::remote::{Exit, Failure};
+use crate::remote::{Exit, Failure, is_forbidden};
 
 /// A node that takes longer than this to answer is skipped. An attempt takes up to six round trips.
 const NODE_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -227,8 +227,4 @@ async fn read_placement(node: &mut Connection) -> io::Result<Placement> {
         Reply::Error(error) => Err(io::Error::other(format!("ED.PLACEMENT was answered with \"{error}\""))),
         reply => Ok(serde_json::from_slice(reply.as_bytes().unwrap_or_default())?),
     }
-}
-
-fn is_forbidden(error: &io::Error) -> bool {
-    error.to_string().contains("\"NOPERM ")
 }

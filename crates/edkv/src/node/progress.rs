@@ -70,7 +70,12 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                 lacks_room = true;
             }
         }
-        progress.confirm_handovers(cluster, &placement, op).await;
+        if let Err(refusal) = progress.confirm_handovers(cluster, &placement, op).await
+            && wait
+        {
+            bar.finish_and_clear();
+            return Err(refusal);
+        }
         let silence = dead.map(|NodeEntry { id, client, .. }| {
             format!("{id} does not answer at {client}, so repair has given its replicas to other nodes")
         });
@@ -241,15 +246,23 @@ impl Progress {
     }
 
     /// If all seems done, asks the leaders themselves.
-    async fn confirm_handovers(&mut self, cluster: &PlacementClient, placement: &Placement, op: Option<&AdminOp>) {
+    async fn confirm_handovers(
+        &mut self,
+        cluster: &PlacementClient,
+        placement: &Placement,
+        op: Option<&AdminOp>,
+    ) -> Result<(), Failure> {
         // A leader serves on for a round trip after it has begun to hand a shard back.
         for pause in [Duration::ZERO, POLL_EVERY] {
             if self.done && shards_to_confirm(placement, op).next().is_some() {
                 tokio::time::sleep(pause).await;
-                self.handovers_left = unconfirmed_handovers(placement, &cluster.status_of(placement).await, op);
+                let status = cluster.status_of(placement).await;
+                self.handovers_left = unconfirmed_handovers(placement, &status, op);
                 self.done = self.handovers_left == 0;
+                status.check_allowed(Failure::forbidden_to_confirm)?;
             }
         }
+        Ok(())
     }
 
     fn summary(&self) -> String {

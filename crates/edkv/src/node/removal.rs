@@ -14,7 +14,9 @@ const POLL_EVERY: Duration = Duration::from_millis(200);
 pub(super) async fn confirm(cluster: &mut PlacementClient, old: &str) -> Result<(), Failure> {
     let ((placement, _), began) = (cluster.fetch().await?, Instant::now());
     loop {
-        let nodes = cluster.status_of(&placement).await.nodes;
+        let status = cluster.status_of(&placement).await;
+        status.check_allowed(Failure::forbidden_to_confirm)?;
+        let nodes = status.nodes;
         let mut statuses = nodes.iter().filter_map(|node| node.status.as_ref());
         let has_no_keys = statuses.any(|status| {
             status.placement_version >= placement.version && status.certificates.iter().all(|it| it.port != "peer")

@@ -36,6 +36,17 @@ impl Failure {
             "Nothing changed. Give the cluster's other password with --password-file, or a --user who may do this.";
         Self::new(Exit::BadInput, message, next)
     }
+
+    /// An operation is in force, but the nodes answer `NOPERM` when they are asked how far it has got.
+    pub(crate) fn forbidden_to_confirm(refusal: &str) -> Self {
+        let why = format!("the operation is in force, but cannot be confirmed: {refusal}");
+        Self::new(Exit::Unknown, &why, "Give the command again, with a --user who may do this.")
+    }
+
+    /// Whether this is a [`Self::forbidden`] or other bad input, which would fail again.
+    pub(crate) fn is_rejection(&self) -> bool {
+        matches!(self.0.exit, Exit::BadInput)
+    }
 }
 
 impl From<Error> for Failure {
@@ -47,6 +58,7 @@ impl From<Error> for Failure {
                 return Self::forbidden(&error.to_string());
             }
             Error::Rejected(reply) => return Self::bad_input(&reply.to_string()),
+            Error::Connect(why) if is_forbidden(why) => return Self::forbidden(&error.to_string()),
             Error::Connect(why) => (Exit::Unavailable, how_to_connect(why)),
             Error::Unavailable { cause: edkv_client::Cause::Unreachable { .. }, .. } => (
                 Exit::Unavailable,
@@ -68,6 +80,11 @@ impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
         Self::new(Exit::Failed, &format!("{error:#}"), "")
     }
+}
+
+/// Whether a connection's error quotes a `NOPERM`.
+pub(crate) fn is_forbidden(error: &impl ToString) -> bool {
+    error.to_string().contains("\"NOPERM ")
 }
 
 /// Advice for a failed connection, chosen from the seeds' errors. An error from a seed that answered takes precedence.

@@ -12,7 +12,7 @@ use edkv_cluster::ClusterId;
 use serde_json::Value;
 
 use self::clusters::Clusters;
-pub(crate) use self::failure::{Failure, describe_cut};
+pub(crate) use self::failure::{Failure, describe_cut, is_forbidden};
 use crate::cluster_status::ClusterStatus;
 use crate::secrets::CredentialFlags;
 use crate::text::print;
@@ -114,15 +114,16 @@ impl Remote {
 
     /// Asks every node for its status. A client has the nodes and shards of whichever seed answered first, and that seed may
     /// be cut off. So if the nodes' placements differ, this goes on with a client of the node that has the latest.
-    pub(crate) async fn survey(&self, client: Client) -> (Client, ClusterStatus) {
+    pub(crate) async fn survey(&self, client: Client) -> Result<(Client, ClusterStatus), Failure> {
         let status = ClusterStatus::take_with_seeds(&client, &self.addr, self.timeout).await;
+        status.check_allowed(Failure::forbidden)?;
         if let Some((address, options)) = status.address_of_node_ahead().zip(self.options.get())
             && let Ok(current) = Client::connect_with([address], Options::clone(options)).await
         {
             let status = ClusterStatus::take_with_seeds(&current, &self.addr, self.timeout).await;
-            return (current, status);
+            return Ok((current, status));
         }
-        (client, status)
+        Ok((client, status))
     }
 
     /// `work` also gets the options with which to connect again. The credentials are read once, since they may be in a pipe.

@@ -40,7 +40,7 @@ struct Shard {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.remote.observe(async |client| {
-        let (client, cluster_status) = args.remote.survey(client).await;
+        let (client, cluster_status) = args.remote.survey(client).await?;
         let (nodes, cluster, unserved) = (&cluster_status.nodes, cluster_status.cluster(), cluster_status.unlisted_child());
         let problems = Vec::from_iter(unserved.iter().cloned().chain(cluster_status.problems()));
         let shards: Vec<_> = client.shards().into_iter().map(|info| describe(info, &cluster_status)).collect();

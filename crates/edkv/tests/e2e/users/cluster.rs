@@ -290,6 +290,30 @@ fn a_user_that_both_clusters_have_changed_is_switched_off_and_a_new_one_is_kept(
 }
 
 #[test]
+fn a_forbidden_look_at_the_cluster_does_not_pass_for_an_outage() -> Result<()> {
+    let (cluster, parent) = (start(single())?, tempfile::tempdir()?);
+    let (mut admin, directory) = (cluster.node("a0").connect()?, parent.path().join("backup"));
+    let backup = &["backup", directory.to_str().expect("it is UTF-8")][..];
+    for (lacking, command, exit) in [
+        ("ed.shards", backup, 2),
+        ("ed.placement", backup, 2),
+        ("ed.status", backup, 2),
+        ("ed.status", &["status"], 2),
+        ("ed.status", &["upgrade", "finalize"], 2),
+        ("ed.status", &["config", "set", "durable_keys", "fare:*"], 5),
+        ("ed.status", &["home", "a", "--shards=0"], 5),
+    ] {
+        change(&mut admin, &format!("SETUSER ann on >pw +@all ~* -{lacking}"))?;
+        let output = cluster.tool(command)?.args(["--user", "ann"]).env("EDKV_PASSWORD", "pw").output()?;
+        let printed = String::from_utf8(output.stderr)?;
+        assert!(printed.contains("NOPERM"), "{command:?} without {lacking}: {printed}");
+        assert_eq!(output.status.code(), Some(exit), "{command:?} without {lacking}: {printed}");
+    }
+    assert_eq!(parent.path().read_dir()?.count(), 0);
+    Ok(())
+}
+
+#[test]
 fn a_command_that_the_nodes_forbid_does_not_say_that_they_are_silent() -> Result<()> {
     let cluster = start(single())?;
     let mut admin = cluster.node("a0").connect()?;
