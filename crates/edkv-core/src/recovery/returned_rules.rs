@@ -170,6 +170,11 @@ mod tests {
 
     use super::*;
 
+    fn first_placement() -> Placement {
+        let file = "name = 't'\nshards = 1\nreplicas = 1\n[[node]]\nid = 'a'\nzone = 'a'\nclient = 'a:1'\npeer = 'a:2'";
+        Placement::initial(&file.parse::<ClusterFile>().unwrap())
+    }
+
     fn changed(mut placement: Placement, entries: BTreeMap<String, Option<Entry>>) -> Placement {
         placement.version += 1;
         let change = UsersChange { base: placement.users.version, entries };
@@ -185,9 +190,7 @@ mod tests {
 
     /// Whether the passwords `leaked` and `kept` of `name` log in, once a node has returned that knew of the `lost` rules.
     fn logins_after_return(name: &str, lost: &[&str], retired: &[&str]) -> [bool; 2] {
-        let file = "name = 't'\nshards = 1\nreplicas = 1\n[[node]]\nid = 'a'\nzone = 'a'\nclient = 'a:1'\npeer = 'a:2'";
-        let first = Placement::initial(&file.parse::<ClusterFile>().unwrap());
-        let shared = with_user(first, name, &[">leaked", ">kept"], &[]);
+        let shared = with_user(first_placement(), name, &[">leaked", ">kept"], &[]);
         let own = with_user(shared.refounded(ClusterId(7), 0), "maps", &[">pw"], &[]);
         let other = with_user(shared, name, lost, retired);
         let own = changed(own.clone(), ReturnedRules::of(&other, &own).with_consent().users);
@@ -201,6 +204,21 @@ mod tests {
             assert_eq!(logins_after_return(name, &[">kept"], &["leaked"]), [false, true]);
         }
         assert_eq!(logins_after_return(DEFAULT, &[">leaked", ">kept", "off"], &[]), [false, false]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the deleted user stays")]
+    fn a_user_that_one_returning_node_brought_back_is_deleted_by_the_next() {
+        let shared = with_user(first_placement(), "maps", &[">pw"], &[]);
+        let mut own = shared.refounded(ClusterId(7), 0);
+        let made = with_user(shared, "eve", &[">pw"], &[]);
+        let deleted = changed(made.clone(), [("eve".to_owned(), None)].into());
+        let mut knows_eve_after = |returned: &Placement| {
+            own = changed(own.clone(), ReturnedRules::of(returned, &own).with_consent().users);
+            own.users.get("eve").is_some()
+        };
+        assert!(knows_eve_after(&made));
+        assert!(!knows_eve_after(&deleted), "known issue: the deleted user stays");
     }
 
     /// `8d601802` lists only a file's password as retired.
