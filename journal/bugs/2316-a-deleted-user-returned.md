@@ -6,6 +6,6 @@
 
 **The cause.** A user that a returning node has brought is stored like one that the operator has made since the recovery, and such a user is kept.
 
-**The fix.** None was tried, and the bug is open. The placement would have to record where each user came from.
+**The fix.** None was tried, and the bug is open. The placement would have to record where each user came from. Each replica of the meta group stamps a new user by itself, so another stamp needs a new cluster version.
 
 **The test.** `a_user_that_one_returning_node_brought_back_is_deleted_by_the_next`, which is expected to fail.

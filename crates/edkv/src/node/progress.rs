@@ -70,12 +70,8 @@ pub(super) async fn follow(cluster: &mut PlacementClient, op: Option<&AdminOp>, 
                 lacks_room = true;
             }
         }
-        if let Err(refusal) = progress.confirm_handovers(cluster, &placement, op).await
-            && wait
-        {
-            bar.finish_and_clear();
-            return Err(refusal);
-        }
+        let confirmed = progress.confirm_handovers(cluster, &placement, op).await;
+        confirmed.or_else(|refusal| if wait { Err(refusal) } else { Ok(()) })?;
         let silence = dead.map(|NodeEntry { id, client, .. }| {
             format!("{id} does not answer at {client}, so repair has given its replicas to other nodes")
         });
