@@ -54,6 +54,10 @@ async fn ask(cluster: &Cluster, node: NodeId, login: String, name: &str) -> Opti
     stream.flush().await.ok()?;
     while stream.read_buf(&mut bytes).await.ok()? > 0 {
         if let Some((reply, _)) = Reply::parse(&bytes).ok()? {
+            // A node without passwords has no `admin`.
+            if reply == Reply::Nil {
+                return Some(Vec::new());
+            }
             let field = reply.as_array()?.chunks_exact(2).find(|field| field[0].as_str() == Some("passwords"))?;
             return field[1].as_array()?.iter().map(|hex| PasswordHash::parse(hex.as_bytes()?).ok()).collect();
         }

@@ -160,6 +160,19 @@ fn a_node_that_has_missed_the_first_user_does_not_call_its_password_gone() -> Re
 }
 
 #[test]
+fn a_password_of_an_admin_that_no_node_has_is_called_gone() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..led_by_a0() })?;
+    let mut operator = cluster.node("a0").connect()?;
+    let reply = wait_for("every node to answer", || {
+        let reply = say(&mut operator, "ACL SETUSER admin <pw")?;
+        ensure!(!reply.starts_with("UNKNOWN"), "{reply}");
+        Ok(reply)
+    })?;
+    assert!(reply.ends_with("does not exist"), "{reply}");
+    Ok(())
+}
+
+#[test]
 fn a_password_that_is_only_in_another_nodes_file_is_not_called_gone() -> Result<()> {
     let cluster = start(Options { shards: 1, ..led_by_a0() })?;
     change(&mut cluster.node("a0").connect()?, "SETUSER operator on >pw +@all")?;
