@@ -221,6 +221,17 @@ mod tests {
         assert!(!knows_eve_after(&deleted), "known issue: the deleted user stays");
     }
 
+    #[test]
+    #[should_panic(expected = "known issue: default is not durable")]
+    fn the_durable_flag_of_default_returns_from_a_rival_recovery() {
+        let shared = with_user(first_placement(), "maps", &[">pw"], &[]);
+        let own = shared.refounded(ClusterId(7), 0);
+        let own = with_user(own, "billing", &[">pw"], &[]);
+        let rival = with_user(shared.refounded(ClusterId(8), 0), DEFAULT, &["durable"], &[]);
+        let own = changed(own.clone(), ReturnedRules::of(&rival, &own).with_consent().users);
+        assert!(own.users.get(DEFAULT).is_some_and(|it| it.user.is_durable), "known issue: default is not durable");
+    }
+
     /// `8d601802` lists only a file's password as retired.
     #[test]
     #[should_panic(expected = "known issue: the password logs in")]

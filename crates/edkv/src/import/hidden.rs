@@ -3,19 +3,26 @@
 use anyhow::{Result, bail};
 use edkv_client::{Client, Connection, Error, ReadCommands, Reply};
 
-/// A user cannot list its own rules. So it tries the shortest key with the beginning of `pattern`, and one that goes on in a way
-/// that only a `*` matches.
+/// A user cannot list its own rules. So it tries `pattern` with each `*` left out, and with each filled in a way that only a `*`
+/// matches. Any other wildcard counts as a `*` that ends the pattern, and so does the third of four `*`, to keep the key short.
 fn probes(pattern: &[u8]) -> [Vec<u8>; 2] {
-    let beginning = Vec::from_iter(pattern.iter().copied().take_while(|byte| !b"*?[\\".contains(byte)));
-    let mut ending = Vec::from_iter((0..=u8::MAX).filter(|_| beginning != pattern));
-    fastrand::shuffle(&mut ending);
-    [[&beginning[..], &ending].concat(), beginning]
+    let plain = pattern.iter().position(|byte| b"?[\\".contains(byte));
+    let pattern = plain.map_or(pattern.to_vec(), |end| [&pattern[..end], b"*"].concat());
+    let mut parts = Vec::from_iter(pattern.split(|&byte| byte == b'*'));
+    if parts.len() > 4 {
+        parts.truncate(3);
+        parts.push(b"");
+    }
+    let mut filling = Vec::from_iter(0..=u8::MAX);
+    fastrand::shuffle(&mut filling);
+    [parts.join(&filling[..]), parts.concat()]
 }
 
 /// Whether the target's user may not read every key that could match `pattern`.
 pub(super) async fn target_hides_keys(client: &Client, pattern: &[u8]) -> Result<bool> {
-    for key in probes(pattern) {
-        match client.query("GET", key, &[]).await {
+    // `EXISTS` passes with the right to write, and a selector may allow either command without the scan.
+    for (key, command) in probes(pattern).iter().flat_map(|key| [(key, "GET"), (key, "EXISTS")]) {
+        match client.query(command, key, &[]).await {
             Err(Error::Rejected(error)) if error.code() == "NOPERM" => return Ok(true),
             Err(Error::Rejected(error)) if error.code() == "WRONGTYPE" => {}
             outcome => drop(outcome?),

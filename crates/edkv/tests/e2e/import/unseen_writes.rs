@@ -221,6 +221,45 @@ fn an_import_names_the_pattern_that_its_user_lacks_for_a_hash() -> Result<()> {
     Ok(())
 }
 
+/// Whether a synced key outlasts a first import by a user with `~app:*` and `selector`, and a last one by `default`.
+fn fare_is_kept_after_an_import_with(selector: &str) -> Result<bool> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    let (mut admin, from) = (cluster.node("a0").connect()?, address(&source, "a0"));
+    admin.call(&["ED.SET", "fare", "paid", "DURABLE"])?;
+    Router::new(&source).call(&["ED.SET", "trip", "new", "DURABLE"])?;
+    change(&mut admin, &format!("SETUSER team on nopass +@all ~app:* {selector}"))?;
+    edkv(&cluster, &["import", "--from", &from, "--user=team"], "", 1)?;
+    cluster.tool(&["import", "--from", &from, "--replace", "--delete"])?.output()?;
+    Ok(admin.call(&["GET", "fare"])? != Reply::Nil)
+}
+
+#[test]
+fn a_selector_for_get_does_not_pass_for_the_right_to_list_every_key() -> Result<()> {
+    assert!(fare_is_kept_after_an_import_with("(~* +get)")?);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the import has deleted the fare")]
+fn a_selector_for_get_and_exists_does_not_pass_for_the_right_to_list_every_key() {
+    let is_kept = fare_is_kept_after_an_import_with("(~* +get +exists)").unwrap();
+    assert!(is_kept, "known issue: the import has deleted the fare");
+}
+
+#[test]
+fn a_user_migrates_the_keys_of_its_own_pattern_with_a_star_inside() -> Result<()> {
+    let (source, cluster) = (start(single())?, start(single())?);
+    let (mut admin, from) = (cluster.node("a0").connect()?, address(&source, "a0"));
+    change(&mut admin, "SETUSER team on nopass +@all ~app:*:loc")?;
+    let own = ["import", "--from", &from, "--match=app:*:loc", "--user=team"];
+    for (value, flags) in [("first", &[][..]), ("last", &["--replace", "--delete"])] {
+        Router::new(&source).call(&["ED.SET", "app:1:loc", value, "DURABLE"])?;
+        edkv(&cluster, &[&own, flags].concat(), "", 0)?;
+        assert_eq!(admin.call(&["GET", "app:1:loc"])?.as_str(), Some(value));
+    }
+    Ok(())
+}
+
 #[test]
 fn wider_rights_let_no_import_undo_the_keys_that_its_user_could_not_see() -> Result<()> {
     for (rights, pattern) in [("~app:*", "--match=*"), ("~app:*", "--match=*:1"), ("~app:* %W~*", "--match=*")] {

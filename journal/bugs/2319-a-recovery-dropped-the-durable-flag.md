@@ -1,0 +1,11 @@
+# A recovery dropped the durable flag
+
+**Found by** a review of [the fix for a stopped recovery](2303-a-stopped-recovery-lost-a-revocation.md).
+
+**How it showed.** Only a returning node knew that `default` was `durable`, and of a new user. `edkv recover` moved that node, and then stopped. Its repeat exited with 0, without the flag and the user, and switched off a user whose password had changed. The flag of a rival recovery is lost too.
+
+**The cause.** After the first run, the node's cluster looks like a rival, from which only revocations are taken. The flag is not taken for a built-in user that has no stored entry.
+
+**The fix.** None was tried, and the bug is open.
+
+**The test.** `the_durable_flag_of_default_returns_from_a_rival_recovery`, which is expected to fail.
