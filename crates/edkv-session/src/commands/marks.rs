@@ -23,13 +23,13 @@ pub(super) fn rows<N: Node>() -> Vec<Command<N>> {
 
 /// `ED.MARK key [SHARD]`
 pub(crate) fn mark<N: Node>(call: &mut Call<N>, args: Args) -> Result {
-    take(call, args).map(|mark| call.out().receipt(mark))
+    take(call, args, false).map(|(mark, _)| call.out().receipt(mark))
 }
 
-/// The reply to the `ED.MARK` with these `args`.
-pub(super) fn take<N: Node>(call: &mut Call<N>, args: Args) -> Result<Receipt> {
+/// The reply to the `ED.MARK` with these `args`, and what it covers apart from its shard.
+pub(super) fn take<N: Node>(call: &mut Call<N>, args: Args, writes: bool) -> Result<(Receipt, Option<Coverage>)> {
     let (slot, says_shard) = parse(args)?;
-    let mut shard = route::enter(call, slot, false)?;
+    let mut shard = route::enter(call, slot, writes)?;
     splits::check_client(call, &shard)?;
     let is_of_shard = says_shard || !shard.is_serving(call.now) || splits::names_stream(args[1], &shard, call.now);
     let may_lack_prefix = (!is_of_shard).then(|| prefixes::may_lack_prefix(call, args[1], &mut shard));
@@ -41,7 +41,7 @@ pub(super) fn take<N: Node>(call: &mut Call<N>, args: Args) -> Result<Receipt> {
             Some(Coverage::of_mark(&shard, family, &counts).for_client(call.routing.generation.takes_any_history()));
     }
     route::read_on(call, shard, slot, |shard, now| {
-        shard.mark(now).map(|place| coverage.map_or(place, |it| it.at(place, shard.splits())))
+        shard.mark(now).map(|place| (coverage.map_or(place, |it| it.at(place, shard.splits())), coverage))
     })
 }
 

@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 use ed_raft::{Refusal, Term, Time};
+use edkv_core::family::Coverage;
 use edkv_core::replica::{
-    Action, Awaited, Blank, DataCommand, DurabilityQuery, Heir, Inheritance, Interpreter, Outcome, Program, Ran, Shard,
+    Action, Awaited, Blank, DataCommand, DurabilityQuery, Heir, Inheritance, Interpreter, Outcome, Program, Shard,
     SlotWatch, Step, Steps, Wait,
 };
 use edkv_store::{Watch, Work};
@@ -420,11 +421,8 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
     let Some(slot) = call.transaction.slot else { return run_without_keys(call, steps, scripts) };
 
     let (start, refusals, mut blanks) = (call.out().len(), call.routing.batch.refusals(), Vec::new());
-    let (mut stamp, mut mark) = (None, None);
-    let prepared = match lone_mark(call, steps) {
-        Some(step) => marks::take(call, &step.args()).map(|it| mark = Some(it)),
-        None => needs_stamp(steps).then(|| Stamp::prepare(call, slot)).transpose().map(|it| stamp = it),
-    };
+    let mut stamps = Stamps::default();
+    let prepared = Stamps::prepare(call, slot, steps).map(|it| stamps = it);
     let stop = match prepared.and_then(|()| serve(call, slot, steps, &mut scripts, &mut blanks)) {
         // A library sends a refused transaction again, but not its `WATCH`, and it would then commit unchecked.
         Err(Stop::Error(_)) if !call.transaction.watches.is_empty() => {
@@ -436,7 +434,7 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
         Ok(Outcome::Done) => {
             call.caller.count_lookups(call.ran.lookups);
             call.pushes.outbox.drafts = scripts.take_drafts();
-            fill_blanks(call, start, steps, &blanks, stamp, mark);
+            fill_blanks(call, start, steps, &blanks, stamps);
             let pops = |step: Step| matches!(step.action, Action::Run(command) if is_pop(command.spec.name));
             note_pop(call, || scripts.have_popped() || steps.iter().any(pops));
             // A command without a key may have done anything, and a watched transaction must never be refused.
@@ -451,7 +449,7 @@ fn run_steps<N: Node>(call: &mut Call<N>, steps: &Steps) -> Result {
     // A transaction can fail as a whole because of what it found, such as a key's size. Its mark is then still due.
     let Stop::Error(error) = stop else { return Err(stop) };
     let has_mark = steps.iter().any(|step| matches!(step.action, Action::Mark));
-    let error = if has_mark { with_receipt(*error, stamped(call, stamp).mark()).into() } else { error };
+    let error = if has_mark { with_receipt(*error, stamps.receipts(call).1).into() } else { error };
     let is_watched = !call.transaction.watches.is_empty();
     conclude(call, slot, if is_watched { Answer::FinalError(error) } else { Answer::Error(error) })
 }
@@ -464,20 +462,42 @@ fn needs_stamp(steps: &Steps) -> bool {
         && !steps.iter().any(|step| matches!(step.action, Action::Mark) && step.args().len() > 2)
 }
 
-/// The first mark of a transaction that uses no other key. Nothing shows that its key is whole, so it is taken like a mark
-/// outside `MULTI`. Beside a plain command, a key that [lacks its prefix](super::prefixes) would be of another slot.
+/// The first mark of a transaction that has no plain command with a key. Nothing shows that the mark's key is whole. Beside
+/// such a command, a key that [lacks its prefix](super::prefixes) would be of another slot.
 fn lone_mark<'a, N: Node>(call: &Call<N>, steps: &'a Steps) -> Option<Step<'a>> {
     let first = steps.iter().find(|step| matches!(step.action, Action::Mark))?;
-    let is_lone = steps.iter().all(|step| matches!(step.action, Action::Mark | Action::Skip));
+    let is_lone = steps.iter().all(|step| match step.action {
+        Action::Mark | Action::Skip => true,
+        Action::Run(data) => {
+            data.has_receipt || data.spec.name.starts_with("ed.") || data.spec.keys(&step.args()).next().is_none()
+        }
+        Action::Script => matches!(scripts::declared_slot(&step.args()), Ok(None)),
+    });
     let is_of_library = call.routing.dialect != Dialect::Edkv && !call.is_on_replica();
     (is_lone && is_of_library && needs_stamp(steps)).then_some(first)
 }
 
-/// What the transaction has seen, with the receipt that its client is given.
-fn stamped<N: Node>(call: &mut Call<N>, stamp: Option<Stamp>) -> Ran {
-    let mut ran = call.ran;
-    ran.receipt = stamp.map_or(ran.receipt, |it| it.on(call, ran.receipt));
-    ran
+/// What a transaction's receipts cover, apart from its shard.
+#[derive(Clone, Copy, Default)]
+struct Stamps {
+    of_commands: Option<Stamp>,
+    /// A [lone mark](lone_mark) covers as much as one outside `MULTI`.
+    of_marks: Option<Coverage>,
+}
+
+impl Stamps {
+    fn prepare<N: Node>(call: &mut Call<N>, slot: u16, steps: &Steps) -> Result<Self> {
+        let mark = lone_mark(call, steps).map(|step| marks::take(call, &step.args(), true)).transpose()?;
+        let of_commands = needs_stamp(steps).then(|| Stamp::prepare(call, slot)).transpose()?;
+        Ok(Self { of_commands, of_marks: mark.and_then(|(_, coverage)| coverage) })
+    }
+
+    /// The receipt that the client is given for a data command, and for a mark.
+    fn receipts<N: Node>(self, call: &mut Call<N>) -> (Receipt, Receipt) {
+        let (ran, mut shown) = (call.ran, call.ran);
+        shown.receipt = self.of_commands.map_or(ran.receipt, |it| it.on(call, ran.receipt));
+        (shown.receipt, self.of_marks.map_or(shown.mark(), |it| it.at(ran.mark(), &[])))
+    }
 }
 
 /// Runs a transaction that needs no shard.
@@ -578,14 +598,7 @@ fn check_other_watches<N: Node>(
 }
 
 /// Completes the reply that begins at `start`, now that the shard's lock is free and the receipt is known.
-fn fill_blanks<N: Node>(
-    call: &mut Call<N>,
-    start: usize,
-    steps: &Steps,
-    blanks: &[Blank],
-    stamp: Option<Stamp>,
-    mark: Option<Receipt>,
-) {
+fn fill_blanks<N: Node>(call: &mut Call<N>, start: usize, steps: &Steps, blanks: &[Blank], stamps: Stamps) {
     if blanks.is_empty() {
         return;
     }
@@ -594,13 +607,13 @@ fn fill_blanks<N: Node>(
         return call.out().append(&reply);
     }
     let (reply, mut copied, ran) = (reply.as_bytes(), 0, call.ran);
-    let shown = stamped(call, stamp);
+    let (receipt, mark) = stamps.receipts(call);
     for &Blank { offset, step } in blanks {
         call.out().raw(&reply[copied..offset - start]);
         copied = offset - start;
         match steps.at(step).action {
-            Action::Run(_) => call.out().receipt(shown.receipt),
-            Action::Mark => call.out().receipt(mark.unwrap_or(shown.mark())),
+            Action::Run(_) => call.out().receipt(receipt),
+            Action::Mark => call.out().receipt(mark),
             Action::Script => unreachable!("a script writes its own reply"),
             Action::Skip => run_keyless(call, steps.at(step), step),
         }

@@ -60,11 +60,29 @@ fn a_mark_inside_multi_covers_every_shard_unless_a_plain_command_shares_its_slot
         }
         receipt(&node.call(&["EXEC"])?.as_array().context("the transaction has failed")?[0])
     };
-    let (lone, beside_its_key) = (mark_before(&["PING"])?, mark_before(&["GET", &bare])?);
+    let others = [&["PING"][..], &["EVAL", "return 1", "0"], &["ED.GET", &bare], &["ED.SET", &bare, "1"]];
+    let lone = others.map(mark_before);
+    let beside_its_key = [mark_before(&["GET", &bare])?, mark_before(&["EVAL", "return 1", "1", &bare])?];
     lose_a_put(&cluster, &prefixed, 1)?;
     let mut node = connect_as(&cluster, "ioredis")?;
-    assert!(is_lost(&sync(&mut node, &bare, &lone)?), "the sync misses the prefixed key");
-    receipt(&sync(&mut node, &bare, &beside_its_key)?).map(drop)
+    for (mark, other) in lone.into_iter().zip(others) {
+        assert!(is_lost(&sync(&mut node, &bare, &mark?)?), "the sync misses the prefixed key, with {other:?}");
+    }
+    beside_its_key.iter().try_for_each(|mark| receipt(&sync(&mut node, &bare, mark)?).map(drop))
+}
+
+#[test]
+fn a_mark_of_every_shard_comes_after_its_transaction_s_put() -> Result<()> {
+    let (cluster, [bare, ..]) = (two_shards()?, quarters());
+    let mut node = connect_as(&cluster, "ioredis")?;
+    for queued in [&["MULTI"][..], &["ED.MARK", &bare], &["ED.SET", &bare, "1"]] {
+        node.call(queued)?;
+    }
+    let replies = node.call(&["EXEC"])?;
+    let [mark, put] = replies.as_array().context("the transaction has failed")? else { panic!("{replies:?}") };
+    let index = |it: &Reply| anyhow::Ok(receipt(it)?.parse::<edkv_wire::Receipt>()?.index);
+    assert!(index(mark)? >= index(put)?, "{replies:?}");
+    Ok(())
 }
 
 #[test]
