@@ -160,6 +160,8 @@ final class CheckedCluster
             try {
                 $node = $this->node();
                 if ($this->queued !== null && $node->getMode() === Redis::ATOMIC) {
+                    // Or a watch that another client has lost since the last transaction would abort this one.
+                    if (!$this->isWatching) self::call($node, "unwatch", []);
                     foreach ([["multi", []], ...$this->queued] as $call) self::call($node, ...$call);
                 }
                 return self::call($node, $name, $arguments);

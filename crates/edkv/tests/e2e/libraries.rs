@@ -911,6 +911,19 @@ fn no_transaction_of_the_phpredis_recipe_fails_for_anothers_lost_watch() -> Resu
     puppet.expect("swap a mine", "won")
 }
 
+#[test]
+#[ignore = "cargo xtask compat"]
+fn no_transaction_of_the_phpredis_recipe_fails_for_a_watch_that_was_lost_after_it_connected() -> Result<()> {
+    let (cluster, mut puppet) = phpredis_after_a_lost_watch("CheckedCluster")?;
+    puppet.expect("swap a mine", "won")?;
+    let (mut other, mut watcher) = (cluster.node("a0").connect()?, cluster.node("a0").connect()?);
+    watcher.call(&["WATCH", "a"])?;
+    let clients = crate::info::figures(&mut other)?["connected_clients"];
+    drop(watcher);
+    wait_until("the watcher to go", || Ok(crate::info::figures(&mut other)?["connected_clients"] < clients))?;
+    puppet.expect("swap a mine", "won")
+}
+
 /// Whether stock phpredis begins a transaction, after a handover and these `orders`.
 fn phpredis_begins_a_transaction_after(options: Options, orders: &[&str]) -> Result<bool> {
     let cluster = start(options)?;
