@@ -103,8 +103,9 @@ pub(crate) fn around<N: Node>(
     }
     let (refusals, is_in_multi) = (call.routing.batch.refusals(), call.transaction.is_open());
     let (is_exec, is_watched) = (is_in_multi && command.name == "exec", call.transaction.is_watched());
+    let has_keys = call.transaction.has_keys();
     let writes = match is_in_multi {
-        true => is_exec && call.transaction.may_write() && call.transaction.has_keys(),
+        true => is_exec && call.transaction.may_write() && has_keys,
         // A script without keys may use no shard.
         false => {
             writes(command)
@@ -122,6 +123,13 @@ pub(crate) fn around<N: Node>(
             if !(is_exec && is_watched && matches!(state(call).tie(shard), Tie::Refused)) {
                 *state(call).tie(shard) = Tie::WrittenHere(now);
                 state(call).note_write(shard, now);
+            }
+            Ok(())
+        }
+        // The recipe's reads are checked like writes while they are queued, so they too show that a refusal has ended.
+        (Ok(()), Some(shard)) if is_exec && has_keys && !is_watched && follows_moved_only_while_queueing(call) => {
+            if matches!(state(call).tie(shard), Tie::Refused) {
+                *state(call).tie(shard) = Tie::None;
             }
             Ok(())
         }

@@ -226,3 +226,24 @@ fn a_transaction_of_the_phpredis_recipe_is_forwarded_only_if_the_lead_leaves_bef
     assert_eq!(redirection(recipe.call(&["INCR", "b"])?), format!("MOVED {}", address(&cluster, "b0")));
     Ok(())
 }
+
+#[test]
+fn a_reading_transaction_of_the_phpredis_recipe_is_forwarded_when_the_lead_leaves_again() -> Result<()> {
+    let cluster = start(Options { shards: 1, ..losing() })?;
+    let mut recipe = cluster.node("a0").connect()?;
+    let is_queued = |recipe: &mut Connection| {
+        assert_eq!([recipe.call(&["UNWATCH"])?, recipe.call(&["MULTI"])?], [ok(), ok()]);
+        let is_queued = recipe.call(&["GET", "b"])?.as_str() == Some("QUEUED");
+        assert!(is_queued || recipe.call(&["DISCARD"])? == ok());
+        anyhow::Ok(is_queued)
+    };
+    settle_lead(&cluster, "b")?;
+    assert!(!is_queued(&mut recipe)?);
+    settle_lead(&cluster, "a")?;
+    wait_until("the end of the refusal", || is_queued(&mut recipe))?;
+    let read = recipe.call(&["EXEC"])?;
+    assert!(read.as_array().is_some() && is_queued(&mut recipe)?, "{read:?}");
+    settle_lead(&cluster, "b")?;
+    assert_eq!(recipe.call(&["EXEC"])?, read);
+    Ok(())
+}
