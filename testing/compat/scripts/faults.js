@@ -121,6 +121,19 @@ const scenarios = {
     assert.deepEqual(await replies, numbers.map((number) => [null, number]));
   },
 
+  // The same with stock ioredis.
+  async dyingLeaderWithoutRecipe() {
+    const [redis, numbers] = [new Cluster([{ host, port }]).on("error", console.error), Array.from({ length: 40 }, (_, at) => at + 1)];
+    await redis.exists(IN_SHARD_0);
+    await fault("home b");
+    await fault("pause b0");
+    redis.slots[new Command("get", [IN_SHARD_0]).getSlot()] = [seed];
+    const replies = redis.pipeline(numbers.map((number) => ["rpush", IN_SHARD_0, number])).exec();
+    await sleep(300);
+    await fault("kill b0");
+    if ((await replies).some(([error, length], at) => !error && length !== numbers[at])) await fault("known issue: the pipeline is shuffled");
+  },
+
   // A node that is stopping says `CLUSTERDOWN` at once. The script stands for one.
   async clusterDown() {
     const script = "if redis.call('INCR', KEYS[1]) == 1 then return {err = 'CLUSTERDOWN stopping'} end return 'done'";

@@ -172,6 +172,49 @@ fn an_unread_abort_outlasts_its_connection_s_next_watch() {
     }
 }
 
+/// The other caller's `MULTI` only happens to arrive after the reply to its `WATCH`.
+#[test]
+#[should_panic(expected = "known issue: the aborted transaction commits")]
+fn an_unread_abort_outlasts_a_watch_that_was_not_awaited() {
+    let node = LoneNode::start();
+    let mut shared = aborted(&node);
+    shared.send("WATCH {seat}row");
+    node.run_round(1);
+    shared.send("MULTI; SET {seat}row 2; EXEC");
+    assert!(Client::new(&node).is_aborted("seat"), "known issue: the aborted transaction commits");
+}
+
+/// ioredis pauses before it sends a transaction again, and lets other calls go first.
+#[test]
+#[should_panic(expected = "known issue: the aborted transaction commits")]
+fn an_unread_abort_outlasts_a_watch_or_an_unwatch_of_the_new_connection() {
+    let is_aborted_after = |other_call| {
+        let node = LoneNode::start();
+        let (_watcher, mut heir) = (aborted(&node), Client::new(&node));
+        assert_eq!(heir.say(other_call), "+OK\r\n");
+        !heir.say("MULTI; SET seat mine; EXEC").ends_with("*1\r\n+OK\r\n")
+    };
+    let verdicts = ["WATCH {seat}log", "UNWATCH"].map(is_aborted_after);
+    assert!(verdicts == [true; 2], "known issue: the aborted transaction commits");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the transactions fail again")]
+fn two_transactions_that_alternate_fail_only_once_each_for_many_aborts() {
+    let (node, keys) = (LoneNode::start(), ["seat", "{seat}row"]);
+    let _watchers = [keys; 2].map(|keys| {
+        keys.map(|key| {
+            let mut watcher = Client::watching(&node, key);
+            assert!(watcher.say(&format!("SET {key} taken; MULTI; SET {key} mine; EXEC")).ends_with("*-1\r\n"));
+            watcher
+        })
+    });
+    let mut heir = Client::new(&node);
+    let [first, second] = [keys; 2].map(|keys| keys.map(|key| heir.is_aborted(key)));
+    assert_eq!(first, [true; 2]);
+    assert!(second == [false; 2], "known issue: the transactions fail again");
+}
+
 /// A connection whose `MULTI; SET seat mine; EXEC` has just got nil.
 fn aborted(node: &LoneNode) -> Client<'_> {
     let mut watcher = Client::watching(node, "seat");

@@ -227,6 +227,28 @@ fn no_write_that_is_forwarded_again_lands_after_its_client_has_left() {
     assert!(is_dropped, "known issue: a write lands after its client has left");
 }
 
+#[test]
+#[should_panic(expected = "known issue: a pop takes a job after its client has left")]
+fn no_forwarded_blocking_pop_lands_after_its_client_has_left() {
+    let loses_job = || {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let (mut library, mut leader) = (connect_as(&cluster, "a0", "redis-rs")?, cluster.node("b0").connect()?);
+        library.call(&["INCR", "trips"])?;
+        settle_lead(&cluster, "b")?;
+        cluster.change_network(|network| network.set_round_trip("a", "b", Duration::from_millis(800)));
+        // The pop leaves once the write has been answered.
+        library.send_raw(b"INCR trips\r\nBLPOP jobs 0\r\n")?;
+        library.receive()?;
+        thread::sleep(Duration::from_millis(220));
+        drop(library);
+        let is_pushed = leader.call(&["RPUSH", "jobs", "charge"])? == Reply::Int(1);
+        thread::sleep(Duration::from_millis(750));
+        anyhow::Ok(is_pushed && leader.call(&["LLEN", "jobs"])? == Reply::Int(0))
+    };
+    let is_dropped = (0..10).all(|_| !loses_job().unwrap());
+    assert!(is_dropped, "known issue: a pop takes a job after its client has left");
+}
+
 /// The partition keeps the sync waiting until the lead has gone, which a handover does only for a moment.
 #[test]
 fn a_sync_that_outlasts_the_lead_is_answered_although_its_client_sends_nothing_more() -> Result<()> {

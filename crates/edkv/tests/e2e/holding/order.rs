@@ -104,6 +104,23 @@ fn a_client_that_wants_no_replies_is_served_as_soon_as_the_lead_is_back() -> Res
 }
 
 #[test]
+#[should_panic(expected = "known issue: the silent write is dropped")]
+fn a_client_that_wants_no_replies_is_served_again_although_it_has_sent_ed_resume() {
+    let is_served = || {
+        let cluster = start(Options { shards: 1, ..losing() })?;
+        let mut client = connect_as(&cluster, "a0", "go-redis")?;
+        assert_eq!(client.call(&["ED.RESUME"])?, ok());
+        for zone in ["b", "a"] {
+            settle_lead(&cluster, zone)?;
+            client.send_raw(b"CLIENT REPLY OFF\r\nINCR trips\r\nCLIENT REPLY ON\r\n")?;
+            client.receive()?;
+        }
+        anyhow::Ok(Router::new(&cluster).call(&["GET", "trips"])? == bulk("1"))
+    };
+    assert!(is_served().unwrap(), "known issue: the silent write is dropped");
+}
+
+#[test]
 fn a_client_that_wants_no_replies_behind_a_refusal_is_disconnected() -> Result<()> {
     let (_cluster, mut client) = after_a_refusal(|cluster| connect_as(cluster, "a0", "go-redis"))?;
     wait_until("the end of the connection", || {

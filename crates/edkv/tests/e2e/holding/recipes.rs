@@ -76,6 +76,13 @@ fn the_ioredis_recipe_keeps_a_pipeline_in_order_that_is_redirected_to_a_dying_no
 
 #[test]
 #[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the pipeline is shuffled")]
+fn stock_ioredis_keeps_a_pipeline_in_order_that_is_redirected_to_a_dying_node() {
+    play("node", "dyingLeaderWithoutRecipe", small()).unwrap();
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
 fn a_pop_of_the_ioredis_recipe_ends_no_watch() -> Result<()> {
     play("node", "popWithinWatch", single())
 }
@@ -217,4 +224,24 @@ echo count(array_unique($found));
     php.current_dir(format!("{ROOT}/testing/compat")).args(["-r", script, &address(&cluster, "a0")]);
     assert_eq!(crate::redis_tools::run(&mut php)?.trim(), "2000");
     Ok(())
+}
+
+#[test]
+#[ignore = "cargo xtask compat"]
+#[should_panic(expected = "known issue: the error of EXEC is lost")]
+fn the_phpredis_recipe_reports_an_error_of_exec() {
+    let script = r#"
+require "recipes/phpredis.php";
+$redis = new CheckedCluster(null, [$argv[1]], 60, 6);
+$redis->multi()->incr("{a}trips")->incr("{b}trips");
+try { $redis->exec(); } catch (RedisClusterException $error) { echo $error->getMessage(); }
+"#;
+    let (cluster, mut php) = (start(single()).unwrap(), Command::new("php"));
+    php.current_dir(format!("{ROOT}/testing/compat")).args(["-r", script, &address(&cluster, "a0")]);
+    let error = crate::redis_tools::run(&mut php).unwrap();
+    assert!(
+        !["read error", "Connection closed"].iter().any(|it| error.contains(it)),
+        "known issue: the error of EXEC is lost"
+    );
+    assert!(error.contains("CROSSSLOT"), "{error}");
 }
