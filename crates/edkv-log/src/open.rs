@@ -90,6 +90,11 @@ pub fn open_with(
     let run = rng.u64(..);
     let mut owner_file = verdict.to_owner_file(&scan, owner, &marker, run, &mut rng);
     if matches!(verdict, Verdict::Lost(_)) {
+        // The marker spares a group only the flushes that it saw. Witnesses may have heard of one from before a reboot.
+        let spares_a_group = spared.first().is_some_and(|loss| scan.groups().any(|it| !loss.written.contains(it)));
+        if let Some(old) = scan.owner_file.as_ref().filter(|_| spares_a_group) {
+            owner_file.eras = old.eras.clone();
+        }
         owner_file.spared = spared;
     }
     match marker.read() {

@@ -26,7 +26,7 @@ pub struct Sighting {
 /// What a [`Sighting`] shows about a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Judgement {
-    /// Nothing. The directory has the flush, or began as a blank one or with a known loss after it.
+    /// Nothing. The directory has the flush, or began as a blank one or with a known loss of every group after it.
     Clear,
     /// The directory lacks the flush, but leaders have verified all of its replicas since.
     MadeWhole,
@@ -34,8 +34,9 @@ pub enum Judgement {
     Accused,
 }
 
-/// The periods in which a directory owed nothing to the past. The first begins with a blank directory or a known loss.
-/// Another begins when leaders have verified every replica of a new incarnation. An era's id is that incarnation.
+/// The periods in which a directory owed nothing to the past. The first begins with a blank directory, or a known loss
+/// that spares no group. Another begins when leaders have verified every replica of a new incarnation. An era's id is
+/// that incarnation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Eras {
     first: u64,
@@ -45,7 +46,7 @@ pub(crate) struct Eras {
 }
 
 impl Sighting {
-    /// Whether both are of one directory or of its copies, with no known loss in between.
+    /// Whether both are of one directory or of its copies, with no known loss of every group in between.
     pub fn is_of_same_disk(&self, other: &Sighting) -> bool {
         self.eras.first == other.eras.first
     }

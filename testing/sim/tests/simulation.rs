@@ -291,8 +291,6 @@ fn a_sick_successor_is_on_trial_after_a_late_election() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the old copy leads")]
 fn an_old_copy_of_a_lone_replica_does_not_lead_after_a_refounding() {
-    let report = run(Target::Cluster, 9_401_100_002, false);
-    assert!(!report.to_string().contains("[Durable]"), "known issue: the old copy leads: {report}");
+    pass(Target::Cluster, 9_401_100_002, 1);
 }

@@ -92,6 +92,28 @@ fn a_late_witness_does_not_accuse_a_disk_that_was_made_whole_or_replaced() {
     assert_eq!(judge(&mut fixture, &sighting), Judgement::Clear);
 }
 
+/// After the reboot, the marker cannot tell the right disk from an old copy of it. It spares group 0 on either.
+#[test]
+fn a_loss_that_spares_a_group_does_not_hide_an_old_copy_from_its_witnesses() {
+    for (is_old, judgement) in [(true, Judgement::Accused), (false, Judgement::Clear)] {
+        let mut fixture = Fixture::after(&[]);
+        fixture.put();
+        let copy = fixture.disk.copy();
+        let sighting = put_and_show(&mut fixture);
+        let returning = if is_old { copy } else { fixture.disk.copy() };
+        reboot_on(&mut fixture, MemDisk::new());
+        fixture.steps(&[Step::Record(7, 5), Step::Flush]);
+        let of_the_blank_disk = fixture.log().standing().show(WITNESS).unwrap();
+
+        fixture.disk = returning;
+        let recovered = fixture.start().unwrap();
+        assert!(recovered.loss.is_some() && recovered.loss_spares(0, None));
+        assert_eq!(judge(&mut fixture, &sighting), judgement);
+        assert_eq!(judge(&mut fixture, &of_the_blank_disk), Judgement::Clear);
+        assert!(fixture.log().standing().is_in_doubt(), "it waits for its witnesses");
+    }
+}
+
 #[test]
 fn a_start_on_the_wrong_disk_that_stores_only_votes_gives_no_sighting() {
     let (mut fixture, mut batch) = (Fixture::after(&[]), Batch::new());

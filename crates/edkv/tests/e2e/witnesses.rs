@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use edkv_lab::{Cluster, Node, Options};
-use edkv_wire::key_for_shard;
+use edkv_wire::{META_GROUP, key_for_shard};
 
 use crate::init::{edkv, wait_for_status};
 use crate::support::{Records, Router, is_refusal, single, small, start, wait_until};
@@ -80,6 +80,36 @@ fn a_shard_whose_disks_are_all_old_copies_stops_and_says_so() -> Result<()> {
         }
         edkv(&cluster, &["recover", "--yes", "--timeout=60s"], 0)?;
         cluster.wait_ready()?;
+    }
+    Ok(())
+}
+
+/// The blank disks take data for one shard, so the copies start with a loss that spares the other.
+#[test]
+fn old_copies_are_accused_although_blank_disks_ran_between_them_and_the_reboot() -> Result<()> {
+    const SHARDS: u32 = 16;
+    let cluster = start(Options { nodes_per_zone: 2, shards: SHARDS, ..small() })?;
+    let in_common = |a, b| cluster.replicas(a).filter(|a| cluster.replicas(b).any(|b| a.id() == b.id())).count();
+    let (written, spared) = (0..SHARDS)
+        .flat_map(|a| (0..a).map(move |b| (a, b)))
+        .find(|&(a, b)| in_common(a, b) == 3 && in_common(a, META_GROUP) < 2)
+        .expect("two shards share their nodes, and the meta group can do without those");
+    let victims = Vec::from_iter(cluster.replicas(written));
+    copy_and_go_on(&cluster, &victims, &Records::small(0..100))?;
+    victims.iter().for_each(|node| node.kill());
+    for node in &victims {
+        node.wipe_disk().and_then(|()| node.delete_marker()).and_then(|()| node.start())?;
+    }
+    victims.iter().try_for_each(|node| wait_until("the blank node to run", || Ok(node.status().is_ok())))?;
+    wait_for_status(&cluster, 6, "no running node has a copy")?;
+    edkv(&cluster, &["recover", &format!("--shards={written}"), "--empty", "--yes", "--timeout=60s"], 0)?;
+
+    victims.iter().for_each(|node| node.kill());
+    victims.iter().try_for_each(|node| node.restore_disk().and_then(|()| node.start()))?;
+    victims.iter().try_for_each(|node| wait_for_accusation(node))?;
+    for node in &victims {
+        let reply = node.connect()?.call(&["GET", &key_for_shard(spared, SHARDS)])?;
+        ensure!(is_refusal(&reply), "{} answers {reply:?}", node.id());
     }
     Ok(())
 }
