@@ -83,7 +83,7 @@ fn a_transaction_of_fred_leaves_a_node_that_is_cut_off() {
             cluster.heal();
             cluster.wait_ready().unwrap();
         }
-        tokio::time::timeout(Duration::from_secs(10), client.exists::<u64, _>("b")).await.is_ok()
+        tokio::time::timeout(Duration::from_secs(10), client.exists::<u64, _>("b")).await.is_ok_and(|it| it.is_ok())
     };
     assert!(fred_after(&cluster, None, hand_over, goes_on).unwrap(), "known issue: fred has stopped");
 }
