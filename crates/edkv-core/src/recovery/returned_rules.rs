@@ -60,7 +60,7 @@ impl ReturnedRules {
                     let mut user = User::unrestricted();
                     user.is_open = name == DEFAULT;
                     let ours = Entry { user: user.into(), ..Entry::default() };
-                    rules.doubted_built_in.insert(name.to_owned(), after_revocations(&ours, theirs));
+                    rules.compare(name, &ours, theirs, false);
                 }
                 (None, _) => {}
                 (Some(ours), None) if is_built_in(name) || is_later(ours.on_since) => {}
@@ -222,14 +222,26 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: default is not durable")]
     fn the_durable_flag_of_default_returns_from_a_rival_recovery() {
         let shared = with_user(first_placement(), "maps", &[">pw"], &[]);
         let own = shared.refounded(ClusterId(7), 0);
         let own = with_user(own, "billing", &[">pw"], &[]);
         let rival = with_user(shared.refounded(ClusterId(8), 0), DEFAULT, &["durable"], &[]);
         let own = changed(own.clone(), ReturnedRules::of(&rival, &own).with_consent().users);
-        assert!(own.users.get(DEFAULT).is_some_and(|it| it.user.is_durable), "known issue: default is not durable");
+        assert!(own.users.get(DEFAULT).is_some_and(|it| it.user.is_durable));
+        assert!(ReturnedRules::of(&rival, &own).with_consent().is_empty());
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the user is gone")]
+    fn a_returned_user_outlasts_a_refounding_that_only_its_own_node_has_stored() {
+        let shared = with_user(first_placement(), "maps", &[">pw"], &[]);
+        let own = shared.refounded(ClusterId(7), 0);
+        let mut founding = own.refounded(ClusterId(8), 0);
+        ReturnedRules::of(&with_user(shared, "late", &[">pw"], &[]), &own).write_into(&mut founding).unwrap();
+        assert!(founding.users.get("late").is_some());
+        let own = changed(own.clone(), ReturnedRules::of(&founding, &own).with_consent().users);
+        assert!(own.users.get("late").is_some(), "known issue: the user is gone");
     }
 
     /// `8d601802` lists only a file's password as retired.
