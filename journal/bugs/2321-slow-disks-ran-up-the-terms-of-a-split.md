@@ -14,6 +14,8 @@
 **The fixes.** A replica that sees a new term, or grants a vote, waits for two of its own flushes before it campaigns. Fast flushes count as nothing.
 A drain goes beyond one lease only up to 4 s, and begins only if the slowest disk lags by under three quarters of its limit.
 
+**The second fix [was undone](2370-a-limit-on-the-drain-stopped-splits.md),** with its cost, and its test is expected to fail again.
+
 **The tests.** `a_split_takes_one_election_although_every_disk_is_slow` took eight terms without the fix. `a_split_beside_a_slow_disk_pauses_for_less_than_a_hold_with_a_long_lease` paused for 4.4 s.
 
 The second test replaces one of the same name, which ran with the default lease. That one asked for a split within 2.5 leases beside a write of 2.8, which no drain can give. The new one uses a lease of 2 s, allows 4 s in place of 5, and lets the split wait for a faster disk.

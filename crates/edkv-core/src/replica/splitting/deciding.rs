@@ -1,7 +1,5 @@
 //! A leader's way from an order to split to the entry that decides the order.
 
-use std::time::Duration;
-
 use ed_raft::{Member, NodeId, Replica, Term, Time};
 use edkv_store::{Decision, Splits};
 use edkv_wire::Split;
@@ -14,8 +12,6 @@ const LEASES_TO_WAIT_FOR_MEMBERS: u32 = 10;
 const LEASES_TO_WAIT_FOR_FAST_DISKS: u32 = 3;
 /// The longest that a drain waits for the disks of members that answer.
 const LEASES_TO_DRAIN: u32 = 6;
-/// Nodes hold a request for only 4 or 5 s, whatever the lease.
-const LONGEST_DRAIN: Duration = Duration::from_secs(4);
 
 /// The split that the placement asks of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,8 +133,7 @@ impl Deciding {
         let longest = if is_early { lease } else { lease * LEASES_TO_DRAIN };
         let flushed = replica.followers().map(|it| it.flushed).chain([replica.last_flushed()]).min();
         let lag = self.slowest_disk.lag(now, replica.last().index, flushed);
-        lag.is_some_and(|lag| 2 * lag < longest && lag < drain_limit(lease) * 3 / 4)
-            || mutant::on("split-without-every-voter")
+        lag.is_some_and(|lag| 2 * lag < longest) || mutant::on("split-without-every-voter")
     }
 
     /// Whether the followers are to hear of the commit in this round, and the term is to end in the next.
@@ -160,13 +155,9 @@ impl Deciding {
     }
 }
 
-fn drain_limit(lease: Duration) -> Duration {
-    (lease * LEASES_TO_DRAIN).min(LONGEST_DRAIN).max(lease)
-}
-
 /// A drain that began at `since` waits longer for a slow disk than for a silent member.
 fn is_drain_hopeless(now: Time, since: Time, replica: &Replica) -> bool {
     let lease = replica.config().lease;
     let is_any_silent = replica.followers().any(|it| now - it.answered_append >= lease);
-    now - since >= if is_any_silent { lease } else { drain_limit(lease) }
+    now - since >= if is_any_silent { lease } else { lease * LEASES_TO_DRAIN }
 }
