@@ -268,6 +268,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2322 [A new home still handed the lead back](2322-a-new-home-still-handed-the-lead-back.md)
 - 2323 [Two flushes fill the window](2323-two-flushes-fill-the-window.md)
 - 2324 [A pause passed for a step of the clock](2324-a-pause-passed-for-a-step-of-the-clock.md)
+- 2370 [A limit on the drain stopped splits beside a slow disk](2370-a-limit-on-the-drain-stopped-splits.md)
 
 ## The clients and the import
 
@@ -420,6 +421,12 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2352 [A starting node sent ioredis to a dead leader](2352-a-starting-node-sent-ioredis-to-a-dead-leader.md)
 - 2353 [Three recipes could not pop on a full disk](2353-three-recipes-could-not-pop-on-a-full-disk.md)
 - 2354 [The redis-rs recipe hid why a transaction failed](2354-the-redis-rs-recipe-hid-why-a-transaction-failed.md)
+- 2235 [A mark beside a script or an `ED.GET` missed a library's prefix](2235-a-mark-beside-a-script-missed-a-prefix.md)
+- 2236 [Another client's lost watch hung the phpredis recipe](2236-another-watch-hung-the-phpredis-recipe.md)
+- 2237 [A transaction of reads hung the phpredis recipe in a second handover](2237-a-reading-transaction-hung-the-phpredis-recipe.md)
+- 2314 [An import did not name the missing pattern](2314-an-import-did-not-name-the-missing-pattern.md)
+- 2315 [Two nodes without a record of the import](2315-two-nodes-without-a-record.md)
+- 2317 [An import's probes misjudged two users](2317-an-imports-probes-misjudged-two-users.md)
 
 ## Security
 
@@ -454,6 +461,9 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2286 [A revocation that left no trace](2286-a-revocation-that-left-no-trace.md)
 - 2301 [Two more passwords that did not exist](2301-two-more-passwords-that-did-not-exist.md)
 - 2303 [A stopped recovery lost a revocation](2303-a-stopped-recovery-lost-a-revocation.md)
+- 2316 [A deleted user returned](2316-a-deleted-user-returned.md)
+- 2318 [A missing admin passed for silence](2318-a-missing-admin-passed-for-silence.md)
+- 2319 [A recovery dropped the durable flag](2319-a-recovery-dropped-the-durable-flag.md)
 
 ## Lost puts, disk, memory and the rest
 
@@ -531,6 +541,10 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2211 [A reboot barred a rollback](2211-a-reboot-barred-a-rollback.md)
 - 2284 [A refusal passed for silence](2284-a-refusal-passed-for-silence.md)
 - 2302 [A restore during a stop](2302-a-restore-during-a-stop.md)
+- 2310 [Dropped lines of a monitor were not counted](2310-dropped-lines-were-not-counted.md)
+- 2311 [More refusals passed for an outage](2311-more-refusals-passed-for-an-outage.md)
+- 2312 [A late alert for a cut](2312-a-late-alert-for-a-cut.md)
+- 2313 [A signal just before a restart](2313-a-signal-just-before-a-restart.md)
 
 ## Limits, and whether they can be lifted
 
