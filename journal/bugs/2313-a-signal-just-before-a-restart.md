@@ -12,4 +12,5 @@
 
 **The cost.** None.
 
-**What is left.** By reading, a signal is still lost if the kernel gives it to a thread that does not run again before the process is replaced. We have not seen that.
+**What is left.** On a busy machine, independent testing still lost 21 of 341 signals that it aimed at that millisecond. Probably the kernel gives the signal to a thread that does not run again before the process is replaced.
+Restoring the default action just before the restart lost 7 of 516. Blocking the signals in every thread was not tried.
