@@ -144,6 +144,12 @@ impl Log {
         self.commit() == self.last().index
     }
 
+    /// Whether the only uncommitted entry is the first of its term, and so a settle entry.
+    pub(crate) fn has_only_settled(&self) -> bool {
+        let committed = self.committed_meta.last();
+        self.last().term > committed.term && self.last().index == committed.index + 1
+    }
+
     pub(crate) fn commit(&self) -> Index {
         self.committed_meta.last().index
     }

@@ -805,6 +805,11 @@ impl Replica {
         self.last() == self.committed_meta().last()
     }
 
+    /// Whether the only uncommitted entry is a settle entry. Such a tail has no write to save.
+    pub fn has_only_settled(&self) -> bool {
+        self.core.log.has_only_settled()
+    }
+
     /// This replica's incarnation and status.
     pub fn disk_state(&self) -> DiskState {
         self.core.disk_state()

@@ -435,7 +435,7 @@ impl Role {
         }
         if yields_election
             || now < core.free_at(pre)
-            || (pre && core.retiring && !core.is_claimant())
+            || (pre && core.retiring && (!core.is_claimant() || core.log.has_only_settled()))
             || !core.log.membership().is_voter(core.id)
             || core.is_below_floor()
         {

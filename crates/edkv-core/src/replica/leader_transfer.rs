@@ -169,8 +169,7 @@ impl LeaderTransfer {
         let (committed, released) = (replica.committed_meta().last(), replica.release().map(|Release(end)| end));
         let is_succeeded = |term| committed.term > term || released.is_some_and(|end| end.term > term);
         // A former leader claims the lead again for its tail's sake. A tail of only its settle entry has no put to save.
-        let has_only_settled = replica.last().term > committed.term && replica.last().index == committed.index + 1;
-        let may_stop = replica.may_stop() || (has_only_settled && replica.leader().is_none());
+        let may_stop = replica.may_stop() || (replica.has_only_settled() && replica.leader().is_none());
         let is_replaced = may_stop && self.handed_over.is_none_or(is_succeeded);
         let has_waited = self.stage == Stage::Closed;
         is_replaced || (has_waited && (may_stop || replica.is_plain_follower()))
@@ -197,6 +196,12 @@ impl LeaderTransfer {
     /// Whether the replica must serve no client, because it or its group is shutting down.
     pub(super) fn is_closing(&self) -> bool {
         self.stage == Stage::Closed || self.is_quorum_leaving
+    }
+
+    /// Whether a leader with no successor should end its term now. A settle entry may never commit, and a node that gave
+    /// up on it would exit with the term unreleased.
+    pub(super) fn should_step_down(&self, replica: &Replica) -> bool {
+        (self.is_closing() && replica.is_all_committed()) || (self.stage == Stage::Closed && replica.has_only_settled())
     }
 
     pub(super) fn hand_over(&mut self, now: Time, replica: &mut Replica, reports: &Reports, successor: NodeId) {

@@ -239,7 +239,7 @@ impl Shard {
             if let Some(successor) = self.leader_transfer.successor(&self.gate(now.time)) {
                 self.pass_on_watches(now);
                 self.leader_transfer.hand_over(now.time, &mut self.replica, &self.reports, successor);
-            } else if self.leader_transfer.is_closing() && self.replica.is_all_committed() {
+            } else if self.leader_transfer.should_step_down(&self.replica) {
                 self.replica.step_down(now.time);
             }
         }

@@ -24,5 +24,6 @@ mod rota;
 mod sleep;
 mod snapshots;
 mod splits;
+mod stops;
 mod waiting;
 mod zones;

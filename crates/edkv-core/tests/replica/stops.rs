@@ -1,0 +1,59 @@
+//! A leader that is stopped ends its term before its node exits, so that the next term records no cut.
+
+use ed_raft::Release;
+use edkv_core::stopping::Stopping;
+
+use crate::group::Group;
+
+fn tick_until_leading_is(group: &mut Group, wanted: bool) {
+    let is_reached = |_| {
+        group.tick();
+        group.shards[0].replica().leading().is_some() == wanted
+    };
+    assert!((0..60_000).any(is_reached));
+}
+
+/// Node 1 has stopped, and node 0 has then won a term with the vote of node 2, which cannot catch up.
+fn with_a_leader_that_cannot_settle() -> Group {
+    let mut group = Group::new();
+    group.cut_off.insert(2);
+    group.set(0, b"trip", &[0; 2 << 10]).unwrap();
+    (0..20).for_each(|_| group.tick());
+    group.largest_entries.insert(0, 1 << 10);
+    group.shards[1].retire();
+    tick_until_leading_is(&mut group, false);
+    group.cut_off = [1].into();
+    tick_until_leading_is(&mut group, true);
+    group
+}
+
+/// Stops node 0. Returns whether it exits with its log as it was, and with a release for the end of that log.
+fn stops_with_a_release(group: &mut Group) -> bool {
+    let (last, lease) = (group.shards[0].replica().last(), group.shards[0].replica().config().lease);
+    group.shards[0].retire();
+    let mut stopping = Stopping::new(group.now.time);
+    while !stopping.may_exit(group.now.time, lease, &[group.shards[0].stop_status()], None) {
+        group.tick();
+    }
+    assert_eq!(group.shards[0].stop_status().unconfirmed, 0);
+    let replica = group.shards[0].replica();
+    (replica.last(), replica.release()) == (last, Some(Release(last)))
+}
+
+#[test]
+fn a_leader_that_cannot_settle_releases_its_term_before_it_stops() {
+    let mut group = with_a_leader_that_cannot_settle();
+    assert!(group.shards[0].replica().has_only_settled());
+    assert!(stops_with_a_release(&mut group));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the term has no release")]
+fn a_leader_that_has_failed_to_settle_twice_releases_its_term_before_it_stops() {
+    let mut group = with_a_leader_that_cannot_settle();
+    group.cut_off.insert(2);
+    tick_until_leading_is(&mut group, false);
+    group.cut_off.remove(&2);
+    tick_until_leading_is(&mut group, true);
+    assert!(stops_with_a_release(&mut group), "known issue: the term has no release");
+}
