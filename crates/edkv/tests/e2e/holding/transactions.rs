@@ -75,17 +75,22 @@ fn a_transaction_of_fred_leaves_a_node_that_is_cut_off() {
         transaction.exec::<u64>(true).await
     };
     let goes_on = async |client: &Client| {
-        let mut is_cut_off_too_early = true;
         // A node that is cut off before it has heard that `b0` serves gives a plain error, and redirects nobody.
-        while is_cut_off_too_early {
+        let outcome = loop {
             cluster.change_network(|network| network.isolate(&["a0"]));
-            is_cut_off_too_early = transaction(client).await.is_err_and(|error| error.details() != "channel closed");
+            let outcome = transaction(client).await;
             cluster.heal();
             cluster.wait_ready().unwrap();
-        }
-        tokio::time::timeout(Duration::from_secs(10), client.exists::<u64, _>("b")).await.is_ok_and(|it| it.is_ok())
+            if !outcome.as_ref().is_err_and(|error| error.details() != "channel closed") {
+                break outcome;
+            }
+        };
+        let later = tokio::time::timeout(Duration::from_secs(10), client.exists::<u64, _>("b")).await;
+        (outcome, later.is_ok_and(|it| it.is_ok()))
     };
-    assert!(fred_after(&cluster, None, hand_over, goes_on).unwrap(), "known issue: fred has stopped");
+    let (outcome, has_gone_on) = fred_after(&cluster, None, hand_over, goes_on).unwrap();
+    assert!(has_gone_on, "known issue: fred has stopped");
+    outcome.unwrap();
 }
 
 /// A connection of `library` that has written at `a0`, which still leads.
