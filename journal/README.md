@@ -325,6 +325,7 @@ These four are running records, and are long.
 - 2253 [A member's key, again](2253-a-members-key-again.md)
 - 2305 [Calling a removed node](2305-calling-a-removed-node.md)
 - 2400 [The proofs, read again](2400-the-proofs-read-again.md)
+- 2401 [The 313 promises, checked at `37e5de72`](2401-each-promise-checked.md)
 
 ## Bugs
 

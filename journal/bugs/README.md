@@ -269,6 +269,7 @@ One page for each: how it showed, its cause, the fix, the test and the cost. [Th
 - 2323 [Two flushes fill the window](2323-two-flushes-fill-the-window.md)
 - 2324 [A pause passed for a step of the clock](2324-a-pause-passed-for-a-step-of-the-clock.md)
 - 2370 [A limit on the drain stopped splits beside a slow disk](2370-a-limit-on-the-drain-stopped-splits.md)
+- 2341 [A stop left an unsettled term unreleased](2341-a-stop-left-an-unsettled-term-unreleased.md)
 
 ## The clients and the import
 
