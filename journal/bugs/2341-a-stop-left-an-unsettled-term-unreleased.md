@@ -9,5 +9,7 @@
 **Fix.** A stopping leader that has found no successor in eight leases also steps down if its tail is only its settle entry. A retiring replica does not campaign for such a tail, since it might exit in the new term. That costs nothing, and the stop ends sooner.
 
 **What is left.** A node that gives up on a longer tail still exits with no release. If that tail holds no put, as with two settle entries, the stop succeeds and the epoch can end cut.
+Independent testing showed two more forms on real nodes, both older than this fix and neither traced. With one disk full and a light writer, stopping the leader and then its successor gave a needless `LOST` in two runs of three.
+With five replicas and a needed follower that caught up at 200 kB a second, the leader exited with 1 after 24 s, and a sync got `LOST`, in three runs of three.
 
 **Tests.** `a_leader_that_cannot_settle_releases_its_term_before_it_stops`, and the script `a_retiring_leader_does_not_campaign_for_a_settle_entry`.
