@@ -326,6 +326,7 @@ These four are running records, and are long.
 - 2305 [Calling a removed node](2305-calling-a-removed-node.md)
 - 2400 [The proofs, read again](2400-the-proofs-read-again.md)
 - 2401 [The 313 promises, checked at `37e5de72`](2401-each-promise-checked.md)
+- 2402 [The last checks of the round of fixes](2402-the-last-checks.md)
 
 ## Bugs
 
